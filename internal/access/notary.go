@@ -1,0 +1,46 @@
+package access
+
+import (
+	"crypto/ed25519"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Notary signs seals and tickets for a bridge.
+type Notary struct {
+	Network identity.Key
+	Key     ed25519.PrivateKey
+}
+
+// Seal vouches for a channel up to the run's end.
+func (n Notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
+	signature := ed25519.Sign(n.Key, chain.SealStatement(n.Network, channel, epoch, run))
+	return &wire.Seal{Signer: identity.Of(n.Key).Signer(), Epoch: epoch, Signature: signature}
+}
+
+// Ticket lets holder read a channel from the relays of a shard. For the channel "" it is a pass
+// into the shard.
+func (n Notary) Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket {
+	signature := ed25519.Sign(n.Key, chain.TicketStatement(n.Network, channel, shard, holder, expiresMs))
+	return &wire.Ticket{Signer: identity.Of(n.Key).Signer(), ExpiresMs: expiresMs, Signature: signature}
+}
+
+// Checker checks what notaries sign. Only bridges in the given map count.
+type Checker struct{}
+
+// Seal reports whether the seal vouches for the run. The caller compares its epoch.
+func (Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
+	bridge := m.WithSigner(seal.GetSigner())
+	return seal != nil && bridge != nil &&
+		bridge.Key.Verify(chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.Signature)
+}
+
+// Ticket reports whether the ticket is genuine. The caller compares its expiry.
+func (Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
+	bridge := m.WithSigner(ticket.GetSigner())
+	return ticket != nil && bridge != nil &&
+		bridge.Key.Verify(chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
+}

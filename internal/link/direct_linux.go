@@ -1,0 +1,76 @@
+package link
+
+import (
+	"io"
+	"net"
+	"syscall"
+	"unsafe"
+)
+
+// direct reads and writes a TCP socket with raw system calls. The socket never blocks, so the
+// scheduler need not be told, and telling it wakes the runtime's monitor thread for every message.
+type direct struct {
+	raw     syscall.RawConn
+	in, out transfer
+	// The callbacks are bound once, to save an allocation for each call.
+	doRead, doWrite func(fd uintptr) bool
+}
+
+type transfer struct {
+	buffer []byte
+	count  int
+	errno  syscall.Errno
+}
+
+func (t *transfer) call(trap, fd, flags uintptr) {
+	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+		var count uintptr
+		count, _, t.errno = syscall.RawSyscall6(trap, fd,
+			uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)), flags, 0, 0)
+		t.count = max(int(count), 0)
+	}
+}
+
+// newDirect returns nil for anything but a plain TCP connection.
+func newDirect(conn net.Conn) *direct {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	d := &direct{raw: raw}
+	d.doRead = func(fd uintptr) bool {
+		d.in.call(syscall.SYS_READ, fd, 0)
+		return d.in.errno != syscall.EAGAIN
+	}
+	d.doWrite = func(fd uintptr) bool {
+		d.out.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
+		return true
+	}
+	return d
+}
+
+func (d *direct) read(p []byte) (int, error) {
+	d.in = transfer{buffer: p}
+	err := d.raw.Read(d.doRead)
+	switch {
+	case err != nil:
+		return 0, err
+	case d.in.errno != 0:
+		return 0, d.in.errno
+	case d.in.count == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return d.in.count, nil
+}
+
+// tryWrite returns how much the kernel took. An error shows again when the rest is written.
+func (d *direct) tryWrite(p []byte) int {
+	d.out = transfer{buffer: p}
+	_ = d.raw.Write(d.doWrite)
+	d.out.buffer = nil
+	return d.out.count
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package link
+
+import (
+	"errors"
+	"net"
+)
+
+// direct exists only on Linux. Elsewhere every write goes through the socket's goroutine.
+type direct struct{}
+
+func newDirect(net.Conn) *direct         { return nil }
+func (*direct) read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+func (*direct) tryWrite([]byte) int      { return 0 }

@@ -1,0 +1,172 @@
+// Package link carries frames over long-lived authenticated connections: TLS 1.3 or WebSocket.
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	headerBytes = 4
+	// DefaultQueueBytes bounds what a link holds for a reader that is behind.
+	DefaultQueueBytes = 6 << 20
+	// goodbyeTime is how long a last frame gets to leave before the connection closes.
+	goodbyeTime = time.Second
+)
+
+// ErrTooSlow closes a link whose other end has let its queue fill.
+var ErrTooSlow = errors.New("the other end is not reading")
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Link is a connection to a node whose key is known. Sending never blocks: a link whose queue
+// overflows is closed, and the other end asks again by cursor. One goroutine reads.
+type Link struct {
+	// Remote is the key that the other end proved.
+	Remote identity.Key
+
+	stream io.ReadWriter
+	socket *socket
+	header [headerBytes]byte
+
+	mu       sync.Mutex
+	queued   *[]byte
+	flushing bool
+	limit    int
+}
+
+func newLink(stream io.ReadWriter, socket *socket) *Link {
+	return &Link{stream: stream, socket: socket, limit: DefaultQueueBytes}
+}
+
+// SetQueueLimit replaces DefaultQueueBytes for this link.
+func (l *Link) SetQueueLimit(bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.limit = bytes
+}
+
+// Queue encodes a frame for the next Flush, and reports whether it is the first to wait for one.
+// It makes no system call, so a driver may call it under its lock.
+func (l *Link) Queue(message wire.Message) (first bool) {
+	frame := wire.Wrap(message)
+	size := frame.SizeVT()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first = l.queued == nil; first {
+		l.queued, _ = buffers.Get().(*[]byte)
+	}
+	start := len(*l.queued)
+	if start+size+l.socket.backlog() > l.limit {
+		l.socket.fail(ErrTooSlow)
+		return first
+	}
+	buffer := slices.Grow(*l.queued, headerBytes+size)[:start+headerBytes+size]
+	binary.BigEndian.PutUint32(buffer[start:], uint32(size))
+	if _, err := frame.MarshalToSizedBufferVT(buffer[start+headerBytes:]); err != nil {
+		l.socket.fail(err)
+	}
+	*l.queued = buffer
+	return first
+}
+
+// Flush writes the queued frames, in the caller's goroutine as far as the kernel takes them.
+func (l *Link) Flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.flushing {
+		return
+	}
+	l.flushing = true
+	for l.queued != nil {
+		buffer := l.queued
+		l.queued = nil
+		l.mu.Unlock()
+		if _, err := l.stream.Write(*buffer); err != nil {
+			l.socket.fail(err)
+		}
+		*buffer = (*buffer)[:0]
+		buffers.Put(buffer)
+		l.mu.Lock()
+	}
+	l.flushing = false
+}
+
+// Send queues a frame and flushes.
+func (l *Link) Send(message wire.Message) {
+	l.Queue(message)
+	l.Flush()
+}
+
+// Drained waits until the kernel has taken all that was flushed. Bulk senders pace themselves by it.
+func (l *Link) Drained(ctx context.Context) error { return l.socket.drained(ctx) }
+
+// Read returns the next frame. Its strings and bytes share one buffer, so clone a small part
+// that is kept for long.
+func (l *Link) Read() (*wire.Frame, error) {
+	if _, err := io.ReadFull(l.stream, l.header[:]); err != nil {
+		return nil, l.socket.cause(err)
+	}
+	size := binary.BigEndian.Uint32(l.header[:])
+	if size > wire.MaxFrameBytes {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is over the limit of %d", size, wire.MaxFrameBytes)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(l.stream, body); err != nil {
+		return nil, l.socket.cause(err)
+	}
+	frame := new(wire.Frame)
+	if err := frame.UnmarshalVTUnsafe(body); err != nil {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "garbled frame: %v", err)
+	}
+	return frame, nil
+}
+
+// ReadWithin is Read with a time limit, after which the link is of no further use.
+func (l *Link) ReadWithin(limit time.Duration) (*wire.Frame, error) {
+	timer := time.AfterFunc(limit, func() { l.socket.fail(fmt.Errorf("no frame came in %v", limit)) })
+	defer timer.Stop()
+	return l.Read()
+}
+
+// Serve hands each frame to handle until the link fails or handle returns an error, and then
+// closes the link. A *wire.Problem is first sent as the goodbye.
+func (l *Link) Serve(handle func(*wire.Frame) error) error {
+	for {
+		frame, err := l.Read()
+		if err == nil {
+			err = handle(frame)
+		}
+		if problem, ok := errors.AsType[*wire.Problem](err); ok {
+			l.Goodbye(problem)
+			// Closing with input unread would reset the connection and could lose the goodbye.
+			_, _ = io.Copy(io.Discard, l.stream)
+		}
+		if err != nil {
+			l.Close()
+			return err
+		}
+	}
+}
+
+// Goodbye says why the link ends, and closes it shortly. The other end closes on reading it.
+func (l *Link) Goodbye(problem *wire.Problem) {
+	l.Send(problem)
+	time.AfterFunc(goodbyeTime, l.Close)
+}
+
+// Close drops the connection and whatever is queued.
+func (l *Link) Close() { l.socket.fail(net.ErrClosed) }
+
+// RemoteAddr returns the address of the other end.
+func (l *Link) RemoteAddr() net.Addr { return l.socket.RemoteAddr() }
