@@ -1,0 +1,110 @@
+// Package trace reads, writes and generates traces. A trace says what happens to a network, and
+// nothing of how the network should cope. docs/traces.md describes the format.
+package trace
+
+// Limits on a trace, so that a mistyped number is refused before it is allocated.
+const (
+	MaxPeers     = 10_000_000
+	MaxBridges   = 4_096
+	MaxLineBytes = 128 << 20
+)
+
+// Trace is a whole trace.
+type Trace struct {
+	Network Network
+	// Peers is indexed by peer number.
+	Peers   []Peer
+	Backlog []Backlog
+	// Events are in order of AtMS.
+	Events []Event
+}
+
+// Network gives the size of the network and the length of the run.
+type Network struct {
+	Name string
+	// Seed fixes the payload bytes.
+	Seed                   int64
+	Peers, Shards, Bridges int
+	DurationMS             int64
+}
+
+// Peer is a peer's state before the clock starts.
+type Peer struct {
+	// Channels holds no name twice.
+	Channels []string
+	// Reachable is false for a peer that accepts no inbound connection.
+	Reachable bool
+	// Offline peers subscribe before the backlog is posted, then are away until an OpOnline.
+	Offline bool
+}
+
+// Backlog is a run of equal-sized messages that is posted before the clock starts.
+type Backlog struct {
+	Channel         string
+	Messages, Bytes int
+}
+
+// Op is the kind of a line.
+type Op string
+
+const (
+	opNetwork Op = "network"
+	opPeer    Op = "peer"
+	opBacklog Op = "backlog"
+)
+
+// The kinds of event.
+const (
+	OpSend      Op = "send"
+	OpJoin      Op = "join"
+	OpLeave     Op = "leave"
+	OpHistory   Op = "history"
+	OpOffline   Op = "offline"
+	OpOnline    Op = "online"
+	OpPause     Op = "pause"
+	OpResume    Op = "resume"
+	OpKill      Op = "kill"
+	OpSnapshot  Op = "snapshot"
+	OpStart     Op = "start"
+	OpPartition Op = "partition"
+	OpHeal      Op = "heal"
+)
+
+// Disk says which data folder a bridge starts with.
+type Disk string
+
+// The disks of an OpStart. DiskOld is the bridge's latest snapshot.
+const (
+	DiskKept  Disk = "kept"
+	DiskEmpty Disk = "empty"
+	DiskOld   Disk = "old"
+)
+
+// Event is a timed line. Fields that its op does not take are zero.
+type Event struct {
+	AtMS int64
+	Op   Op
+
+	// Peer and Channel belong to send, join, leave and history.
+	Peer    int
+	Channel string
+	// Bytes is a send's payload size. NoRetry makes its refusal final.
+	Bytes   int
+	NoRetry bool
+	// FromMS and ToMS bound a history query on the trace's clock. Nil leaves that end open.
+	FromMS, ToMS *int64
+
+	// Peers belongs to offline, online, pause, resume and partition.
+	Peers []int
+	// At most one of Bridges, BridgeOf and LastBridges is set. BridgeOf means the bridge that is most
+	// in charge of that channel at that moment, and LastBridges those that the previous fault hit.
+	Bridges     []int
+	BridgeOf    string
+	LastBridges bool
+	Disk        Disk
+}
+
+// NamesBridges reports whether the event picks bridges in any of the three ways.
+func (e *Event) NamesBridges() bool {
+	return len(e.Bridges) > 0 || e.BridgeOf != "" || e.LastBridges
+}
