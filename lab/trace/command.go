@@ -1,0 +1,53 @@
+package trace
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// Command returns the command that prints a generated trace.
+func Command() *cobra.Command {
+	var spec Spec
+	command := &cobra.Command{
+		Use:     "trace",
+		Short:   "Print a trace of Commonhall's traffic, at any size",
+		Long:    "Print a trace of Commonhall's traffic, at any size.\n\nScenarios:" + scenarioList(),
+		Example: "  shardline-lab trace --peers 300 --duration 30s --scenario bridge-killed > killed.jsonl",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			// A Spec reads zero as "the default", which is not what someone who typed it meant.
+			for _, name := range []string{"peers", "duration", "shards", "bridges", "exponent", "rate-factor", "rate"} {
+				if flag := command.Flag(name); flag.Changed && (flag.Value.String() == "0" || flag.Value.String() == "0s") {
+					return fmt.Errorf("--%s must be above zero", name)
+				}
+			}
+			trace, err := Generate(spec)
+			if err != nil {
+				return err
+			}
+			return Write(command.OutOrStdout(), trace)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&spec.Scenario, "scenario", Scenarios[0].Name, "what happens, from the list above")
+	flags.IntVar(&spec.Peers, "peers", 0, "number of peers (default 2000, or the scenario's own)")
+	flags.Int64Var(&spec.Seed, "seed", 1, "fixes every random choice, and the payloads")
+	flags.DurationVar(&spec.Duration, "duration", 0, "length of the run (default 60s, or the scenario's own)")
+	flags.IntVar(&spec.Shards, "shards", 0, "number of shards (default: by the number of peers)")
+	flags.IntVar(&spec.Bridges, "bridges", 0, "number of bridges (default: by the number of peers)")
+	flags.Float64Var(&spec.Exponent, "exponent", defaultExponent, "a channel's rate grows as its members to this power")
+	flags.Float64Var(&spec.RateFactor, "rate-factor", 1, "multiplies every post rate")
+	flags.Float64Var(&spec.Rate, "rate", 0, "posts a second, for one-channel and saving")
+	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the 0.1% of peers that reconnect each second")
+	return command
+}
+
+func scenarioList() string {
+	var list strings.Builder
+	for _, scenario := range Scenarios {
+		fmt.Fprintf(&list, "\n  %-17s %s", scenario.Name, scenario.Summary)
+	}
+	return list.String()
+}
