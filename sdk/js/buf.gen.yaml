@@ -1,0 +1,7 @@
+version: v2
+inputs:
+  - directory: ../../internal/wire
+plugins:
+  - local: node_modules/.bin/protoc-gen-es
+    out: src/gen
+    opt: [target=ts, import_extension=js]

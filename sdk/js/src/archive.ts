@@ -1,0 +1,80 @@
+import { base64url } from "jose";
+import { bigEndian, concat, view } from "./bytes.js";
+import { type Message, Records, type Run } from "./chain.js";
+import type { Cursor } from "./id.js";
+import { sortable, under } from "./storage.js";
+import type { Writer } from "./writer.js";
+
+/** Old runs are removed when this many more messages have come, since a range costs more than a put. */
+const PRUNE_EVERY = 64;
+const RUNS_PER_LOOKUP = 8;
+
+/** A cursor, with the chain hash there if it is known. */
+export interface Place extends Cursor {
+  readonly hash?: Uint8Array;
+}
+
+const placeKey = (channel: string) => `cursor/${base64url.encode(channel)}`;
+const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
+
+function putPlace(channel: string, { seq, epoch, hash }: Place) {
+  return { put: placeKey(channel), value: concat(bigEndian(seq, 8), bigEndian(epoch, 4), hash ?? []) };
+}
+
+/**
+ * Each channel's cursor and newest messages. The two are written together, so the messages end at
+ * the cursor and have no gap. They are stored as they came, a run in one entry under
+ * "last seq/seq before the first", so that a page costs one put.
+ */
+export class Archive {
+  constructor(
+    private readonly writer: Writer,
+    private readonly keep: number,
+  ) {}
+
+  async place(channel: string): Promise<Place | undefined> {
+    await this.writer.idle();
+    const stored = await this.writer.storage.get(placeKey(channel));
+    if (!stored) return undefined;
+    const hash = stored.length > 12 ? stored.subarray(12) : undefined;
+    return { seq: Number(view(stored).getBigUint64(0)), epoch: view(stored).getUint32(8), hash };
+  }
+
+  /** Moves the cursor elsewhere, and drops the messages that no longer lead up to it. */
+  jump(channel: string, place: Place): Promise<void> {
+    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)]);
+  }
+
+  /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */
+  append(run: Run, after: number, place: Place, head: number): Promise<void> {
+    const prefix = runsPrefix(run.channel);
+    const oldest = head - this.keep;
+    const skipped = run.through <= oldest;
+    const prune = oldest > 0 && Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
+    return this.writer.write([
+      ...(skipped || prune ? [{ clear: { from: prefix, to: prefix + sortable(oldest + 1) } }] : []),
+      // A copy, because IndexedDB would store the whole of the frame that the run is a view of.
+      ...(skipped ? [] : [{ put: `${prefix}${sortable(run.through)}/${after}`, value: run.bytesSince(after).slice() }]),
+      putPlace(run.channel, place),
+    ]);
+  }
+
+  /** The newest `limit` stored messages, oldest first. */
+  async newest(channel: string, limit: number): Promise<Message[]> {
+    await this.writer.idle();
+    const runs: Message[][] = [];
+    let range = under(runsPrefix(channel));
+    for (let count = 0; count < limit; ) {
+      const entries = await this.writer.storage.last(range, RUNS_PER_LOOKUP);
+      if (!entries[0]) break;
+      range = { from: range.from, to: entries[0][0] };
+      for (const [key, bytes] of entries.reverse()) {
+        const records = new Records(channel, Number(key.slice(key.lastIndexOf("/") + 1)), bytes);
+        const messages = records.messagesSince(records.through - (limit - count));
+        runs.push(messages);
+        count += messages.length;
+      }
+    }
+    return runs.reverse().flat();
+  }
+}

@@ -1,0 +1,23 @@
+const FIRST_MS = 250;
+const LONGEST_MS = 20_000;
+
+/** Paces retries: full jitter, on top of any hint from the bridge. */
+export class Backoff {
+  failures = 0;
+  notBefore = 0;
+
+  constructor(
+    private readonly longestMs = LONGEST_MS,
+    private readonly random: () => number = Math.random,
+  ) {}
+
+  fail(now: number, hintMs = 0): void {
+    const spread = Math.min(FIRST_MS * 2 ** this.failures++, this.longestMs);
+    this.notBefore = Math.max(this.notBefore, now + hintMs + this.random() * spread);
+  }
+
+  reset(): void {
+    this.failures = 0;
+    this.notBefore = 0;
+  }
+}

@@ -1,0 +1,118 @@
+import { base64url } from "jose";
+import { fromUtf8, view } from "./bytes.js";
+import { type Cursor, epochAt, formatId, ID_BYTES, seqAt, timeAt } from "./id.js";
+import { KEY_BYTES } from "./identity.js";
+import { SALT_BYTES } from "./limits.js";
+import { sha256 } from "./sha256.js";
+
+// A record is: length of the rest (4) | kind (1) | ID | sender | user's length (1) | user |
+// send key's length (1) | send key | salt | payload.
+const KIND = 4;
+const ID = KIND + 1;
+const SENDER = ID + ID_BYTES;
+const USER = SENDER + KEY_BYTES;
+const KIND_MESSAGE = 1;
+const HASH_BYTES = 32;
+
+/** A saved message. It is also the cursor just after itself. */
+export interface Message extends Cursor {
+  /** IDs sort as strings, in the order of `seq`. */
+  readonly id: string;
+  readonly channel: string;
+  /** When it was saved, in Unix milliseconds. */
+  readonly time: number;
+  /** The identity key of the device that sent it. */
+  readonly sender: string;
+  readonly user: string;
+  /** The send key. */
+  readonly key: string;
+  /** Read-only: it shares memory with the messages that it came with. */
+  readonly payload: Uint8Array;
+}
+
+interface Offsets {
+  start: number;
+  key: number;
+  salt: number;
+  end: number;
+}
+
+function locate(data: DataView, start: number): Offsets {
+  const fits = (offset: number, end: number) => {
+    if (offset > end) throw new Error("garbled record");
+    return offset;
+  };
+  fits(start + USER + 1, data.byteLength);
+  const end = fits(start + KIND + data.getUint32(start), data.byteLength);
+  const key = fits(start + USER + 1 + data.getUint8(start + USER), end - 1);
+  const salt = fits(key + 1 + data.getUint8(key), end - SALT_BYTES);
+  if (data.getUint8(start + KIND) !== KIND_MESSAGE) throw new Error("a record is of an unknown kind");
+  return { start, key, salt, end };
+}
+
+/** Consecutive records of one channel, from `after + 1` on, checked for form and numbering. */
+export class Records {
+  private readonly data: DataView;
+  protected readonly offsets: Offsets[] = [];
+
+  constructor(
+    readonly channel: string,
+    readonly after: number,
+    readonly bytes: Uint8Array,
+  ) {
+    this.data = view(bytes);
+    for (let start = 0; start < bytes.length; ) {
+      const record = locate(this.data, start);
+      const seq = seqAt(this.data, start + ID);
+      if (seq !== this.through + 1) throw new Error(`record ${seq} follows record ${this.through}`);
+      this.offsets.push(record);
+      start = record.end;
+    }
+  }
+
+  get through(): number {
+    return this.after + this.offsets.length;
+  }
+
+  /** The encoded records that follow `seq`, which is from `after` to `through`. */
+  bytesSince(seq: number): Uint8Array {
+    return this.bytes.subarray(this.offsets[seq - this.after]?.start ?? this.bytes.length);
+  }
+
+  messagesSince(seq: number): Message[] {
+    const { bytes, data, channel } = this;
+    return this.offsets.slice(Math.max(seq - this.after, 0)).map(({ start, key, salt, end }) => ({
+      id: formatId(bytes.subarray(start + ID, start + SENDER)),
+      channel,
+      seq: seqAt(data, start + ID),
+      epoch: epochAt(data, start + ID),
+      time: timeAt(data, start + ID),
+      sender: base64url.encode(bytes.subarray(start + SENDER, start + USER)),
+      user: fromUtf8(bytes.subarray(start + USER + 1, key)),
+      key: fromUtf8(bytes.subarray(key + 1, salt)),
+      payload: bytes.subarray(salt + SALT_BYTES, end),
+    }));
+  }
+}
+
+/** Records with the chain hash after each. One without records states a head. */
+export class Run extends Records {
+  private readonly hashes: Uint8Array[];
+
+  constructor(channel: string, after: number, previous: Uint8Array, bytes: Uint8Array) {
+    super(channel, after, bytes);
+    if (previous.length !== HASH_BYTES) throw new Error("a run lacks its previous hash");
+    let hash: Uint8Array = previous.slice();
+    this.hashes = [hash];
+    for (const { start, salt, end } of this.offsets) {
+      hash = sha256(hash, bytes.subarray(start + KIND, salt), sha256(bytes.subarray(salt, end)));
+      this.hashes.push(hash);
+    }
+  }
+
+  hashAt(seq: number): Uint8Array {
+    const hash = this.hashes[seq - this.after];
+    if (!hash) throw new RangeError(`seq ${seq} is outside the run`);
+    return hash;
+  }
+}

@@ -1,0 +1,235 @@
+import { Archive } from "./archive.js";
+import type { Message } from "./chain.js";
+import { closedError } from "./errors.js";
+import type { Incoming } from "./frames.js";
+import { History, type HistoryOptions, type HistoryPage } from "./history.js";
+import { checkCount } from "./limits.js";
+import { type Options, type Settings, type Status, settle } from "./options.js";
+import { Outbox, type Post } from "./outbox.js";
+import { Profile } from "./profile.js";
+import { Reads } from "./reads.js";
+import { loadSha256 } from "./sha256.js";
+import type { Handler, SubscribeOptions, Subscription } from "./subscription.js";
+import { type Progress, Subscriptions } from "./subscriptions.js";
+import { Uplink } from "./uplink.js";
+import { Writer } from "./writer.js";
+
+const TICK_MS = 100;
+
+export interface ClientEvents {
+  status: Status;
+  /** A post entered the outbox or changed its state. */
+  post: Post;
+  progress: Progress;
+}
+
+type Listeners = { [Name in keyof ClientEvents]: Set<(value: ClientEvents[Name]) => void> };
+
+/** One device on a Shardline network. It keeps itself connected until it is closed. */
+export class Client {
+  /** This device's public key, for which grants are issued. */
+  readonly identity: string;
+
+  private readonly listeners: Listeners = { status: new Set(), post: new Set(), progress: new Set() };
+  private readonly reads = new Reads();
+  private readonly requests = new History(this.reads);
+  private readonly uplink: Uplink;
+  private readonly archive: Archive;
+  private readonly subscriptions: Subscriptions;
+  private readonly posts: Outbox;
+  private reported: Status = { state: "connecting" };
+  private timer?: ReturnType<typeof setInterval>;
+  private closing?: Promise<void>;
+  private woken = false;
+
+  private constructor(
+    settings: Settings,
+    profile: Profile,
+    private readonly writer: Writer,
+  ) {
+    const { identity } = profile;
+    const wake = () => this.wake();
+    this.identity = identity.key.text;
+    this.uplink = new Uplink(settings, identity, profile, {
+      attached: (promoted) => {
+        this.subscriptions.attached(promoted);
+        this.posts.restart();
+      },
+      detached: () => this.reads.cancelAll("the link was lost"),
+      mapChanged: (map) => this.subscriptions.mapChanged(map),
+      received: (frame) => this.dispatch(frame),
+      followsHome: (shard) => this.subscriptions.followsHome(shard),
+      reading: () => this.reads.busy,
+      wake,
+    });
+    this.archive = new Archive(writer, settings.keep);
+    const progress = (value: Progress) => this.emit("progress", value);
+    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress });
+    this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, (post) => {
+      this.emit("post", post);
+      wake();
+    });
+  }
+
+  /** Loads the storage and starts to connect. It does not wait for the network, so it also works offline. */
+  static async open(options: Options): Promise<Client> {
+    try {
+      const settings = settle(options);
+      const writer = new Writer(settings.storage);
+      const [profile] = await Promise.all([Profile.load(writer, settings.network), loadSha256()]);
+      const client = new Client(settings, profile, writer);
+      await client.posts.restore();
+      client.timer = setInterval(() => client.tick(), TICK_MS);
+      globalThis.addEventListener?.("online", client.backOnline);
+      client.wake();
+      return client;
+    } catch (error) {
+      await options.storage?.close();
+      throw error;
+    }
+  }
+
+  get status(): Status {
+    if (this.closing) return { state: "closed" };
+    const { uplink } = this;
+    const state = uplink.state(performance.now());
+    const [bridge, standby] = [uplink.primary, uplink.standby].map((link) =>
+      link?.welcomed ? link.target.name : undefined,
+    );
+    const error = state === "connecting" ? uplink.error : undefined;
+    return { state, user: uplink.user, shard: uplink.dialler.shard, bridge, standby, error };
+  }
+
+  /** The posts that are not yet saved, oldest first, including those from before a restart. */
+  get outbox(): Post[] {
+    return this.posts.posts;
+  }
+
+  /** Returns the function that removes the listener. */
+  on<Name extends keyof ClientEvents>(name: Name, listener: (value: ClientEvents[Name]) => void): () => void {
+    this.listeners[name].add(listener);
+    return () => this.listeners[name].delete(listener);
+  }
+
+  /**
+   * Resolves when the post is in the storage. From then on it is retried, across restarts, until it
+   * is saved or turned down for good. A channel's posts are saved in call order.
+   */
+  async send(channel: string, payload: Uint8Array | string, options: { key?: string } = {}): Promise<Post> {
+    this.checkOpen();
+    return this.posts.add(channel, payload, options.key);
+  }
+
+  /** Delivers a channel from its stored cursor on. Channels that are subscribed together share one catch-up. */
+  subscribe(channel: string, handler: Handler, options: SubscribeOptions = {}): Subscription {
+    this.checkOpen();
+    return this.subscriptions.add(channel, handler, options);
+  }
+
+  /** A page of one channel, or of several in one request. It goes ahead of any catch-up. */
+  history(channel: string, options?: HistoryOptions): Promise<HistoryPage>;
+  history(channels: readonly string[], options?: HistoryOptions): Promise<HistoryPage[]>;
+  async history(channels: string | readonly string[], options: HistoryOptions = {}) {
+    this.checkOpen();
+    const pages = this.requests.ask([channels].flat(), options);
+    this.wake();
+    return typeof channels === "string" ? (await pages)[0] : pages;
+  }
+
+  /** A channel's newest messages in the storage, oldest first. They end at its stored cursor. */
+  async stored(channel: string, limit = 50): Promise<Message[]> {
+    this.checkOpen();
+    if (limit !== Infinity) checkCount("the limit", limit);
+    return this.archive.newest(channel, limit);
+  }
+
+  /** Drops the links until `connect`. Posts queue up and subscriptions keep their places. */
+  disconnect(): void {
+    this.uplink.setEnabled(false);
+    this.wake();
+  }
+
+  /** Ends a `disconnect`, or cuts short the wait before the next try. */
+  connect(): void {
+    this.checkOpen();
+    this.uplink.setEnabled(true);
+    this.wake();
+  }
+
+  /** Unsaved posts stay in the storage for the next client. It waits for running handlers, so none may await it. */
+  close(): Promise<void> {
+    this.closing ??= this.shutDown();
+    return this.closing;
+  }
+
+  private async shutDown(): Promise<void> {
+    clearInterval(this.timer);
+    globalThis.removeEventListener?.("online", this.backOnline);
+    this.requests.failAll(closedError());
+    const handled = this.subscriptions.closeAll();
+    this.uplink.setEnabled(false);
+    this.posts.close();
+    await handled;
+    await this.writer.idle();
+    await this.writer.storage.close();
+    this.emit("status", this.status);
+  }
+
+  private readonly backOnline = () => {
+    if (this.status.state === "connecting") this.connect();
+  };
+
+  private checkOpen(): void {
+    if (this.closing) throw closedError();
+  }
+
+  /** A listener that throws is reported as any uncaught error is, and cannot interrupt the client. */
+  private emit<Name extends keyof ClientEvents>(name: Name, value: ClientEvents[Name]): void {
+    for (const listener of this.listeners[name]) queueMicrotask(() => listener(value));
+  }
+
+  /** Frames also drive the clock, because a hidden tab's timers may fire only once a minute. */
+  private wake(): void {
+    if (this.woken) return;
+    this.woken = true;
+    queueMicrotask(() => {
+      this.woken = false;
+      this.tick();
+    });
+  }
+
+  private tick(): void {
+    if (this.closing || !this.timer) return;
+    const now = performance.now();
+    this.uplink.tick(now);
+    this.posts.tick(now);
+    this.requests.tick(now, this.uplink.primary, this.uplink.error);
+    this.subscriptions.tick(now);
+    this.reads.tick(now);
+    const { status } = this;
+    const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });
+    if (summary(status) === summary(this.reported)) return;
+    this.reported = status;
+    this.emit("status", status);
+  }
+
+  private async dispatch(frame: Incoming): Promise<void> {
+    const { map } = this.uplink;
+    if (!map) return;
+    switch (frame.case) {
+      case "run":
+        return this.subscriptions.takeRun(frame.value, map);
+      case "joined":
+        return this.subscriptions.takeJoined(frame.value);
+      case "ack":
+        return this.posts.takeAck(frame.value);
+      case "spans":
+        return this.reads.takeSpans(frame.value);
+      case "page":
+        return this.reads.takePage(frame.value, map);
+      case "readEnd":
+        this.reads.takeEnd(frame.value);
+        if (!this.reads.busy) this.uplink.watchdog.readsDone();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+import { Code, type Problem } from "./gen/wire_pb.js";
+
+export type ErrorCode =
+  | "invalid"
+  | "too_large"
+  | "denied"
+  | "key_reused"
+  | "incompatible"
+  | "overloaded"
+  | "unavailable"
+  | "outbox_full"
+  | "diverged"
+  | "locked"
+  | "closed";
+
+export class ShardlineError extends Error {
+  override readonly name = "ShardlineError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    /** The bridge's hint, or 0. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+
+  /** Whether the same request may succeed later. */
+  get transient(): boolean {
+    return this.code === "overloaded" || this.code === "unavailable";
+  }
+}
+
+const codes: Partial<Record<Code, ErrorCode>> = {
+  [Code.INVALID]: "invalid",
+  [Code.DENIED]: "denied",
+  [Code.KEY_REUSED]: "key_reused",
+  [Code.INCOMPATIBLE]: "incompatible",
+  [Code.OVERLOADED]: "overloaded",
+  [Code.DISK_FULL]: "overloaded",
+};
+
+export function fromProblem(problem: Problem): ShardlineError {
+  return new ShardlineError(codes[problem.code] ?? "unavailable", problem.detail, problem.retryMs);
+}
+
+export function asError(thrown: unknown): Error {
+  return thrown instanceof Error ? thrown : new Error(String(thrown));
+}
+
+export const closedError = () => new ShardlineError("closed", "the client is closed");

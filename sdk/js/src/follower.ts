@@ -1,0 +1,134 @@
+import type { Place } from "./archive.js";
+import { equal } from "./bytes.js";
+import type { Message, Run } from "./chain.js";
+import { ShardlineError } from "./errors.js";
+import type { Cursor as CursorFrame, Span } from "./gen/wire_pb.js";
+import type { Cursor } from "./id.js";
+import type { Query } from "./reads.js";
+
+/** Live runs that wait for a read to close the gap before them, or for a slow handler. */
+const MAX_HELD_BYTES = 1 << 20;
+
+/** Where a subscription without a cursor begins. */
+export type Start = "now" | "beginning" | { readonly last: number };
+
+/** What a follower has decided, to be carried out in order. */
+export interface Sink {
+  /** Whether the application has fallen behind what it was given. */
+  readonly congested: boolean;
+  /** The starting place is fixed; `fresh` if it was only now worked out. */
+  placed(place: Place, fresh: boolean): void;
+  messages(run: Run, messages: Message[], place: Place): void;
+  jumped(why: "reset" | "expired", place: Place): void;
+  caughtUp(): void;
+}
+
+const toCursor = (frame?: CursorFrame): Cursor => ({ seq: Number(frame?.seq ?? 0), epoch: frame?.epoch ?? 0 });
+
+/**
+ * One channel's place in its log. Live runs and pages alike count only where they continue that
+ * place, which is all that makes delivery exactly-once. It does no IO.
+ */
+export class Follower {
+  /** The highest seq that is known to exist. */
+  head = 0;
+  /** The catch-up in progress: from where it began to the head that a quorum confirmed. */
+  catchUp?: { from: number; through: number };
+  /** A read has found the place on the present chain, since the last change of link or epoch. */
+  private confirmed = false;
+  private held: Run[] = [];
+  private heldBytes = 0;
+
+  constructor(
+    readonly channel: string,
+    public place: Place | undefined,
+    private readonly start: Start,
+    private readonly sink: Sink,
+  ) {}
+
+  get seq(): number {
+    return this.place?.seq ?? 0;
+  }
+
+  get needsRead(): boolean {
+    return !this.sink.congested && (!this.confirmed || this.head > this.seq);
+  }
+
+  query(): Query {
+    const { channel, place, start } = this;
+    if (place || start === "beginning") return { channel, after: { seq: BigInt(this.seq), epoch: place?.epoch ?? 0 } };
+    return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last) };
+  }
+
+  /** The link has changed, so the channel may have moved on unseen. */
+  doubt(): void {
+    this.confirmed = false;
+  }
+
+  /** The home's epoch rose: numbers may be reused, so nothing heard before counts. */
+  forget(): void {
+    this.confirmed = false;
+    this.head = this.heldBytes = 0;
+    this.held = [];
+    this.catchUp = undefined;
+    this.place &&= { seq: this.place.seq, epoch: this.place.epoch };
+  }
+
+  takeSpan(span: Span): void {
+    const fresh = !this.place;
+    this.place ??= toCursor(span.after);
+    this.sink.placed(this.place, fresh);
+    if (span.resetTo) this.jump("reset", toCursor(span.resetTo));
+    if (!fresh && span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
+    const through = Number(span.through);
+    this.head = Math.max(this.head, through);
+    if (!this.confirmed || span.resetTo)
+      this.catchUp = { from: Math.min(this.catchUp?.from ?? this.seq, this.seq), through };
+    this.confirmed = true;
+    this.release();
+  }
+
+  takePage(run: Run): void {
+    if (run.after <= this.seq && this.seq < run.through && !this.advance(run)) {
+      throw new ShardlineError("diverged", "the channel's history does not continue what this device has seen");
+    }
+    this.release();
+  }
+
+  takeLive(run: Run): void {
+    this.head = Math.max(this.head, run.through);
+    if (run.through > run.after) this.held.push(run);
+    this.heldBytes += run.bytes.length;
+    this.release();
+    while (this.heldBytes > MAX_HELD_BYTES) this.heldBytes -= this.held.shift()?.bytes.length ?? 0;
+  }
+
+  /** Takes the held runs that now continue the place. */
+  release(): void {
+    // Until a read has confirmed the place, only its hash can show that a run continues it.
+    const trusted = this.confirmed || this.place?.hash;
+    for (let run = this.held[0]; trusted && run && run.after <= this.seq; run = this.held[0]) {
+      if (this.sink.congested) break;
+      this.held.shift();
+      this.heldBytes -= run.bytes.length;
+      if (run.through > this.seq) this.advance(run);
+    }
+    if (this.catchUp && this.seq >= this.catchUp.through) {
+      this.catchUp = undefined;
+      this.sink.caughtUp();
+    }
+  }
+
+  private advance(run: Run): boolean {
+    if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
+    const messages = run.messagesSince(this.seq);
+    this.place = { seq: run.through, epoch: messages.at(-1)?.epoch ?? 0, hash: run.hashAt(run.through) };
+    this.sink.messages(run, messages, this.place);
+    return true;
+  }
+
+  private jump(why: "reset" | "expired", place: Place): void {
+    this.place = place;
+    this.sink.jumped(why, place);
+  }
+}

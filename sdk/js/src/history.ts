@@ -1,0 +1,169 @@
+import { Backoff } from "./backoff.js";
+import { equal, view } from "./bytes.js";
+import type { Message, Run } from "./chain.js";
+import { Deferred } from "./deferred.js";
+import { fromProblem, ShardlineError } from "./errors.js";
+import type { Span } from "./gen/wire_pb.js";
+import { firstIdAt, formatId, parseId, seqAt } from "./id.js";
+import { checkCount, checkName, MAX_CHANNELS } from "./limits.js";
+import type { Link } from "./link.js";
+import type { Query, Reader, Reads } from "./reads.js";
+
+const MAX_LIMIT = 10_000;
+/** A request fails when it has made no progress for this long. */
+const PATIENCE_MS = 12_000;
+
+export interface HistoryOptions {
+  /** A message ID, which is left out, or a time, which is included. */
+  after?: string | Date;
+  /** A message ID or a time. Both are left out. */
+  before?: string | Date;
+  /** 50 by default, and 10,000 at most. */
+  limit?: number;
+  /** Which end of the range the limit keeps. The default, "newest", pages backward. */
+  from?: "newest" | "oldest";
+}
+
+export interface HistoryPage {
+  readonly channel: string;
+  /** Oldest first, with no gap. */
+  readonly messages: Message[];
+  /** The limit left some of the range out. */
+  readonly more: boolean;
+  /** The channel's newest message. */
+  readonly head: { readonly seq: number; readonly id?: string };
+  /** No message beyond the head will have an earlier time than this. */
+  readonly completeUntil: number;
+  /** The last seq of the range that retention has removed, or 0. */
+  readonly expiredThrough: number;
+}
+
+function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
+  checkName("channel name", channel);
+  checkCount("the limit", limit, MAX_LIMIT);
+  const bound = (at?: string | Date) => (typeof at === "string" ? parseId(at) : at && firstIdAt(at));
+  return { channel, afterId: bound(after), beforeId: bound(before), limit: BigInt(limit), newest: from === "newest" };
+}
+
+/** Gathers one span's pages, and checks that they form a chain that covers it. */
+class Gathering {
+  private readonly messages: Message[] = [];
+  private seq: number;
+  private hash?: Uint8Array;
+
+  constructor(
+    private readonly channel: string,
+    private readonly span: Span,
+  ) {
+    this.seq = Number(span.after?.seq ?? 0);
+  }
+
+  add(run: Run): void {
+    const fits = run.after <= this.seq && this.seq <= run.through;
+    if (!fits || (this.hash && !equal(this.hash, run.hashAt(this.seq)))) throw new Error("a page is off the chain");
+    for (const message of run.messagesSince(this.seq)) {
+      if (message.seq <= this.span.through) this.messages.push(message);
+    }
+    this.seq = run.through;
+    this.hash = run.hashAt(run.through);
+  }
+
+  get complete(): boolean {
+    return this.seq >= this.span.through;
+  }
+
+  page(): HistoryPage {
+    const { headId, more, completeUntilMs, expiredThrough } = this.span;
+    return {
+      channel: this.channel,
+      messages: this.messages,
+      more,
+      head: headId.length > 0 ? { seq: seqAt(view(headId), 0), id: formatId(headId) } : { seq: 0 },
+      completeUntil: Number(completeUntilMs),
+      expiredThrough: Number(expiredThrough),
+    };
+  }
+}
+
+/** One call of `history`. It starts over on another link if its own is lost. */
+class Request implements Reader {
+  readonly urgent = true;
+  readonly answer = new Deferred<HistoryPage[]>();
+  readonly backoff = new Backoff(2000);
+  state: "waiting" | "reading" | "done" = "waiting";
+  deadline = performance.now() + PATIENCE_MS;
+  error?: ShardlineError;
+  private gatherings?: Gathering[];
+
+  constructor(
+    readonly queries: Query[],
+    private readonly reads: Reads,
+  ) {}
+
+  spans(spans: Span[]): void {
+    const problems = spans.flatMap(({ problem }) => (problem ? [fromProblem(problem)] : []));
+    const problem = problems.find(({ transient }) => !transient) ?? problems[0];
+    if (problem) this.reads.cancel(this, problem);
+    else this.gatherings = spans.map((span, i) => new Gathering(this.queries[i]?.channel ?? "", span));
+  }
+
+  page(query: number, run: Run): undefined {
+    this.gatherings?.[query]?.add(run);
+    this.deadline = performance.now() + PATIENCE_MS;
+  }
+
+  end(error?: ShardlineError): void {
+    const { gatherings } = this;
+    this.gatherings = undefined;
+    if (this.state === "done") return;
+    if (!error && gatherings?.every(({ complete }) => complete)) {
+      this.state = "done";
+      this.answer.resolve(gatherings.map((gathering) => gathering.page()));
+      return;
+    }
+    this.state = "waiting";
+    this.error = error ?? new ShardlineError("unavailable", "the answer was cut short");
+    this.backoff.fail(performance.now(), this.error.retryAfterMs);
+    if (!this.error.transient || this.backoff.notBefore > this.deadline) this.fail(this.error);
+  }
+
+  fail(error: ShardlineError): void {
+    this.state = "done";
+    this.reads.cancel(this, error);
+    this.answer.reject(error);
+  }
+}
+
+/** The history requests that have no answer yet. */
+export class History {
+  private requests: Request[] = [];
+
+  constructor(private readonly reads: Reads) {}
+
+  async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
+    checkCount("the number of channels", channels.length, MAX_CHANNELS);
+    const queries = channels.map((channel) => toQuery(channel, options));
+    if (queries.length === 0) return [];
+    const request = new Request(queries, this.reads);
+    this.requests.push(request);
+    return request.answer.promise;
+  }
+
+  tick(now: number, link: Link | undefined, linkError: Error | undefined): void {
+    for (const request of this.requests) {
+      if (request.state !== "done" && now > request.deadline) {
+        const cause = (linkError ?? request.error)?.message ?? "the bridge gave no answer";
+        request.fail(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));
+      }
+      if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
+        request.state = "reading";
+        this.reads.start(link, request);
+      }
+    }
+    this.requests = this.requests.filter(({ state }) => state !== "done");
+  }
+
+  failAll(error: ShardlineError): void {
+    for (const request of this.requests) request.fail(error);
+  }
+}

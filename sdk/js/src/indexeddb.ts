@@ -1,0 +1,69 @@
+import { type IDBPDatabase, openDB } from "idb";
+import { Deferred } from "./deferred.js";
+import { ShardlineError } from "./errors.js";
+import type { Change, Entry, KeyRange, Storage } from "./storage.js";
+
+const STORE = "entries";
+/** A page that is being reloaded lets go of its lock within this time. */
+const LOCK_WAIT_MS = 2000;
+
+const bounds = ({ from, to }: KeyRange) => IDBKeyRange.bound(from, to, false, true);
+
+/** Resolves to the function that releases the lock. */
+function lock(name: string): Promise<() => void> {
+  return new Promise((resolve, reject) => {
+    const released = new Deferred<void>();
+    navigator.locks
+      .request(`shardline ${name}`, { signal: AbortSignal.timeout(LOCK_WAIT_MS) }, () => {
+        resolve(released.resolve);
+        return released.promise;
+      })
+      .catch(() => reject(new ShardlineError("locked", `the database ${JSON.stringify(name)} is open in another tab`)));
+  });
+}
+
+/** Storage for browsers. One tab at a time can have a database open. */
+export class IndexedDbStorage implements Storage {
+  private constructor(
+    private readonly db: IDBPDatabase,
+    private readonly unlock: () => void,
+  ) {}
+
+  static async open(name: string): Promise<IndexedDbStorage> {
+    const unlock = await lock(name);
+    try {
+      return new IndexedDbStorage(await openDB(name, 1, { upgrade: (db) => db.createObjectStore(STORE) }), unlock);
+    } catch (error) {
+      unlock();
+      throw error;
+    }
+  }
+
+  get(key: string): Promise<Uint8Array | undefined> {
+    return this.db.get(STORE, key);
+  }
+
+  async last(range: KeyRange, limit: number): Promise<Entry[]> {
+    const entries: Entry[] = [];
+    let cursor = await this.db.transaction(STORE).store.openCursor(bounds(range), "prev");
+    for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
+      entries.push([cursor.key as string, cursor.value]);
+    }
+    return entries.reverse();
+  }
+
+  async write(changes: readonly Change[], sync: boolean): Promise<void> {
+    const { store, done } = this.db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+    const requests = changes.map((change) =>
+      "put" in change
+        ? store.put(change.value, change.put)
+        : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+    );
+    await Promise.all([done, ...requests]);
+  }
+
+  async close(): Promise<void> {
+    this.db.close();
+    this.unlock();
+  }
+}

@@ -1,0 +1,24 @@
+import { utf8 } from "./bytes.js";
+import { ShardlineError } from "./errors.js";
+
+export const PROTOCOL_VERSION = 1;
+export const MAX_NAME_BYTES = 128;
+export const MAX_PAYLOAD_BYTES = 128 << 10;
+export const MAX_FRAME_BYTES = 2 << 20;
+export const MAX_CHANNELS = 2000;
+export const SALT_BYTES = 16;
+
+/** Checks a channel name or a send key; `what` says which. */
+export function checkName(what: string, name: string): void {
+  const size = utf8(name).length;
+  if (size === 0 || size > MAX_NAME_BYTES) {
+    throw new ShardlineError("invalid", `the ${what} has ${size} bytes, and needs 1 to ${MAX_NAME_BYTES}`);
+  }
+  if (!name.isWellFormed()) throw new ShardlineError("invalid", `the ${what} holds half a surrogate pair`);
+}
+
+export function checkCount(what: string, count: number, max = Number.MAX_SAFE_INTEGER): void {
+  if (!Number.isInteger(count) || count < 0 || count > max) {
+    throw new ShardlineError("invalid", `${what} is ${count}, and must be a whole number from 0 to ${max}`);
+  }
+}

@@ -1,0 +1,115 @@
+import { type Bytes, equal } from "./bytes.js";
+import { asError, ShardlineError } from "./errors.js";
+import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "./frames.js";
+import type { Identity, PublicKey } from "./identity.js";
+import { proofStatement } from "./statements.js";
+
+/** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
+const MAX_UNREAD_BYTES = 32 << 20;
+
+/** What the client needs of a WebSocket. The browser's and that of the `ws` package both fit. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  addEventListener(type: "close" | "error", listener: () => void): void;
+  send(data: Bytes): void;
+  close(): void;
+}
+
+export type SocketClass = new (url: string) => Socket;
+
+/** Where to dial. An address from the options has no known key, and serves only to fetch the map. */
+export interface Target {
+  readonly name: string;
+  readonly url: string;
+  readonly key?: PublicKey;
+}
+
+export interface LinkOwner {
+  /** The key is proved, and Hello may be sent. */
+  opened(link: Link): Promise<void>;
+  /** The next frame waits until this one is handled. An error closes the link. */
+  received(link: Link, frame: Incoming): Promise<void>;
+  closed(link: Link, reason: Error): void;
+}
+
+/** One WebSocket to a bridge. */
+export class Link {
+  readonly dialledAt = performance.now();
+  heardAt = this.dialledAt;
+  pingedAt = this.dialledAt;
+  /** The least round trip seen. */
+  rttMs = 0;
+  welcomed = false;
+  closed = false;
+
+  private readonly socket: Socket;
+  private handling = Promise.resolve();
+  private unreadBytes = 0;
+  private proved = false;
+
+  constructor(
+    WebSocket: SocketClass,
+    readonly target: Target,
+    private readonly identity: Identity,
+    private readonly owner: LinkOwner,
+  ) {
+    this.socket = new WebSocket(target.url);
+    this.socket.binaryType = "arraybuffer";
+    this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
+    // A goodbye that came just before the end is still handled first.
+    const end = () => this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}`)));
+    this.socket.addEventListener("close", end);
+    this.socket.addEventListener("error", end);
+  }
+
+  send(frame: Outgoing): void {
+    if (!this.closed) this.socket.send(encodeFrame(frame));
+  }
+
+  ping(): void {
+    this.pingedAt = performance.now();
+    this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)) } });
+  }
+
+  close(reason: Error): void {
+    if (this.closed) return;
+    this.closed = true;
+    this.socket.close();
+    this.owner.closed(this, reason);
+  }
+
+  private enqueue(step: () => void | Promise<void>): void {
+    this.handling = this.handling.then(step).catch((thrown) => this.close(asError(thrown)));
+  }
+
+  private arrive(message: Uint8Array): void {
+    const arrivedAt = performance.now();
+    this.heardAt = arrivedAt;
+    this.unreadBytes += message.length;
+    if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
+    this.enqueue(async () => {
+      for (const frame of decodeFrames(message)) {
+        if (!this.closed) await this.handle(frame, arrivedAt);
+      }
+      this.unreadBytes -= message.length;
+    });
+  }
+
+  private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
+    if (frame.case === "beat" && frame.value.echo > 0n) {
+      this.rttMs = Math.min(this.rttMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
+    }
+    if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
+    const { bridge, nonce } = frame.value;
+    if (this.target.key && !equal(bridge, this.target.key.bytes)) {
+      throw new ShardlineError("unavailable", `${this.target.url} is not the bridge that the map names`);
+    }
+    // Connecting and upgrading took two round trips at least.
+    this.rttMs = (arrivedAt - this.dialledAt) / 2;
+    this.proved = true;
+    const signature = await this.identity.sign(proofStatement(bridge, nonce));
+    this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature } });
+    await this.owner.opened(this);
+  }
+}

@@ -1,0 +1,91 @@
+import { jwtVerify } from "jose";
+import { bigEndian, utf8, view } from "./bytes.js";
+import { Run } from "./chain.js";
+import { ShardlineError } from "./errors.js";
+import type { Run as RunFrame } from "./gen/wire_pb.js";
+import { PublicKey } from "./identity.js";
+import { sha256 } from "./sha256.js";
+import { sealStatement } from "./statements.js";
+
+const FORMAT = 1;
+
+interface MapClaim {
+  format: number;
+  version: number;
+  bridges: { name: string; key: string; web?: string }[];
+  shards: { seats: string[]; epoch: number }[];
+}
+
+/** A bridge that a browser can reach. */
+export interface Seat {
+  readonly name: string;
+  readonly key: PublicKey;
+  readonly url: string;
+}
+
+/** One version of the signed document that lays a network out. */
+export class NetworkMap {
+  readonly version: number;
+  private readonly signers = new Map<number, PublicKey>();
+  private readonly reachable = new Map<string, Seat>();
+
+  private constructor(
+    readonly network: PublicKey,
+    readonly signed: string,
+    private readonly claim: MapClaim,
+  ) {
+    this.version = claim.version;
+    for (const { name, key: text, web } of claim.bridges) {
+      const key = new PublicKey(text);
+      this.signers.set(view(key.bytes).getUint32(0), key);
+      if (web) this.reachable.set(name, { name, key, url: web });
+    }
+  }
+
+  static async parse(signed: string, network: PublicKey): Promise<NetworkMap> {
+    const { payload } = await jwtVerify<{ map?: MapClaim }>(signed, await network.cryptoKey(), {
+      algorithms: ["EdDSA"],
+    }).catch(() => {
+      throw new ShardlineError("incompatible", `the map is not signed by network ${network.text}`);
+    });
+    if (payload.map?.format !== FORMAT) {
+      throw new ShardlineError("incompatible", `the map is not of format ${FORMAT}, which this release reads`);
+    }
+    return new NetworkMap(network, signed, payload.map);
+  }
+
+  /** The shard that orders and stores a channel. */
+  home(channel: string): number {
+    return Math.floor((view(sha256(utf8(channel))).getUint32(0) * this.claim.shards.length) / 2 ** 32);
+  }
+
+  epochOf(channel: string): number {
+    return this.claim.shards[this.home(channel)]?.epoch ?? 0;
+  }
+
+  seats(shard: number): Seat[] {
+    return this.claim.shards[shard]?.seats.flatMap((name) => this.reachable.get(name) ?? []) ?? [];
+  }
+
+  /** Every shard in the order that a peer tries them: its channels' homes, then its rendezvous order. */
+  placement(peer: PublicKey, channels: readonly string[]): number[] {
+    const rendezvous = this.claim.shards
+      .map((_, shard) => {
+        const rank = BigInt.asUintN(63, view(sha256(peer.bytes, bigEndian(shard, 4))).getBigUint64(0));
+        return { shard, rank };
+      })
+      .sort((a, b) => Number(a.rank - b.rank));
+    return [...new Set([...channels.map((channel) => this.home(channel)), ...rendezvous.map(({ shard }) => shard)])];
+  }
+
+  /** Hashes a run and checks its seal. Nothing reaches the application but through here. */
+  async check(frame: RunFrame): Promise<Run> {
+    const run = new Run(frame.channel, Number(frame.after), frame.previous, frame.records);
+    const { seal } = frame;
+    const signer = seal && this.signers.get(seal.signer);
+    if (!signer || !(await signer.verify(sealStatement(this.network, seal.epoch, run), seal.signature))) {
+      throw new Error(`a run of ${JSON.stringify(run.channel)} is not sealed by a bridge of the network`);
+    }
+    return run;
+  }
+}

@@ -1,0 +1,45 @@
+import { ShardlineError } from "./errors.js";
+import { PublicKey } from "./identity.js";
+import { checkCount } from "./limits.js";
+import type { SocketClass } from "./link.js";
+import { MemoryStorage, type Storage } from "./storage.js";
+
+export interface Options {
+  /** The network's public key. */
+  network: string;
+  /** The ws:// or wss:// URLs of one or more bridges, from which to fetch the map. */
+  bridges: readonly string[];
+  /** Gets a grant for this device's identity key. It is called again halfway through each grant's life. */
+  grant: (identity: string) => string | Promise<string>;
+  /** Holds the identity, the outbox and the cursors. The client closes it. By default nothing outlasts the client. */
+  storage?: Storage;
+  /** How many of each subscribed channel's newest messages the storage keeps: 1,000 by default, or Infinity. */
+  keep?: number;
+  /** The user's channels, smallest first. They decide which shard a new device joins. */
+  channels?: readonly string[];
+  /** Needed on Node 20, which has none of its own: pass that of the `ws` package. */
+  WebSocket?: SocketClass;
+}
+
+/** "stale": the link is up, but the bridge is silent or has no news of some channel's home. */
+export type State = "connecting" | "connected" | "stale" | "offline" | "closed";
+
+export interface Status {
+  readonly state: State;
+  readonly user?: string;
+  readonly shard?: number;
+  readonly bridge?: string;
+  readonly standby?: string;
+  /** While connecting: why the last try failed. */
+  readonly error?: Error;
+}
+
+export type Settings = Required<Omit<Options, "network">> & { network: PublicKey };
+
+export function settle(options: Options): Settings {
+  const { keep = 1000, channels = [], storage = new MemoryStorage(), WebSocket = globalThis.WebSocket } = options;
+  if (keep !== Infinity) checkCount("keep", keep);
+  if (!WebSocket) throw new ShardlineError("invalid", 'there is no WebSocket here: pass that of the "ws" package');
+  if (!crypto.subtle) throw new ShardlineError("invalid", "WebCrypto needs a page from https:// or localhost");
+  return { ...options, network: new PublicKey(options.network), keep, channels, storage, WebSocket };
+}

@@ -1,0 +1,217 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { base64url } from "jose";
+import { equal, randomBytes, utf8, view } from "./bytes.js";
+import { Deferred } from "./deferred.js";
+import { closedError, ShardlineError } from "./errors.js";
+import { exactText } from "./frames.js";
+import { type Ack, SendSchema } from "./gen/wire_pb.js";
+import { epochAt, formatId, seqAt } from "./id.js";
+import type { Identity, PublicKey } from "./identity.js";
+import { checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
+import { type Behind, type Decisions, type Moment, Pipeline } from "./pipeline.js";
+import { type Draft, sendStatement } from "./statements.js";
+import { sortable, under } from "./storage.js";
+import type { Uplink } from "./uplink.js";
+import type { Writer } from "./writer.js";
+
+const PREFIX = "outbox/";
+const MAX_POSTS = 10_000;
+const MAX_BYTES = 64 << 20;
+
+/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
+export interface Receipt {
+  readonly id: string;
+  readonly seq: number;
+  readonly epoch: number;
+  readonly savedBy: readonly string[];
+}
+
+/** "queued" until the first attempt; "waiting" after a refusal, until the bridge's hint has passed. */
+export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
+
+export interface Post {
+  readonly channel: string;
+  /** The send key, which the saved message also carries. */
+  readonly key: string;
+  readonly payload: Uint8Array;
+  readonly state: PostState;
+  /** Why it waits or has failed. */
+  readonly error?: ShardlineError;
+  /** Set if it failed after an attempt whose answer was lost, so that it may be in the channel even so. */
+  readonly maybeSaved: boolean;
+  /** Rejects if the post fails, or if the client closes first. */
+  readonly saved: Promise<Receipt>;
+}
+
+class Entry implements Post, Draft {
+  readonly outcome = new Deferred<Receipt>();
+  readonly saved = this.outcome.promise;
+  readonly channel: string;
+  readonly key: string;
+  readonly salt: Uint8Array;
+  readonly payload: Uint8Array;
+  state: PostState = "queued";
+  error?: ShardlineError;
+  maybeSaved = false;
+  signature?: Uint8Array;
+  /** Resolves when the entry is on disk and in its pipeline. */
+  admitted = Promise.resolve();
+
+  constructor(
+    readonly storedAs: string,
+    draft: Draft,
+  ) {
+    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload } = draft);
+  }
+}
+
+const nameOf = ({ channel, key }: Pick<Draft, "channel" | "key">) => JSON.stringify([channel, key]);
+
+/** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
+export class Outbox implements Decisions<Entry> {
+  private readonly entries = new Map<string, Entry>();
+  private readonly pipelines = new Map<string, Pipeline<Entry>>();
+  private readonly attempts = new Map<bigint, Pipeline<Entry> | undefined>();
+  private admitting: Promise<unknown> = Promise.resolve();
+  private lastAttempt = 0n;
+  private lastNumber = 0;
+  private bytes = 0;
+
+  constructor(
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "networkMs">,
+    private readonly writer: Writer,
+    private readonly signer: { identity: Identity; network: PublicKey },
+    private readonly changed: (post: Post) => void,
+  ) {}
+
+  get posts(): Post[] {
+    return [...this.entries.values()];
+  }
+
+  async restore(): Promise<void> {
+    for (const [storedAs, stored] of await this.writer.storage.last(under(PREFIX), Infinity)) {
+      this.lastNumber = Number(storedAs.slice(PREFIX.length));
+      this.admit(
+        new Entry(
+          storedAs,
+          exactText(() => fromBinary(SendSchema, stored)),
+        ),
+        undefined,
+      );
+    }
+    await this.admitting;
+  }
+
+  async add(channel: string, content: Uint8Array | string, key = base64url.encode(randomBytes(16))): Promise<Post> {
+    const payload = typeof content === "string" ? utf8(content) : new Uint8Array(content);
+    checkName("channel name", channel);
+    checkName("send key", key);
+    if (payload.length > MAX_PAYLOAD_BYTES)
+      throw new ShardlineError("too_large", "the payload is over the limit of 128 KiB");
+    let entry = this.entries.get(nameOf({ channel, key }));
+    if (entry && !equal(entry.payload, payload))
+      throw new ShardlineError("key_reused", "the send key names another payload");
+    if (!entry) {
+      if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
+        throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
+      }
+      const draft = { channel, key, payload, salt: randomBytes(SALT_BYTES) };
+      entry = new Entry(PREFIX + sortable(++this.lastNumber), draft);
+      const value = toBinary(SendSchema, create(SendSchema, draft));
+      this.admit(entry, this.writer.write([{ put: entry.storedAs, value }], true));
+    }
+    await entry.admitted;
+    return entry;
+  }
+
+  tick(now: number): void {
+    if (!this.uplink.primary?.welcomed) return;
+    const moment = this.moment(now);
+    for (const [channel, pipeline] of this.pipelines) {
+      pipeline.tick(moment);
+      if (pipeline.empty) this.pipelines.delete(channel);
+    }
+  }
+
+  restart(): void {
+    for (const pipeline of this.pipelines.values()) pipeline.restart();
+  }
+
+  takeAck(ack: Ack): void {
+    this.attempts.get(ack.attempt)?.takeAck(ack, this.moment(performance.now()));
+  }
+
+  close(): void {
+    for (const entry of this.entries.values()) entry.outcome.reject(closedError());
+  }
+
+  attempt(entry: Entry, expiresMs: number, behind: Behind | undefined, viaStandby: boolean): bigint {
+    const { primary, standby } = this.uplink;
+    const { channel, key, salt, payload, signature } = entry;
+    const attempt = ++this.lastAttempt;
+    this.attempts.set(attempt, this.pipelines.get(channel));
+    const link = viaStandby && standby?.welcomed ? standby : primary;
+    link?.send({
+      case: "send",
+      value: { attempt, channel, key, salt, payload, signature, expiresMs: BigInt(expiresMs), behind },
+    });
+    if (entry.state !== "sending") this.update(entry, "sending");
+    return attempt;
+  }
+
+  forget(attempt: bigint): void {
+    this.attempts.delete(attempt);
+  }
+
+  saved(entry: Entry, { id, savedBy }: Ack): void {
+    this.remove(entry);
+    entry.outcome.resolve({ id: formatId(id), seq: seqAt(view(id), 0), epoch: epochAt(view(id), 0), savedBy });
+    this.update(entry, "saved");
+  }
+
+  waiting(entry: Entry, error: ShardlineError): void {
+    this.update(entry, "waiting", error);
+  }
+
+  failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
+    this.remove(entry);
+    entry.maybeSaved = maybeSaved;
+    entry.outcome.reject(error);
+    this.update(entry, "failed", error);
+  }
+
+  /** Signing and storing run side by side, and posts still enter their pipelines in call order. */
+  private admit(entry: Entry, written: Promise<void> | undefined): void {
+    const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
+    this.entries.set(nameOf(entry), entry);
+    this.bytes += entry.payload.length;
+    const earlier = this.admitting;
+    entry.admitted = earlier
+      .then(() => Promise.all([signed, written]))
+      .then(([signature]) => {
+        entry.signature = signature;
+        const pipeline = this.pipelines.get(entry.channel) ?? new Pipeline(this);
+        this.pipelines.set(entry.channel, pipeline);
+        pipeline.push(entry, !written);
+        this.changed(entry);
+      });
+    this.admitting = entry.admitted.catch(() => this.remove(entry));
+  }
+
+  private remove(entry: Entry): void {
+    this.entries.delete(nameOf(entry));
+    this.bytes -= entry.payload.length;
+    // If this write is lost the post is sent again, and its key gets the same answer.
+    void this.writer.write([{ remove: entry.storedAs }]);
+  }
+
+  private update(entry: Entry, state: PostState, error?: ShardlineError): void {
+    entry.state = state;
+    entry.error = error;
+    this.changed(entry);
+  }
+
+  private moment(now: number): Moment {
+    return { now, networkMs: this.uplink.networkMs(), rttMs: this.uplink.primary?.rttMs ?? 0 };
+  }
+}

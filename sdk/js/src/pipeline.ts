@@ -1,0 +1,179 @@
+import { Backoff } from "./backoff.js";
+import { fromProblem, type ShardlineError } from "./errors.js";
+import { type Ack, Code } from "./gen/wire_pb.js";
+import type { Draft } from "./statements.js";
+
+/** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
+export const ATTEMPT_LIFE_MS = 15_000;
+const HEDGE_MS = 300;
+const LONGEST_HEDGE_MS = 10_000;
+const MAX_FLIGHT = 64;
+const MAX_FLIGHT_BYTES = 256 << 10;
+/** A post's oldest unanswered attempts are forgotten beyond this many. */
+const MAX_OPEN_ATTEMPTS = 16;
+
+export interface Behind {
+  key: string;
+  salt: Uint8Array;
+  lapsesMs?: bigint;
+}
+
+export interface Moment {
+  now: number;
+  networkMs: number;
+  rttMs: number;
+}
+
+/** What a pipeline has decided. */
+export interface Decisions<T> {
+  /** Sends one attempt, and returns its number. */
+  attempt(post: T, expiresMs: number, behind: Behind | undefined, viaStandby: boolean): bigint;
+  forget(attempt: bigint): void;
+  saved(post: T, ack: Ack): void;
+  waiting(post: T, error: ShardlineError): void;
+  failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
+}
+
+interface Slot<T> {
+  readonly post: T;
+  /** Unanswered attempts, with the round of each. */
+  readonly open: Map<bigint, number>;
+  /** Some attempt that is no longer open may have been saved. */
+  uncertain: boolean;
+  expiresMs: number;
+  ack?: Ack;
+}
+
+/**
+ * One channel's unsettled posts. Each attempt names the post before it, so the home saves them in
+ * order whatever is lost or repeated, and any setback simply starts a new round from the oldest.
+ * It does no IO.
+ */
+export class Pipeline<T extends Draft> {
+  private readonly slots: Slot<T>[] = [];
+  private readonly backoff: Backoff;
+  private round = 0;
+  /** How many slots this round has attempted, and how many it may. */
+  private sent = 0;
+  private flight = MAX_FLIGHT;
+  private hedges = 0;
+  private progressAt = 0;
+  private viaStandby = false;
+  /** The home's group time less network time. */
+  private skewMs = 0;
+  /** A failed post of which an attempt may still be on its way. It must not land after its successors. */
+  private barrier?: Behind;
+
+  constructor(
+    private readonly out: Decisions<T>,
+    random?: () => number,
+  ) {
+    this.backoff = new Backoff(1000, random);
+  }
+
+  get empty(): boolean {
+    return this.slots.length === 0 && !this.barrier;
+  }
+
+  /** `restored`: an earlier run of the program may have sent it. */
+  push(post: T, restored: boolean): void {
+    this.slots.push({ post, open: new Map(), uncertain: restored, expiresMs: 0 });
+  }
+
+  /** The primary has changed. */
+  restart(): void {
+    this.viaStandby = false;
+    this.hedges = 0;
+    this.newRound(this.flight);
+  }
+
+  tick({ now, networkMs, rttMs }: Moment): void {
+    if (this.sent > 0 && now - this.progressAt > Math.min((HEDGE_MS + rttMs) * 2 ** this.hedges, LONGEST_HEDGE_MS)) {
+      this.hedges++;
+      this.viaStandby = !this.viaStandby;
+      this.newRound(1);
+    }
+    if (now < this.backoff.notBefore) return;
+    if (this.sent === 0) this.progressAt = now;
+    let bytes = this.slots.slice(0, this.sent).reduce((sum, { post }) => sum + post.payload.length, 0);
+    for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
+      if (this.sent >= this.flight || bytes >= MAX_FLIGHT_BYTES) break;
+      bytes += slot.post.payload.length;
+      if (!slot.ack) this.attempt(slot, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
+    }
+  }
+
+  takeAck(ack: Ack, { now, networkMs }: Moment): void {
+    const slot = this.slots.find(({ open }) => open.has(ack.attempt));
+    if (!slot) return;
+    const current = slot.open.get(ack.attempt) === this.round;
+    slot.open.delete(ack.attempt);
+    this.out.forget(ack.attempt);
+    if (!ack.problem) {
+      slot.ack = ack;
+      this.popSaved(now);
+      return;
+    }
+    const { code } = ack.problem;
+    const error = fromProblem(ack.problem);
+    const oldest = slot === this.slots[0];
+    slot.uncertain ||= code === Code.UNKNOWN;
+    if (code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - networkMs;
+    if (oldest && !error.transient) {
+      this.popFailed(slot, error, now);
+    } else if (!slot.ack && (current || (oldest && error.code === "overloaded"))) {
+      if (error.code === "overloaded") this.out.waiting(slot.post, error);
+      // A bridge that cannot reach the home may be alone in that.
+      if (code === Code.UNAVAILABLE || code === Code.DRAINING) this.viaStandby = !this.viaStandby;
+      this.backoff.fail(now, error.retryAfterMs);
+      this.newRound(1);
+    }
+  }
+
+  private attempt(slot: Slot<T>, expiresMs: number): void {
+    const before = this.slots[this.sent - 1]?.post;
+    const behind = before ? { key: before.key, salt: before.salt } : this.barrier;
+    slot.expiresMs = Math.max(slot.expiresMs, expiresMs);
+    slot.open.set(this.out.attempt(slot.post, expiresMs, behind, this.viaStandby), this.round);
+    for (const attempt of [...slot.open.keys()].slice(0, -MAX_OPEN_ATTEMPTS)) {
+      slot.open.delete(attempt);
+      slot.uncertain = true;
+      this.out.forget(attempt);
+    }
+  }
+
+  private newRound(flight: number): void {
+    this.round++;
+    this.sent = 0;
+    this.flight = flight;
+  }
+
+  private pop(): void {
+    for (const attempt of this.slots.shift()?.open.keys() ?? []) this.out.forget(attempt);
+    this.sent = Math.max(this.sent - 1, 0);
+  }
+
+  private popSaved(now: number): void {
+    for (let slot = this.slots[0]; slot?.ack; slot = this.slots[0]) {
+      this.pop();
+      this.barrier = undefined;
+      this.flight = Math.min(this.flight + 1, MAX_FLIGHT);
+      this.hedges = this.backoff.failures = 0;
+      this.progressAt = now;
+      this.out.saved(slot.post, slot.ack);
+    }
+  }
+
+  private popFailed(slot: Slot<T>, error: ShardlineError, now: number): void {
+    // A key that names another payload can never save this one.
+    const maybeSaved = error.code !== "key_reused" && (slot.uncertain || slot.open.size > 0);
+    if (maybeSaved) {
+      const { key, salt } = slot.post;
+      this.barrier = { key, salt, lapsesMs: BigInt(slot.expiresMs) };
+    }
+    this.pop();
+    this.newRound(1);
+    this.out.failed(slot.post, error, maybeSaved);
+    this.popSaved(now);
+  }
+}

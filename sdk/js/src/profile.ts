@@ -1,0 +1,52 @@
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { bigEndian, concat, equal, fromUtf8, randomBytes, utf8, view } from "./bytes.js";
+import { ShardlineError } from "./errors.js";
+import { type Ticket, TicketSchema } from "./gen/wire_pb.js";
+import { Identity, KEY_BYTES, type PublicKey } from "./identity.js";
+import { NetworkMap } from "./netmap.js";
+import type { Writer } from "./writer.js";
+
+/** What a device remembers of itself: its key, the map, and its shard with the pass back into it. */
+export class Profile {
+  map?: NetworkMap;
+  shard?: number;
+  private pass?: Ticket;
+
+  private constructor(
+    private readonly writer: Writer,
+    readonly identity: Identity,
+  ) {}
+
+  static async load(writer: Writer, network: PublicKey): Promise<Profile> {
+    const keys = ["seed", "network", "map", "pass"];
+    const [stored, owner, map, pass] = await Promise.all(keys.map((key) => writer.storage.get(key)));
+    // The owner is recorded with the first map, so that a mistyped key does not claim the storage.
+    if (owner && !equal(owner, network.bytes)) {
+      throw new ShardlineError("incompatible", `the storage belongs to another network than ${network.text}`);
+    }
+    const seed = stored ?? randomBytes(KEY_BYTES);
+    if (!stored) await writer.write([{ put: "seed", value: seed }], true);
+    const profile = new Profile(writer, await Identity.fromSeed(seed));
+    profile.map = map && (await NetworkMap.parse(fromUtf8(map), network));
+    profile.shard = pass && view(pass).getUint32(0);
+    profile.pass = pass && fromBinary(TicketSchema, pass.subarray(4));
+    return profile;
+  }
+
+  passFor(shard: number | undefined): Ticket | undefined {
+    return shard === this.shard ? this.pass : undefined;
+  }
+
+  saveMap(map: NetworkMap): void {
+    void this.writer.write([
+      { put: "map", value: utf8(map.signed) },
+      { put: "network", value: map.network.bytes },
+    ]);
+  }
+
+  savePass(shard: number | undefined, pass: Ticket): void {
+    this.shard = shard;
+    this.pass = pass;
+    void this.writer.write([{ put: "pass", value: concat(bigEndian(shard ?? 0, 4), toBinary(TicketSchema, pass)) }]);
+  }
+}

@@ -1,0 +1,124 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import type { Run } from "./chain.js";
+import { fromProblem, ShardlineError } from "./errors.js";
+import type { Page, QuerySchema, ReadEnd, Span, Spans } from "./gen/wire_pb.js";
+import type { Link } from "./link.js";
+import type { NetworkMap } from "./netmap.js";
+import { CreditWindow } from "./window.js";
+
+/** A bridge allows 32 on a link. Each kind gets its own share, so that neither starves the other. */
+const MAX_OF_EACH_KIND = 15;
+/** Enough for a screenful of many channels to come in one round trip. */
+const URGENT_WINDOW_BYTES = 4 << 20;
+const STALL_MS = 45_000;
+
+export type Query = MessageInitShape<typeof QuerySchema> & { channel: string };
+
+export interface Reader {
+  readonly queries: Query[];
+  /** Someone is waiting to see it, so catch-up yields the link. */
+  readonly urgent: boolean;
+  spans(spans: Span[]): void;
+  /** Credit returns when the promise resolves. */
+  page(query: number, run: Run): Promise<void> | undefined;
+  end(error?: ShardlineError): void;
+}
+
+interface Open {
+  reader: Reader;
+  link: Link;
+  window: CreditWindow;
+  /** Pages that the reader has not finished with. */
+  unconsumed: number;
+  activeAt: number;
+}
+
+/** The reads in progress on the primary link, and their credit. */
+export class Reads {
+  private readonly open = new Map<bigint, Open>();
+  private lastId = 0n;
+
+  get busy(): boolean {
+    return this.open.size > 0;
+  }
+
+  hasRoom(urgent: boolean): boolean {
+    return this.count(urgent) < MAX_OF_EACH_KIND;
+  }
+
+  start(link: Link, reader: Reader): void {
+    const id = ++this.lastId;
+    const window = new CreditWindow();
+    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now() });
+    const bytes = reader.urgent ? URGENT_WINDOW_BYTES : window.initial;
+    link.send({ case: "read", value: { id, queries: reader.queries, window: bytes } });
+  }
+
+  cancel(reader: Reader, error: ShardlineError): void {
+    for (const [id, read] of this.open) {
+      if (read.reader !== reader) continue;
+      read.link.send({ case: "readEnd", value: { id } });
+      this.finish(id, error);
+    }
+  }
+
+  cancelAll(reason: string): void {
+    for (const { reader } of [...this.open.values()]) this.cancel(reader, new ShardlineError("unavailable", reason));
+  }
+
+  tick(now: number): void {
+    const yielding = this.count(true) > 0;
+    for (const [id, read] of this.open) {
+      const { reader, link, window } = read;
+      if (read.unconsumed > 0 || (yielding && !reader.urgent)) read.activeAt = now;
+      if (now - read.activeAt > STALL_MS) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
+      else if (!yielding) this.credit(id, link, window.grant(now, link.rttMs));
+    }
+  }
+
+  takeSpans({ id, spans }: Spans): void {
+    const read = this.open.get(id);
+    if (!read) return;
+    if (spans.length !== read.reader.queries.length) throw new Error("the spans do not match the queries");
+    read.activeAt = performance.now();
+    read.reader.spans(spans);
+  }
+
+  async takePage({ id, query, run: frame }: Page, map: NetworkMap): Promise<void> {
+    const read = this.open.get(id);
+    if (!read) return;
+    if (!frame || frame.channel !== read.reader.queries[query]?.channel) throw new Error("a page fits no query");
+    const run = await map.check(frame);
+    if (!this.open.has(id)) return;
+    if (frame.seal?.epoch !== map.epochOf(run.channel)) {
+      return this.cancel(read.reader, new ShardlineError("unavailable", "a page is from another epoch"));
+    }
+    read.activeAt = performance.now();
+    read.unconsumed++;
+    void Promise.resolve(read.reader.page(query, run)).then(() => {
+      const now = performance.now();
+      read.unconsumed--;
+      if (read.reader.urgent) return this.credit(id, read.link, run.bytes.length);
+      read.window.consumed(run.bytes.length, now);
+      this.tick(now);
+    });
+  }
+
+  takeEnd({ id, problem }: ReadEnd): void {
+    this.finish(id, problem && fromProblem(problem));
+  }
+
+  private credit(id: bigint, link: Link, bytes: number): void {
+    if (bytes > 0 && this.open.has(id)) link.send({ case: "credit", value: { id, bytes } });
+  }
+
+  private finish(id: bigint, error?: ShardlineError): void {
+    const read = this.open.get(id);
+    this.open.delete(id);
+    read?.reader.end(error);
+  }
+
+  private count(urgent: boolean): number {
+    return [...this.open.values()].filter(({ reader }) => reader.urgent === urgent).length;
+  }
+}

@@ -1,0 +1,31 @@
+// What keys sign. Each statement begins with its own label, so that a signature serves one purpose.
+import { type Bytes, bigEndian, concat, utf8 } from "./bytes.js";
+import type { Run } from "./chain.js";
+import type { PublicKey } from "./identity.js";
+import { sha256 } from "./sha256.js";
+
+/** What a sender signs. It is the same in every attempt. */
+export interface Draft {
+  readonly channel: string;
+  readonly key: string;
+  readonly salt: Uint8Array;
+  readonly payload: Uint8Array;
+}
+
+function counted(name: string): Bytes {
+  const bytes = utf8(name);
+  return concat([bytes.length], bytes);
+}
+
+export function sealStatement(network: PublicKey, epoch: number, run: Run): Bytes {
+  const head = concat(bigEndian(epoch, 4), bigEndian(run.through, 8), run.hashAt(run.through));
+  return concat(utf8("shardline seal\0"), network.bytes, counted(run.channel), head);
+}
+
+export function sendStatement(network: PublicKey, { channel, key, salt, payload }: Draft): Bytes {
+  return concat(utf8("shardline send\0"), network.bytes, counted(channel), counted(key), sha256(salt, payload));
+}
+
+export function proofStatement(bridge: Uint8Array, nonce: Uint8Array): Bytes {
+  return concat(utf8("shardline link\0"), bridge, nonce);
+}

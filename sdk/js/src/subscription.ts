@@ -1,0 +1,127 @@
+import type { Archive, Place } from "./archive.js";
+import type { Message, Run } from "./chain.js";
+import { Deferred } from "./deferred.js";
+import { asError } from "./errors.js";
+import type { Sink, Start } from "./follower.js";
+import type { Cursor } from "./id.js";
+
+/** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
+const MAX_BACKLOG_BYTES = 12 << 20;
+const STUCK_MS = 1000;
+
+export type ChannelEvent =
+  /** The next messages, in order of `seq`, with no gap and no repeat. */
+  | { readonly kind: "messages"; readonly messages: readonly Message[] }
+  /** Everything that was saved before the last (re)connection has been delivered. */
+  | { readonly kind: "caught-up" }
+  /** An operator rolled the channel back. Forget what came after the cursor; delivery goes on from it. */
+  | { readonly kind: "reset"; readonly cursor: Cursor }
+  /** Retention removed the messages up to the cursor before this device had them. */
+  | { readonly kind: "expired"; readonly cursor: Cursor }
+  /** The last event: access was denied, or the handler or the storage failed. */
+  | { readonly kind: "ended"; readonly error: Error };
+
+/** Called for one event at a time. The cursor is stored once it has returned, and a slow one slows only its channel. */
+export type Handler = (event: ChannelEvent) => unknown;
+
+export interface SubscribeOptions {
+  /** Where to begin if the storage has no cursor for the channel. The default is "now". */
+  start?: Start;
+  /** Begin here, whatever the storage says: for an application that stores cursors with its own state. */
+  after?: Cursor;
+}
+
+export interface Subscription {
+  /** Resolves when the starting place is fixed: nothing that is saved later is missed. */
+  readonly ready: Promise<void>;
+  /** Stops delivery. The stored cursor stays. */
+  close(): void;
+}
+
+export interface DeliveryOwner {
+  head(): number;
+  /** Messages up to `seq` have been handled and stored. */
+  stored(seq: number): void;
+  ended(): void;
+}
+
+/** Hands one channel's events to the application in order, and stores the cursor behind each. */
+export class Delivery implements Sink, Subscription {
+  private readonly fixed = new Deferred<void>();
+  readonly ready = this.fixed.promise;
+  /** Resolves when everything so far has been handled and stored. */
+  settled = Promise.resolve();
+  private handled = Promise.resolve();
+  private backlogBytes = 0;
+  private movedAt = 0;
+  private open = true;
+
+  constructor(
+    private readonly channel: string,
+    private readonly handler: Handler,
+    private readonly archive: Archive,
+    private readonly owner: DeliveryOwner,
+  ) {}
+
+  get congested(): boolean {
+    const stuck = this.backlogBytes > 0 && performance.now() - this.movedAt > STUCK_MS;
+    return stuck || this.backlogBytes > MAX_BACKLOG_BYTES;
+  }
+
+  placed(place: Place, fresh: boolean): void {
+    if (fresh) this.enqueue(undefined, () => this.archive.jump(this.channel, place));
+    void this.settled.then(this.fixed.resolve);
+  }
+
+  messages(run: Run, messages: Message[], place: Place): void {
+    if (this.backlogBytes === 0) this.movedAt = performance.now();
+    this.backlogBytes += run.bytes.length;
+    const after = place.seq - messages.length;
+    this.enqueue({ kind: "messages", messages }, async () => {
+      await this.archive.append(run, after, place, this.owner.head());
+      this.backlogBytes -= run.bytes.length;
+      this.movedAt = performance.now();
+      this.owner.stored(place.seq);
+    });
+  }
+
+  jumped(kind: "reset" | "expired", place: Place): void {
+    this.enqueue({ kind, cursor: place }, () => this.archive.jump(this.channel, place));
+  }
+
+  caughtUp(): void {
+    this.enqueue({ kind: "caught-up" });
+  }
+
+  close(): void {
+    this.stop(new Error("the subscription was closed"));
+  }
+
+  fail(thrown: unknown): void {
+    const error = asError(thrown);
+    if (!this.open) return;
+    this.stop(error);
+    this.handled.then(() => this.handler({ kind: "ended", error })).catch(() => {});
+  }
+
+  private stop(error: Error): void {
+    if (!this.open) return;
+    this.open = false;
+    this.fixed.reject(error);
+    this.owner.ended();
+  }
+
+  /** The next event waits for the handler but not for the write, so that writes can share a transaction. */
+  private enqueue(event: ChannelEvent | undefined, store?: () => Promise<void>): void {
+    const fail = (thrown: unknown) => this.fail(thrown);
+    let written: Promise<void> | undefined;
+    this.handled = this.handled
+      .then(async () => {
+        if (!this.open) return;
+        if (event) await this.handler(event);
+        written = store?.().catch(fail);
+      })
+      .catch(fail);
+    this.settled = Promise.all([this.settled, this.handled.then(() => written)]).then(() => {});
+  }
+}

@@ -1,0 +1,256 @@
+import type { Archive } from "./archive.js";
+import { Backoff } from "./backoff.js";
+import type { Run } from "./chain.js";
+import { fromProblem, ShardlineError } from "./errors.js";
+import { Follower } from "./follower.js";
+import type { Joined, Run as RunFrame, Span } from "./gen/wire_pb.js";
+import { checkCount, checkName, MAX_CHANNELS } from "./limits.js";
+import type { Link } from "./link.js";
+import type { NetworkMap } from "./netmap.js";
+import type { Reader, Reads } from "./reads.js";
+import { Delivery, type Handler, type SubscribeOptions, type Subscription } from "./subscription.js";
+import type { Uplink } from "./uplink.js";
+
+/** Messages of the present catch-up, over all channels. It is over when the two are equal. */
+export interface Progress {
+  readonly done: number;
+  readonly total: number;
+}
+
+interface Channel {
+  readonly follower: Follower;
+  readonly delivery: Delivery;
+  readonly backoff: Backoff;
+  /** The stored cursor has been looked up. */
+  loaded: boolean;
+  joined: boolean;
+  /** The home's epoch when the channel was joined. */
+  epoch?: number;
+  /** The read that is serving the channel, and how far it goes. */
+  read?: { reader: Reader; through: number };
+  /** The read whose credit its last page holds. */
+  paged?: Reader;
+  progress?: { from: number; at: number; through: number };
+}
+
+/** Joins the subscribed channels on the primary link, and reads whatever its pushes leave out. */
+export class Subscriptions {
+  private readonly channels = new Map<string, Channel>();
+  private loading = 0;
+  /** The primary was the standby a moment ago, so its memory has the little that was missed. */
+  private promoted = false;
+
+  constructor(
+    private readonly uplink: Pick<Uplink, "primary" | "map">,
+    private readonly reads: Reads,
+    private readonly archive: Archive,
+    private readonly client: { wake(): void; progress(progress: Progress): void },
+  ) {}
+
+  add(name: string, handler: Handler, { start = "now", after }: SubscribeOptions): Subscription {
+    checkName("channel name", name);
+    checkCount("the number of subscriptions", this.channels.size + 1, MAX_CHANNELS);
+    if (typeof start === "object") checkCount("last", start.last);
+    if (after) checkCount("the cursor's seq", after.seq);
+    if (after) checkCount("the cursor's epoch", after.epoch, 2 ** 32 - 1);
+    if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
+    const delivery: Delivery = new Delivery(name, handler, this.archive, {
+      head: () => follower.head,
+      stored: (seq) => this.stored(channel, seq),
+      ended: () => this.remove(channel),
+    });
+    const follower = new Follower(name, undefined, start, delivery);
+    const channel: Channel = { follower, delivery, backoff: new Backoff(2000), loaded: false, joined: false };
+    this.channels.set(name, channel);
+    void this.load(channel, after);
+    return delivery;
+  }
+
+  followsHome(shard: number): boolean {
+    return [...this.channels.keys()].some((name) => this.uplink.map?.home(name) === shard);
+  }
+
+  attached(promoted: boolean): void {
+    this.promoted = promoted;
+    for (const channel of this.channels.values()) {
+      channel.joined = false;
+      channel.follower.doubt();
+      channel.backoff.reset();
+    }
+  }
+
+  mapChanged(map: NetworkMap): void {
+    for (const [name, channel] of this.channels) {
+      if (channel.epoch === undefined || channel.epoch === map.epochOf(name)) continue;
+      this.cancelReads(channel);
+      channel.follower.forget();
+      channel.joined = false;
+      channel.progress = undefined;
+    }
+  }
+
+  tick(now: number): void {
+    const { primary, map } = this.uplink;
+    // Channels that were added together wait for each other, to share one request.
+    if (!primary || !map || this.loading > 0) return;
+    const unjoined: Channel[] = [];
+    const behind: Channel[] = [];
+    for (const channel of this.channels.values()) {
+      // Its pages would use up the credit of the other channels in the read, so they go on without it.
+      if (channel.delivery.congested) this.cancelReads(channel);
+      if (!channel.loaded || now < channel.backoff.notBefore) continue;
+      if (!channel.joined) unjoined.push(channel);
+      if (!channel.read && channel.follower.needsRead) behind.push(channel);
+    }
+    if (unjoined.length > 0) this.join(primary, map, unjoined);
+    if (behind.length > 0 && this.reads.hasRoom(false)) this.read(primary, behind);
+  }
+
+  async takeRun(frame: RunFrame, map: NetworkMap): Promise<void> {
+    const channel = this.channels.get(frame.channel);
+    if (!channel?.joined) return;
+    const run = await map.check(frame);
+    if (channel.joined && frame.seal?.epoch === channel.epoch) channel.follower.takeLive(run);
+  }
+
+  takeJoined({ channel: name, problem }: Joined): void {
+    const channel = this.channels.get(name);
+    if (!channel || !problem) return;
+    channel.joined = false;
+    this.setBack(channel, fromProblem(problem));
+  }
+
+  /** Waits for the handlers that are running, so that their cursors are stored. */
+  async closeAll(): Promise<void> {
+    const deliveries = [...this.channels.values()].map(({ delivery }) => delivery);
+    for (const delivery of deliveries) delivery.close();
+    await Promise.all(deliveries.map(({ settled }) => settled));
+  }
+
+  private async load(channel: Channel, after: SubscribeOptions["after"]): Promise<void> {
+    const { follower, delivery } = channel;
+    this.loading++;
+    try {
+      follower.place = await this.archive.place(follower.channel);
+      if (after && (after.seq !== follower.place?.seq || after.epoch !== follower.place.epoch)) {
+        follower.place = { seq: after.seq, epoch: after.epoch };
+        await this.archive.jump(follower.channel, follower.place);
+      }
+      channel.loaded = true;
+    } catch (thrown) {
+      delivery.fail(thrown);
+    }
+    this.loading--;
+    this.client.wake();
+  }
+
+  private remove(channel: Channel): void {
+    const name = channel.follower.channel;
+    this.channels.delete(name);
+    if (channel.joined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
+    channel.joined = false;
+    this.cancelReads(channel);
+    if (channel.progress) this.reportProgress();
+  }
+
+  private cancelReads(channel: Channel): void {
+    const readers = [channel.read?.reader, channel.paged];
+    channel.paged = undefined;
+    for (const reader of readers) {
+      if (reader) this.reads.cancel(reader, new ShardlineError("unavailable", "the read was cancelled"));
+    }
+  }
+
+  private setBack(channel: Channel, error: ShardlineError): void {
+    if (error.transient) channel.backoff.fail(performance.now(), error.retryAfterMs);
+    else channel.delivery.fail(error);
+  }
+
+  private join(link: Link, map: NetworkMap, channels: Channel[]): void {
+    const wants = channels.map((channel) => {
+      const { follower } = channel;
+      channel.joined = true;
+      channel.epoch = map.epochOf(follower.channel);
+      const resume = this.promoted && follower.place?.hash && follower.head === follower.seq;
+      return { channel: follower.channel, eager: true, after: resume ? BigInt(follower.seq) : undefined };
+    });
+    link.send({ case: "join", value: { wants } });
+  }
+
+  private read(link: Link, channels: Channel[]): void {
+    const served = (i: number) => (channels[i]?.read?.reader === reader ? channels[i] : undefined);
+    const reader: Reader = {
+      urgent: false,
+      queries: channels.map(({ follower }) => follower.query()),
+      spans: (spans) => {
+        for (const [i, span] of spans.entries()) this.takeSpan(served(i), span);
+        if (channels.some(({ progress }) => progress)) this.reportProgress();
+      },
+      page: (i, run) => this.takePage(served(i), run),
+      end: (error = new ShardlineError("unavailable", "the read was cut short")) => {
+        for (const channel of channels.filter((_, i) => served(i))) {
+          channel.read = undefined;
+          this.setBack(channel, error);
+        }
+      },
+    };
+    for (const channel of channels) channel.read = { reader, through: Infinity };
+    this.reads.start(link, reader);
+  }
+
+  private takeSpan(channel: Channel | undefined, span: Span): void {
+    if (!channel?.read) return;
+    const { follower } = channel;
+    if (span.problem) {
+      channel.read = undefined;
+      this.setBack(channel, fromProblem(span.problem));
+      return;
+    }
+    channel.read.through = Number(span.through);
+    follower.takeSpan(span);
+    if (follower.catchUp) {
+      const { from, through } = follower.catchUp;
+      channel.progress = { from, at: Math.max(channel.progress?.at ?? from, from), through };
+    }
+    this.freeIfServed(channel);
+  }
+
+  private takePage(channel: Channel | undefined, run: Run): Promise<void> | undefined {
+    if (!channel) return undefined;
+    channel.paged = channel.read?.reader;
+    try {
+      channel.follower.takePage(run);
+    } catch (thrown) {
+      channel.delivery.fail(thrown);
+    }
+    this.freeIfServed(channel);
+    return channel.delivery.settled;
+  }
+
+  /** A club that has had its pages need not wait for the end of a read that it shares with the town square. */
+  private freeIfServed(channel: Channel): void {
+    if (!channel.read || channel.follower.seq < channel.read.through) return;
+    channel.read = undefined;
+    channel.backoff.reset();
+  }
+
+  private stored(channel: Channel, seq: number): void {
+    channel.follower.release();
+    const { progress } = channel;
+    if (progress && progress.at < progress.through) {
+      progress.at = Math.min(Math.max(seq, progress.at), progress.through);
+      this.reportProgress();
+    }
+    this.client.wake();
+  }
+
+  private reportProgress(): void {
+    let [done, total] = [0, 0];
+    for (const { progress } of this.channels.values()) {
+      done += progress ? progress.at - progress.from : 0;
+      total += progress ? progress.through - progress.from : 0;
+    }
+    if (done === total) for (const channel of this.channels.values()) channel.progress = undefined;
+    this.client.progress({ done, total });
+  }
+}

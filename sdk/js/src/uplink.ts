@@ -1,0 +1,235 @@
+import { Dialler } from "./dialler.js";
+import { asError, fromProblem, ShardlineError } from "./errors.js";
+import type { Incoming } from "./frames.js";
+import { type Beat, Code, type Problem, Role, type Welcome } from "./gen/wire_pb.js";
+import { Grants } from "./grants.js";
+import type { Identity } from "./identity.js";
+import { PROTOCOL_VERSION } from "./limits.js";
+import { Link, type LinkOwner } from "./link.js";
+import { NetworkMap } from "./netmap.js";
+import type { Settings, State } from "./options.js";
+import type { Profile } from "./profile.js";
+import { Watchdog } from "./watchdog.js";
+
+const PING_GAP_MS = 5000;
+/** How long a dial has before another is started beside it. */
+const DIAL_STAGGER_MS = 500;
+/** A link that lasted this long clears its bridge's backoff. */
+const SETTLED_MS = 5000;
+
+export interface UplinkUser {
+  /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
+  attached(promoted: boolean): void;
+  detached(): void;
+  mapChanged(map: NetworkMap): void;
+  received(frame: Incoming): Promise<void>;
+  followsHome(shard: number): boolean;
+  reading(): boolean;
+  /** Something happened that may let other work go on. */
+  wake(): void;
+}
+
+/** Keeps a primary and a standby link to two bridges of one shard. */
+export class Uplink implements LinkOwner {
+  primary?: Link;
+  standby?: Link;
+  map?: NetworkMap;
+  user?: string;
+  error?: Error;
+  readonly watchdog = new Watchdog();
+  readonly dialler: Dialler;
+
+  private readonly links = new Set<Link>();
+  private readonly grants: Grants;
+  private enabled = true;
+  private clockOffsetMs = 0;
+
+  constructor(
+    private readonly settings: Settings,
+    private readonly identity: Identity,
+    private readonly profile: Profile,
+    private readonly client: UplinkUser,
+  ) {
+    this.dialler = new Dialler(settings.bridges, identity.key, settings.channels, profile.shard);
+    this.grants = new Grants(
+      () => settings.grant(identity.key.text),
+      (token) => {
+        for (const link of [this.primary, this.standby]) link?.send({ case: "grant", value: token });
+      },
+    );
+    this.map = profile.map;
+    if (this.map) this.dialler.useMap(this.map);
+  }
+
+  networkMs(): number {
+    return Date.now() + this.clockOffsetMs;
+  }
+
+  state(now: number): State {
+    if (!this.enabled) return "offline";
+    if (!this.primary?.welcomed) return "connecting";
+    return this.watchdog.suspect(this.primary, now) ? "stale" : "connected";
+  }
+
+  setEnabled(enabled: boolean): void {
+    this.enabled = enabled;
+    if (enabled) this.dialler.forgetFailures();
+    else this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+  }
+
+  tick(now: number): void {
+    if (!this.enabled) return;
+    this.grants.tick(this.networkMs());
+    for (const link of this.links) {
+      if (this.watchdog.dead(link, now)) this.giveUp(link, now);
+    }
+    const { primary, standby } = this;
+    for (const link of [primary, standby]) {
+      if (link && now - link.pingedAt > PING_GAP_MS) link.ping();
+    }
+    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) standby.ping();
+    this.dial(now);
+  }
+
+  async opened(link: Link): Promise<void> {
+    const hello = {
+      version: PROTOCOL_VERSION,
+      network: this.settings.network.bytes,
+      mapVersion: BigInt(this.map?.version ?? 0),
+    };
+    if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
+    const grants = [await this.grants.token(this.networkMs())];
+    if (link.closed) return;
+    if (this.standby) return link.close(new Error("two other bridges answered first"));
+    const role = this.primary ? Role.STANDBY : Role.PRIMARY;
+    const { shard } = this.dialler;
+    link.send({ case: "hello", value: { ...hello, role, shard, grants, pass: this.profile.passFor(shard) } });
+    link.ping();
+    if (this.primary) this.standby = link;
+    else this.attach(link, false);
+    this.client.wake();
+  }
+
+  async received(link: Link, frame: Incoming): Promise<void> {
+    if (frame.case === "map") await this.takeMap(frame.value);
+    else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
+    else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
+    else if (this.grants.lapsed(this.networkMs() + link.rttMs)) {
+      // The bridge's denials would end posts and subscriptions that only need the next grant.
+      this.dropAll(this.grants.error ?? new ShardlineError("denied", "the grant has expired"));
+    } else if (frame.case === "beat") this.takeBeat(link, frame.value);
+    else if (link === this.primary || frame.case === "ack") await this.client.received(frame);
+    this.client.wake();
+  }
+
+  closed(link: Link, reason: Error): void {
+    const now = performance.now();
+    this.links.delete(link);
+    if (link.welcomed && now - link.dialledAt > SETTLED_MS) this.dialler.worked(link.target);
+    this.dialler.failed(link.target, now, reason instanceof ShardlineError ? reason.retryAfterMs : 0);
+    if (link === this.standby) this.standby = undefined;
+    if (link === this.primary) {
+      const { standby } = this;
+      this.primary = this.standby = undefined;
+      this.client.detached();
+      standby?.send({ case: "promote", value: {} });
+      if (standby) this.attach(standby, true);
+    }
+    if (!this.primary?.welcomed) this.noteError(reason);
+    this.client.wake();
+  }
+
+  /** A cause that needs a person's attention is not hidden by a later failure to connect. */
+  private noteError(reason: Error): void {
+    const transient = (error?: Error) => !error || (error instanceof ShardlineError && error.transient);
+    if (transient(this.error) || !transient(reason)) this.error = reason;
+  }
+
+  private dial(now: number): void {
+    if (this.standby) return;
+    const connected = this.primary?.welcomed ?? false;
+    const waiting = [...this.links].filter((link) => !link.welcomed);
+    if (waiting.some((link) => now - link.dialledAt < DIAL_STAGGER_MS)) return;
+    const target = this.dialler.next(
+      now,
+      [...this.links].map((link) => link.target),
+      connected,
+    );
+    if (!target) return;
+    try {
+      this.links.add(new Link(this.settings.WebSocket, target, this.identity, this));
+    } catch (thrown) {
+      // A browser refuses some URLs outright, such as ws:// from an https:// page.
+      this.dialler.failed(target, now, 0);
+      this.noteError(asError(thrown));
+    }
+  }
+
+  private attach(link: Link, promoted: boolean): void {
+    this.primary = link;
+    link.heardAt = performance.now();
+    this.watchdog.staleHomes = [];
+    this.client.attached(promoted);
+  }
+
+  private giveUp(link: Link, now: number): void {
+    if (link === this.primary) this.watchdog.gaveUp(now, this.client.reading());
+    link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
+  }
+
+  private dropAll(reason: Error): void {
+    // The primary goes last, so that nothing is promoted in its place.
+    for (const link of this.links) if (link !== this.primary) link.close(reason);
+    this.primary?.close(reason);
+  }
+
+  private async takeMap(signed: string): Promise<void> {
+    const map = await NetworkMap.parse(signed, this.settings.network);
+    if (map.version <= (this.map?.version ?? 0)) return;
+    this.map = map;
+    this.profile.saveMap(map);
+    this.dialler.useMap(map);
+    const retired = new ShardlineError("unavailable", "the bridge has no seat in the new map");
+    for (const link of this.links) {
+      if (link.target.key && !this.dialler.isSeated(link.target)) link.close(retired);
+    }
+    this.client.mapChanged(map);
+  }
+
+  private takeWelcome(link: Link, welcome: Welcome): void {
+    this.clockOffsetMs = Number(welcome.timeMs) - Date.now();
+    if (!link.target.key) {
+      const seatless = this.dialler.shard === undefined;
+      const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
+      link.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
+      return;
+    }
+    link.welcomed = true;
+    this.user = welcome.user;
+    this.error = undefined;
+    if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
+  }
+
+  private takeGoodbye(link: Link, problem: Problem): void {
+    const now = performance.now();
+    const error = fromProblem(problem);
+    if (problem.code === Code.DENIED) this.grants.discard();
+    if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
+    if (problem.code === Code.SHARD_FULL && link === this.primary) {
+      this.dialler.shardFull(now, problem.retryMs);
+      this.dropAll(new ShardlineError("overloaded", problem.detail));
+    }
+    link.close(error);
+  }
+
+  private takeBeat(link: Link, beat: Beat): void {
+    const now = performance.now();
+    const { primary, watchdog } = this;
+    if (link === primary) {
+      this.clockOffsetMs = Number(beat.timeMs) - Date.now();
+      watchdog.staleHomes = beat.stale.filter((home) => this.client.followsHome(home));
+    } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, beat.stale, now)) {
+      this.giveUp(primary, now);
+    }
+  }
+}

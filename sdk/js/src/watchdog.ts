@@ -1,0 +1,54 @@
+import type { Link } from "./link.js";
+
+const SILENCE_MS = 1300;
+const LONGEST_SILENCE_MS = 30_000;
+const GIVE_UP_MS = 10_000;
+const PROBE_GAP_MS = 500;
+/** One election must not send everyone back and forth between two bridges. */
+const STALE_SWITCH_GAP_MS = 5000;
+
+/** Judges the primary link against the standby. It does no IO. */
+export class Watchdog {
+  /** Homes of this client's channels of which the primary has had no news. */
+  staleHomes: number[] = [];
+  private patienceMs = SILENCE_MS;
+  private switchedAt = -Infinity;
+
+  silent(primary: Link, now: number): boolean {
+    return now - primary.heardAt > this.patienceMs + primary.rttMs;
+  }
+
+  suspect(primary: Link, now: number): boolean {
+    return this.silent(primary, now) || this.staleHomes.length > 0;
+  }
+
+  /** Whether to close a link that no standby has replaced. */
+  dead(link: Link, now: number): boolean {
+    return now - link.heardAt > GIVE_UP_MS + this.patienceMs;
+  }
+
+  shouldProbe(primary: Link, standby: Link, now: number): boolean {
+    return this.suspect(primary, now) && now - standby.pingedAt > PROBE_GAP_MS + standby.rttMs;
+  }
+
+  /** The standby has answered a probe, with its own stale homes. */
+  shouldSwitch(primary: Link, standbyStale: number[], now: number): boolean {
+    if (this.silent(primary, now)) return true;
+    const fresher = this.staleHomes.length > 0 && !this.staleHomes.some((home) => standbyStale.includes(home));
+    return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
+  }
+
+  /**
+   * On a slow link one page can take longer than the usual patience, and a WebSocket shows nothing
+   * of a message until it is whole. So giving up during a read doubles the patience.
+   */
+  gaveUp(now: number, reading: boolean): void {
+    this.switchedAt = now;
+    if (reading) this.patienceMs = Math.min(this.patienceMs * 2, LONGEST_SILENCE_MS);
+  }
+
+  /** A read has finished and none is left. */
+  readsDone(): void {
+    this.patienceMs = SILENCE_MS;
+  }
+}
