@@ -49,6 +49,18 @@ func newLink(stream io.ReadWriter, socket *socket) *Link {
 	return &Link{stream: stream, socket: socket, limit: DefaultQueueBytes}
 }
 
+// Pipe returns the two ends of a link in memory, by which a node asks itself as it would another.
+func Pipe(self identity.Key) (near, far *Link) {
+	end := func(conn net.Conn) *Link {
+		socket := newSocket(conn)
+		l := newLink(socket, socket)
+		l.Remote = self
+		return l
+	}
+	a, b := net.Pipe()
+	return end(a), end(b)
+}
+
 // SetQueueLimit replaces DefaultQueueBytes for this link.
 func (l *Link) SetQueueLimit(bytes int) {
 	l.mu.Lock()

@@ -18,6 +18,9 @@ import (
 // HandshakeTime bounds a dial, a handshake, and the wait for a link's first frame.
 const HandshakeTime = 10 * time.Second
 
+// connectTime is short because a new attempt finds a healed path sooner than TCP's own retries.
+const connectTime = 2 * time.Second
+
 // DialFunc opens a TCP connection to a host and port.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
@@ -56,7 +59,9 @@ func NewEndpoint(key ed25519.PrivateKey, dial DialFunc) (*Endpoint, error) {
 func (e *Endpoint) Dial(ctx context.Context, address string, want identity.Key) (*Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
 	defer cancel()
-	conn, err := e.dial(ctx, address)
+	connecting, connected := context.WithTimeout(ctx, connectTime)
+	conn, err := e.dial(connecting, address)
+	connected()
 	if err != nil {
 		return nil, err
 	}

@@ -20,10 +20,6 @@ const (
 	MaxReads = 32
 )
 
-// LinkID is a driver's name for one connection, by which a core addresses it. It is never
-// reused, and zero means no link.
-type LinkID uint64
-
 // Problemf builds a Problem without a retry hint.
 func Problemf(code Code, format string, args ...any) *Problem {
 	return &Problem{Code: code, Detail: fmt.Sprintf(format, args...)}

@@ -1,0 +1,110 @@
+package shardline
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// maxCatchUps is more than one so that a small hole need not wait for a large download.
+const maxCatchUps = 4
+
+// fetched is one result of a catch-up: a lane's span, run or end, or without a lane the end of all.
+type fetched struct {
+	lane *lane
+	span *wire.Span
+	run  chain.Run
+	// batch and err are set at the end of all.
+	batch []*lane
+	err   error
+}
+
+// startCatchUp fetches, in one request, all the lanes that the live windows cannot serve.
+func (s *Subscription) startCatchUp() {
+	if len(s.wanting) == 0 || s.catchUps == maxCatchUps {
+		return
+	}
+	batch := s.wanting
+	s.wanting, s.catchUps = nil, s.catchUps+1
+	var request peer.Download
+	for _, l := range batch {
+		request.Queries = append(request.Queries, &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()})
+	}
+	unfinished := slices.Clone(batch)
+	request.Span = func(i int, span *wire.Span) error { return s.hand(fetched{lane: batch[i], span: span}) }
+	request.Run = func(i int, run chain.Run) error {
+		if batch[i].removed.Load() {
+			return errLoopEnded
+		}
+		return s.hand(fetched{lane: batch[i], run: run})
+	}
+	request.Done = func(i int) error {
+		unfinished[i] = nil
+		return s.hand(fetched{lane: batch[i]})
+	}
+	go func() {
+		err := s.peer.node.Fetch(s.ctx, request)
+		_ = s.hand(fetched{batch: slices.DeleteFunc(unfinished, func(l *lane) bool { return l == nil }), err: err})
+	}()
+}
+
+func (s *Subscription) hand(result fetched) error {
+	select {
+	case s.fetched <- result:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	case <-s.peer.node.Done():
+		return ErrClosed
+	}
+}
+
+func (s *Subscription) absorb(result fetched) {
+	l := result.lane
+	switch {
+	case l == nil:
+		// A download that was stopped leaves its lanes to the next, from their cursors.
+		problem, _ := errors.AsType[*wire.Problem](result.err)
+		s.catchUps--
+		s.release(problem, result.batch...)
+	case result.span.GetProblem() != nil:
+		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
+	case result.span != nil:
+		s.announce(spanNotices(l, result.span)...)
+		l.epoch, l.target = result.span.Epoch, result.span.Through
+		s.expect(l, result.span.Through-min(result.span.After.GetSeq(), result.span.Through))
+		l.caughtUp = l.caughtUp && l.expected == 0
+	case result.run.Len() > 0:
+		l.expected -= uint64(result.run.Len())
+		s.progress.Done += uint64(result.run.Len())
+		s.ready = append(s.ready, step{notice{lane: l}, result.run})
+		s.announce(notice{Event: Event{Kind: EventProgress, Progress: s.progress}})
+	default:
+		s.release(nil, l)
+	}
+}
+
+// expect sets how many messages a lane still adds to the progress's total.
+func (s *Subscription) expect(l *lane, messages uint64) {
+	s.progress.Total += messages - l.expected
+	if l.expected = messages; s.progress.Done == s.progress.Total {
+		s.progress = Progress{}
+	}
+}
+
+// release hands lanes back to live delivery.
+func (s *Subscription) release(denied *wire.Problem, lanes ...*lane) {
+	s.peer.node.Locked(func(*peer.Live) {
+		for _, l := range lanes {
+			if l.fetching = false; denied != nil {
+				l.denied = denied
+			}
+			s.expect(l, 0)
+			s.mark(l)
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package shardline
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrInvalid marks a request that can never succeed as it stands.
+	ErrInvalid = errors.New("invalid request")
+	// ErrTooLarge marks a payload over MaxPayloadBytes.
+	ErrTooLarge = chain.ErrPayloadTooLarge
+	// ErrKeyReused marks a send key that already names another payload.
+	ErrKeyReused = errors.New("the send key already names another payload")
+	// ErrUnavailable marks a read that no bridge could answer in full. Try it again.
+	ErrUnavailable = peer.ErrUnavailable
+	// ErrClosed marks a use of a closed peer or subscription.
+	ErrClosed = peer.ErrClosed
+)
+
+// RefusedError says that the network is too busy for the request. A refused send saved nothing
+// and never will.
+type RefusedError struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("refused: %s; try again in %v", e.Reason, e.RetryAfter)
+}
+
+// UnknownError says that a send may or may not have been saved. Sending the same payload with
+// the same key settles it, and never saves it twice.
+type UnknownError struct {
+	Key        string
+	RetryAfter time.Duration
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("outcome unknown: send it again with key %q", e.Key)
+}
+
+// DeniedError says that no current grant allows the request.
+type DeniedError struct {
+	Reason string
+}
+
+func (e *DeniedError) Error() string { return "denied: " + e.Reason }
+
+func invalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
+
+// publicError gives a bridge's problem its public type.
+func publicError(err error) error {
+	problem, ok := err.(*wire.Problem) //nolint:errorlint // A wrapped problem is only an explanation.
+	if !ok {
+		return err
+	}
+	switch problem.Code {
+	case wire.Code_CODE_DENIED:
+		return &DeniedError{Reason: problem.Detail}
+	case wire.Code_CODE_KEY_REUSED:
+		return ErrKeyReused
+	case wire.Code_CODE_INVALID, wire.Code_CODE_INCOMPATIBLE:
+		return invalid(errors.New(problem.Detail))
+	}
+	return &RefusedError{Reason: problem.Detail, RetryAfter: max(problem.Retry(), time.Millisecond)}
+}
+
+func checkChannels(channels []string) error {
+	if len(channels) > MaxChannels {
+		return invalid(fmt.Errorf("%d channels are over the limit of %d", len(channels), MaxChannels))
+	}
+	for _, channel := range channels {
+		if err := chain.CheckChannel(channel); err != nil {
+			return invalid(err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package shardline
+
+import "github.com/shardline/shardline/internal/wire"
+
+// Position is where a subscription starts in a channel. The zero value is [Now].
+type Position struct {
+	cursor *Cursor
+	after  *ID
+	last   uint64
+}
+
+// Now starts after the channel's newest message.
+func Now() Position { return Position{} }
+
+// Start starts with the channel's first message.
+func Start() Position { return At(Cursor{}) }
+
+// At starts just after a cursor.
+func At(cursor Cursor) Position { return Position{cursor: &cursor} }
+
+// AfterID starts with the first message whose ID is greater. The ID may be another channel's.
+func AfterID(id ID) Position { return Position{after: &id} }
+
+// Last starts with the newest n messages.
+func Last(n int) Position { return Position{last: uint64(max(n, 0))} }
+
+func (p Position) query(channel string) *wire.Query {
+	switch {
+	case p.cursor != nil:
+		return &wire.Query{Channel: channel, After: p.cursor.frame()}
+	case p.after != nil:
+		return &wire.Query{Channel: channel, AfterId: p.after[:]}
+	}
+	return &wire.Query{Channel: channel, Newest: true, Limit: &p.last}
+}
+
+// EventKind says which fields of an [Event] are set.
+type EventKind string
+
+// The kinds of event. All but progress and status have a Channel, and a Cursor to store for it.
+const (
+	// EventMessage has the channel's next Message.
+	EventMessage EventKind = "message"
+	// EventCaughtUp says that the channel has reached the head that it had when it was added, or
+	// when the subscription last fell behind.
+	EventCaughtUp EventKind = "caught_up"
+	// EventProgress has the Progress of a catch-up.
+	EventProgress EventKind = "progress"
+	// EventReset says that an operator forced the channel's shard back, and that the messages
+	// after Cursor are no longer part of it. Their numbers will be used again.
+	EventReset EventKind = "reset"
+	// EventExpired says that retention removed the messages up to Cursor before they were read.
+	EventExpired EventKind = "expired"
+	// EventStatus has the peer's new State.
+	EventStatus EventKind = "status"
+	// EventDenied says that the channel has been removed, because no grant covers it any more.
+	EventDenied EventKind = "denied"
+)
+
+// Progress counts the messages of a catch-up, over all channels.
+type Progress struct {
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+}
+
+// Event is one step of a subscription.
+type Event struct {
+	Kind     EventKind
+	Channel  string
+	Message  Message
+	Cursor   Cursor
+	State    State
+	Progress Progress
+	// Err is a [*DeniedError], with EventDenied.
+	Err error
+}

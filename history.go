@@ -1,0 +1,168 @@
+package shardline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// readPatience is how long a read goes on without progress before it fails.
+const readPatience = 12 * time.Second
+
+var errLoopEnded = errors.New("the loop has ended")
+
+// Query is a range of one channel. Every bound is optional.
+type Query struct {
+	Channel string
+	// After and Before are exclusive. They need not be IDs of this channel.
+	After, Before ID
+	// Since is inclusive and Until exclusive.
+	Since, Until time.Time
+	// Limit is the most messages to return, or 0 for all.
+	Limit int
+	// Descending starts from the newest.
+	Descending bool
+}
+
+func (q Query) frame() *wire.Query {
+	frame := &wire.Query{Channel: q.Channel, Newest: q.Descending}
+	after, before, bounded := q.After, q.Before, !q.Before.IsZero()
+	if since := chain.FirstIDAt(q.Since); !q.Since.IsZero() && since.Compare(after) > 0 {
+		after = since
+	}
+	if until := chain.FirstIDAt(q.Until); !q.Until.IsZero() && (!bounded || until.Compare(before) < 0) {
+		before, bounded = until, true
+	}
+	if !after.IsZero() {
+		frame.AfterId = after[:]
+	}
+	if bounded {
+		frame.BeforeId = before[:]
+	}
+	if q.Limit > 0 {
+		frame.Limit = new(uint64(q.Limit))
+	}
+	return frame
+}
+
+// End describes a whole answer.
+type End struct {
+	// More is whether the limit left out some of the range.
+	More bool
+	// CompleteUntil is a time before which the channel will never gain a message.
+	CompleteUntil time.Time
+	// ExpiredThrough is the last seq that retention has removed from the range, or 0.
+	ExpiredThrough uint64
+}
+
+// History is the answer to a query.
+type History struct {
+	ctx   context.Context
+	node  *peer.Peer
+	query Query
+	end   End
+}
+
+// History reads a range. The answer holds every message of it that was acknowledged before the
+// loop over [History.Messages] began.
+func (p *Peer) History(ctx context.Context, query Query) *History {
+	return &History{ctx: ctx, node: p.node, query: query}
+}
+
+// End is valid once a loop over Messages has finished without an error.
+func (h *History) End() End { return h.end }
+
+// Messages yields the range in order, verified, with flat memory. It carries on through the loss
+// of a bridge. An error is yielded last, and means that the answer is cut short.
+func (h *History) Messages() iter.Seq2[Message, error] {
+	return func(yield func(Message, error) bool) {
+		if err := h.read(yield); err != nil && !errors.Is(err, errLoopEnded) {
+			yield(Message{}, publicError(err))
+		}
+	}
+}
+
+func (h *History) read(yield func(Message, error) bool) error {
+	if err := checkChannels([]string{h.query.Channel}); err != nil {
+		return err
+	}
+	if h.query.Limit < 0 {
+		return invalid(errors.New("the limit is negative"))
+	}
+	var first *wire.Span
+	return h.node.Fetch(h.ctx, peer.Download{
+		Queries: []*wire.Query{h.query.frame()}, Descending: h.query.Descending, Patience: readPatience,
+		Span: func(_ int, span *wire.Span) error {
+			switch {
+			case span.Problem != nil:
+				return span.Problem
+			case first == nil:
+				first = span
+				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC()}
+			case span.Epoch != first.Epoch:
+				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
+			case span.ExpiredThrough != 0 && !h.query.Descending:
+				return fmt.Errorf("%w: retention overtook the read", ErrUnavailable)
+			}
+			h.end.ExpiredThrough = max(h.end.ExpiredThrough, span.ExpiredThrough)
+			return nil
+		},
+		Run: func(_ int, run chain.Run) error {
+			for i := range uint64(run.Len()) {
+				seq := run.After() + 1 + i
+				if h.query.Descending {
+					seq = run.Through() - i
+				}
+				if !yield(messageOf(h.query.Channel, run.Record(seq)), nil) {
+					return errLoopEnded
+				}
+			}
+			return nil
+		},
+	})
+}
+
+// Head is a channel's newest message. Seq and ID are zero if it has none.
+type Head struct {
+	Channel string
+	Seq     uint64
+	ID      ID
+}
+
+// Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
+func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
+	spans, err := p.locate(ctx, channels, func(string) Position { return Now() })
+	if err != nil {
+		return nil, err
+	}
+	heads := make([]Head, len(channels))
+	for i, span := range spans {
+		id := chain.IDFromBytes(span.HeadId)
+		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id}
+	}
+	return heads, nil
+}
+
+// locate finds a position in each channel, and its head, as a quorum confirms them.
+func (p *Peer) locate(ctx context.Context, channels []string, position func(channel string) Position) ([]*wire.Span, error) {
+	if err := checkChannels(channels); err != nil {
+		return nil, err
+	}
+	spans := make([]*wire.Span, len(channels))
+	request := peer.Download{Patience: readPatience, Span: func(i int, span *wire.Span) error {
+		if spans[i] = span; span.Problem != nil {
+			return span.Problem
+		}
+		return nil
+	}}
+	for _, channel := range channels {
+		request.Queries = append(request.Queries, position(channel).query(channel))
+	}
+	return spans, publicError(p.node.Fetch(ctx, request))
+}

@@ -1,0 +1,127 @@
+package mesh
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	shunTime = 30 * time.Second
+	// idleTime is how long an inbound link may have no edge. The dialler closes its own sooner.
+	idleTime = 5 * time.Second
+)
+
+// neighbour is a link to another peer. The dialler asks and the acceptor serves, so the two ends
+// never both decide what an edge is.
+type neighbour struct {
+	link     wire.LinkID
+	key      identity.Key
+	inbound  bool
+	address  netip.AddrPort
+	edges    int
+	lastUsed time.Duration
+}
+
+func (o *neighbour) contact() *wire.Contact {
+	return &wire.Contact{Identity: o.key[:], Address: o.address.String()}
+}
+
+// Accept takes an inbound link, and reports false if there is no room for it.
+func (n *Node) Accept(now time.Duration, link wire.LinkID, key identity.Key, host netip.Addr) bool {
+	for other := range n.neighbours.All {
+		if other.inbound && other.key == key {
+			n.disconnect(now, other)
+		}
+	}
+	if n.inbound >= MaxInbound || n.netmap == nil {
+		return false
+	}
+	n.inbound++
+	n.neighbours.Put(link, &neighbour{link: link, key: key, inbound: true, address: netip.AddrPortFrom(host, 0), lastUsed: now})
+	return true
+}
+
+// Owns reports whether a link leads to a neighbour.
+func (n *Node) Owns(link wire.LinkID) bool { return n.neighbours.Get(link) != nil }
+
+// FromNeighbour handles a frame from another peer.
+func (n *Node) FromNeighbour(now time.Duration, link wire.LinkID, frame *wire.Frame) {
+	from := n.neighbours.Get(link)
+	switch {
+	case from == nil:
+	case from.inbound:
+		n.serve(now, from, frame)
+	default:
+		n.hear(now, from, frame)
+	}
+}
+
+// LinkDown handles the loss of a neighbour's link.
+func (n *Node) LinkDown(now time.Duration, link wire.LinkID) {
+	lost := n.neighbours.Get(link)
+	if lost == nil {
+		return
+	}
+	n.neighbours.Delete(link)
+	if lost.inbound {
+		n.inbound--
+	} else {
+		n.shun(now, lost)
+	}
+	for ch := range n.channels.All {
+		if lost.inbound {
+			n.removeEdge(now, ch, lost)
+		} else {
+			n.lose(now, ch, lost)
+		}
+	}
+}
+
+func (n *Node) disconnect(now time.Duration, other *neighbour) {
+	n.Effects.Close(other.link, nil)
+	n.LinkDown(now, other.link)
+}
+
+func (n *Node) shun(now time.Duration, other *neighbour) { n.shunned[other.key.Hop()] = now + shunTime }
+
+// reach returns a link to a contact, dialling if need be, or nil if it is unfit or links are used up.
+func (n *Node) reach(now time.Duration, contact *wire.Contact) *neighbour {
+	key, ok := identity.FromBytes(contact.Identity)
+	if !ok || key == n.Self || key == (identity.Key{}) || n.shunned[key.Hop()] > now || !n.netmap.MayDial(contact.Address) {
+		return nil
+	}
+	known := n.neighbours.Values()
+	if i := slices.IndexFunc(known, func(o *neighbour) bool { return !o.inbound && o.key == key }); i >= 0 {
+		return known[i]
+	}
+	if len(known)-n.inbound >= MaxOutbound {
+		return nil
+	}
+	address := strings.Clone(contact.Address)
+	other := &neighbour{link: n.Effects.Dial(address, key), key: key, address: netip.MustParseAddrPort(address), lastUsed: now}
+	n.Effects.Send(other.link, &wire.Hello{
+		Version: wire.Version, Network: n.netmap.Network[:], Role: wire.Role_ROLE_NEIGHBOUR, Shard: n.shard,
+	})
+	n.neighbours.Put(other.link, other)
+	return other
+}
+
+func (n *Node) tidyNeighbours(now time.Duration) {
+	for other := range n.neighbours.All {
+		switch {
+		case other.edges > 0:
+		case other.inbound && now-other.lastUsed > idleTime:
+			n.disconnect(now, other)
+		case !other.inbound:
+			n.Effects.Close(other.link, nil)
+			n.neighbours.Delete(other.link)
+		}
+	}
+	maps.DeleteFunc(n.shunned, func(_ uint64, until time.Duration) bool { return until <= now })
+}

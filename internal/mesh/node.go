@@ -1,0 +1,276 @@
+// Package mesh is a peer's part in gossip: which neighbour pushes each channel to it, whom it
+// pushes to, and what it does when it falls behind. It does no IO.
+//
+// A node's window of a channel only ever holds what a bridge sealed, in order. It may jump over
+// messages; subscriptions keep their own cursors, and fill such a hole from history.
+package mesh
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/ordered"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Bounds on what a peer spends, whatever number of channels it joins.
+const (
+	// FanOut is the most children in one channel.
+	FanOut = 8
+	// leafFanOut keeps places for relays, without which a tree could not grow.
+	leafFanOut  = 6
+	maxLazy     = 16
+	maxChildren = 48
+	// MaxInbound and MaxOutbound bound the links to other peers.
+	MaxInbound  = 96
+	MaxOutbound = 32
+	maxContacts = 4
+	memoryBytes = 16 << 20
+	windowAge   = 5 * time.Second
+)
+
+// Effects is what a node asks of its driver.
+type Effects interface {
+	wire.Links
+	// Dial starts a link. A failure comes back as LinkDown.
+	Dial(address string, key identity.Key) wire.LinkID
+	// Advanced says that a channel's window has changed.
+	Advanced(channel string)
+	// Denied says that the bridge has ended a channel, which the node has now left.
+	Denied(channel string, problem *wire.Problem)
+}
+
+// Uplink is what a node needs to know of its bridge.
+type Uplink interface {
+	NetworkMs(now time.Duration) int64
+	RTT() time.Duration
+	// Suspect has the bridge checked, and replaced by the standby if it does not answer.
+	Suspect(now time.Duration)
+}
+
+// Checker checks signatures. access.Checker is the real one.
+type Checker interface {
+	Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool
+	Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool
+}
+
+// Config is a node's fixed surroundings.
+type Config struct {
+	Self identity.Key
+	// ListenPort is zero for a leaf.
+	ListenPort uint32
+	Effects    Effects
+	Uplink     Uplink
+	Checker    Checker
+	Rand       *rand.Rand
+}
+
+// Node is one peer's state in all its channels' meshes.
+type Node struct {
+	Config
+	Counters Counters
+
+	netmap   *netmap.Map
+	shard    uint32
+	bridge   wire.LinkID
+	channels ordered.Map[string, *channel]
+	// waiting holds the channels that have a deadline.
+	waiting    ordered.Map[*channel, *channel]
+	neighbours ordered.Map[wire.LinkID, *neighbour]
+	// shunned holds peers that failed this one, by hop, and until when.
+	shunned                  map[uint64]time.Duration
+	inbound, children, bytes int
+}
+
+type channel struct {
+	name        string
+	home, epoch uint32
+	window      follow.Window
+	upstream
+	ladder ladder
+	// served are the edges that others have asked of this node.
+	served   []*edge
+	reported standing
+}
+
+// New returns a node that has joined nothing.
+func New(config Config) *Node { return &Node{Config: config, shunned: map[uint64]time.Duration{}} }
+
+// SetMap takes a newer map. Channels whose home has a new epoch start afresh.
+func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
+	first := n.netmap == nil
+	n.netmap = m
+	var restarted []*channel
+	for ch := range n.channels.All {
+		if first || m.Shards[ch.home].Epoch != ch.epoch {
+			n.dropEdges(now, ch)
+			n.bytes -= ch.window.Bytes()
+			n.waiting.Delete(ch)
+			*ch = n.newChannel(ch.name)
+			restarted = append(restarted, ch)
+			n.Effects.Advanced(ch.name)
+		}
+	}
+	n.announce(restarted)
+}
+
+func (n *Node) newChannel(name string) channel {
+	ch := channel{name: name}
+	if n.netmap != nil {
+		ch.home = n.netmap.Home(name)
+		ch.epoch = n.netmap.Shards[ch.home].Epoch
+	}
+	return ch
+}
+
+// SetBridge takes a new primary link, or zero when there is none. Edges outlive a change of
+// bridge, since any bridge's seal counts, but not a change of shard.
+func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
+	if shard != n.shard {
+		for ch := range n.channels.All {
+			n.dropEdges(now, ch)
+		}
+		for other := range n.neighbours.All {
+			n.disconnect(now, other)
+		}
+	}
+	n.bridge, n.shard = link, shard
+	n.announce(n.channels.Values())
+}
+
+// Join starts following channels. It skips those that it already follows.
+func (n *Node) Join(names []string) {
+	var joined []*channel
+	for _, name := range names {
+		if n.channels.Get(name) == nil {
+			ch := n.newChannel(strings.Clone(name))
+			n.channels.Put(ch.name, &ch)
+			joined = append(joined, &ch)
+		}
+	}
+	n.announce(joined)
+}
+
+func (n *Node) announce(channels []*channel) {
+	if n.bridge == 0 || len(channels) == 0 {
+		return
+	}
+	join := &wire.Join{}
+	for _, ch := range channels {
+		ch.fed = ch.parent == nil
+		ch.reported = standing{fed: ch.fed}
+		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed))
+	}
+	n.Effects.Send(n.bridge, join)
+	for _, ch := range channels {
+		n.report(ch)
+	}
+}
+
+// Leave stops following channels.
+func (n *Node) Leave(now time.Duration, names []string) {
+	for _, name := range names {
+		if ch := n.channels.Get(name); ch != nil {
+			n.dropEdges(now, ch)
+			n.bytes -= ch.window.Bytes()
+			n.waiting.Delete(ch)
+			n.channels.Delete(name)
+		}
+	}
+	if n.bridge != 0 && len(names) > 0 {
+		n.Effects.Send(n.bridge, &wire.Leave{Channels: names})
+	}
+}
+
+// Window returns a joined channel's window and its home's epoch.
+func (n *Node) Window(name string) (*follow.Window, uint32) {
+	if ch := n.channels.Get(name); ch != nil {
+		return &ch.window, ch.epoch
+	}
+	return &follow.Window{}, 0
+}
+
+// Follows reports whether a joined channel has its home in a shard.
+func (n *Node) Follows(home uint32) bool {
+	for ch := range n.channels.All {
+		if ch.home == home {
+			return true
+		}
+	}
+	return false
+}
+
+// FromBridge handles a frame from the primary link.
+func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Run:
+		n.receive(now, nil, kind.Run)
+	case *wire.Frame_Beat:
+		n.learnHeads(now, kind.Beat.Heads)
+		n.tidy(now)
+	case *wire.Frame_Introduce:
+		n.introduced(now, kind.Introduce)
+	case *wire.Frame_Joined:
+		if name := kind.Joined.Channel; n.channels.Get(name) != nil {
+			n.Leave(now, []string{name})
+			n.Effects.Denied(name, kind.Joined.Problem)
+		}
+	}
+}
+
+// Tick acts on the deadlines that have passed.
+func (n *Node) Tick(now time.Duration) {
+	var pulls pulls
+	for ch := range n.waiting.All {
+		if ch.grafting != nil && now >= ch.graftBy {
+			n.abandon(now, ch, ch.grafting)
+		}
+		if ch.ladder.step != level && now >= ch.ladder.next {
+			n.climb(now, ch, &pulls)
+		}
+		if ch.deadline() == wire.Never {
+			n.waiting.Delete(ch)
+		}
+	}
+	pulls.send(n.Effects)
+}
+
+// Deadline returns when Tick is next due.
+func (n *Node) Deadline() time.Duration {
+	deadline := wire.Never
+	for _, ch := range n.waiting.Values() {
+		deadline = min(deadline, ch.deadline())
+	}
+	return deadline
+}
+
+func (ch *channel) deadline() time.Duration {
+	deadline := wire.Never
+	if ch.grafting != nil {
+		deadline = ch.graftBy
+	}
+	if ch.ladder.step != level {
+		deadline = min(deadline, ch.ladder.next)
+	}
+	return deadline
+}
+
+// tidy rides on the bridge's beat, so that an idle peer needs no timer of its own.
+func (n *Node) tidy(now time.Duration) {
+	for ch := range n.channels.All {
+		n.trim(now, ch)
+		n.expireEdges(now, ch)
+		n.report(ch)
+	}
+	for ch := range n.waiting.All {
+		if ch.deadline() == wire.Never {
+			n.waiting.Delete(ch)
+		}
+	}
+	n.tidyNeighbours(now)
+}

@@ -1,0 +1,77 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// receive takes a run from a neighbour, or from the bridge if from is nil. The bridge's link
+// already proves who speaks, so only a neighbour's run needs its seal checked, and only the
+// bridge may make the window jump.
+func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
+	run, err := chain.ParseRun(frame)
+	if err != nil {
+		n.reject(now, from)
+		return
+	}
+	n.Counters.Received += uint64(run.Len())
+	ch := n.channels.Get(frame.Channel)
+	if ch == nil {
+		n.Counters.Unjoined += uint64(run.Len())
+		return
+	}
+	fit := ch.window.Head.Fit(run)
+	switch {
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || fit == follow.Gap && from != nil:
+		n.Counters.Duplicates += uint64(run.Len())
+		return
+	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
+		n.reject(now, from)
+		return
+	}
+	n.count(ch, from, run.Len(), run.Since(ch.window.Head.Seq).Len())
+	n.bytes -= ch.window.Bytes()
+	ch.window.Append(now, follow.Sealed{Run: run, Seal: frame.Seal})
+	n.bytes += ch.window.Bytes()
+	n.expireEdges(now, ch)
+	for _, e := range ch.served {
+		if e.eager {
+			n.push(ch, e)
+		}
+	}
+	if ch.parent != nil && from != ch.parent {
+		// The parent need not send what a repair has brought.
+		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
+	}
+	n.trim(now, ch)
+	n.advanceLadder(now, ch)
+	n.Effects.Advanced(ch.name)
+}
+
+func (n *Node) reject(now time.Duration, from *neighbour) {
+	n.Counters.Rejected++
+	if from != nil {
+		n.disconnect(now, from)
+	}
+}
+
+func (n *Node) count(ch *channel, from *neighbour, received, fresh int) {
+	n.Counters.Duplicates += uint64(received - fresh)
+	source, repairs := &n.Counters.FromPeers, &n.Counters.RepairsFromPeers
+	if from == nil {
+		source, repairs = &n.Counters.FromBridge, &n.Counters.RepairsFromBridge
+	}
+	*source += uint64(fresh)
+	if from == nil && !ch.fed || from != nil && from != ch.parent {
+		*repairs += uint64(fresh)
+	}
+}
+
+func (n *Node) trim(now time.Duration, ch *channel) {
+	others := n.bytes - ch.window.Bytes()
+	ch.window.Trim(now-windowAge, min(follow.WindowBytes, memoryBytes-others))
+	n.bytes = others + ch.window.Bytes()
+}

@@ -1,0 +1,194 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// hedgeAfter is how long a lane may make no progress before the other link is tried.
+	hedgeAfter = 300 * time.Millisecond
+	// setbackWait is the pause after an answer such as "no leader".
+	setbackWait = 40 * time.Millisecond
+	// quickRounds is how many rounds in a row go at full pace, enough to outlast an election.
+	quickRounds = 24
+	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
+	lifetime = 3 * time.Second
+	// ghostTime is how long a lane remembers a send that it gave up.
+	ghostTime = time.Minute
+	// The window is the most sends in one round. It shrinks for a hedge, which may be in vain.
+	fullWindow  = 1024
+	hedgeWindow = 32
+)
+
+// lane is one channel's sends. They go in rounds: each attempts them in order over one link,
+// and a stall or a setback starts the next from the first that is unsettled.
+type lane struct {
+	channel string
+	queue   []*Send
+	// ghost is the last send given up while it could still be saved.
+	ghost    *wire.Behind
+	forgetAt time.Duration
+	// skewMs is the home's group time less network time.
+	skewMs int64
+
+	link         wire.LinkID
+	firstAttempt uint64
+	sent, window int
+	retryAt      time.Duration
+	// failed is whether an attempt of this round has been turned away.
+	failed bool
+	// rounds counts those since the last progress.
+	rounds int
+}
+
+func (l *lane) deadline() time.Duration {
+	switch {
+	case len(l.queue) == 0:
+		return l.forgetAt
+	case l.sent == 0:
+		return l.queue[0].giveUpAt
+	}
+	return min(l.queue[0].giveUpAt, l.retryAt)
+}
+
+func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
+
+func (o *Outbox) hedgeTime(l *lane) time.Duration {
+	return (hedgeAfter + 3*o.uplink.RTT()) * l.slowdown()
+}
+
+func (l *lane) progress(now, hedge time.Duration) {
+	l.rounds, l.window = 0, min(l.window+1, fullWindow)
+	if !l.failed {
+		l.retryAt = now + hedge
+	}
+}
+
+func (l *lane) setback(now time.Duration, problem *wire.Problem) {
+	if !l.failed {
+		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(), min(problem.Retry(), time.Second))
+	}
+}
+
+func (o *Outbox) retry(l *lane) {
+	next, standby := o.uplink.Links()
+	if l.link == next && standby != 0 {
+		next = standby
+	}
+	l.rounds, l.window = l.rounds+1, hedgeWindow
+	o.restart(l, next)
+}
+
+func (o *Outbox) restart(l *lane, link wire.LinkID) {
+	for _, send := range l.queue[:l.sent] {
+		o.land(send)
+	}
+	l.link, l.sent, l.failed, l.firstAttempt = link, 0, false, o.lastAttempt+1
+}
+
+func (o *Outbox) land(send *Send) {
+	if send.flying {
+		send.flying = false
+		o.flying -= send.bytes()
+	}
+}
+
+func (o *Outbox) fillAll(now time.Duration) {
+	for l := range o.lanes.All {
+		o.fill(now, l)
+	}
+}
+
+// fill attempts as many of a lane's sends as its window and the link allow.
+func (o *Outbox) fill(now time.Duration, l *lane) {
+	if len(l.queue) == 0 && now >= l.forgetAt {
+		o.lanes.Delete(l.channel)
+	}
+	if len(l.queue) == 0 || l.link == 0 {
+		primary, _ := o.uplink.Links()
+		o.restart(l, primary)
+	}
+	if l.sent == 0 {
+		l.failed = false
+	}
+	for l.link != 0 && o.uplink.KnowsTime() && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
+		if l.sent == 0 {
+			l.retryAt = now + o.hedgeTime(l)
+		}
+		o.attempt(now, l, l.queue[l.sent])
+		l.sent++
+	}
+}
+
+func (o *Outbox) attempt(now time.Duration, l *lane, send *Send) {
+	o.lastAttempt++
+	frame := &wire.Send{
+		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
+		Payload: send.Frame.Payload, Signature: send.Frame.Signature,
+		ExpiresMs: o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs,
+	}
+	if l.sent > 0 {
+		before := l.queue[l.sent-1].Frame
+		frame.Behind = &wire.Behind{Key: before.Key, Salt: before.Salt}
+	} else if now < l.forgetAt {
+		frame.Behind = l.ghost
+	}
+	o.attempts[frame.Attempt] = send
+	send.attempts = append(send.attempts, frame.Attempt)
+	send.open++
+	send.expiresMs, send.flying = max(send.expiresMs, frame.ExpiresMs), true
+	o.flying += send.bytes()
+	o.links.Send(l.link, frame)
+}
+
+// giveUp ends all of a lane's sends as unknown, so that the caller can repeat them in order.
+func (o *Outbox) giveUp(now time.Duration, l *lane) {
+	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
+	o.settleFrom(l.queue[0], func(send *Send) *wire.Ack {
+		if send.open > 0 {
+			lapsesMs := send.expiresMs
+			if now < l.forgetAt {
+				lapsesMs = max(lapsesMs, l.ghost.LapsesMs)
+			}
+			l.ghost, l.forgetAt = &wire.Behind{Key: send.Frame.Key, Salt: send.Frame.Salt, LapsesMs: lapsesMs}, now+ghostTime
+		}
+		return &wire.Ack{Problem: problem}
+	})
+	l.rounds = 0
+}
+
+// settleFrom ends a send and all behind it.
+func (o *Outbox) settleFrom(first *Send, outcome func(*Send) *wire.Ack) {
+	l := first.lane
+	from := slices.Index(l.queue, first)
+	ended := l.queue[from:]
+	l.queue, l.sent = slices.Clip(l.queue[:from]), min(l.sent, from)
+	for _, send := range ended {
+		o.finish(send, outcome(send))
+	}
+}
+
+func (o *Outbox) settle(send *Send, ack *wire.Ack) {
+	l := send.lane
+	at := slices.Index(l.queue, send)
+	if at < l.sent {
+		l.sent--
+	}
+	// Sends mostly settle at the front, so the ones before it are the fewer to move.
+	copy(l.queue[1:], l.queue[:at])
+	l.queue[0], l.queue = nil, l.queue[1:]
+	o.finish(send, ack)
+}
+
+func (o *Outbox) finish(send *Send, ack *wire.Ack) {
+	for _, attempt := range send.attempts {
+		delete(o.attempts, attempt)
+	}
+	o.land(send)
+	o.sends--
+	o.bytes -= send.bytes()
+	send.Done(ack)
+}

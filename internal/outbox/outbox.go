@@ -1,0 +1,161 @@
+// Package outbox is a sender's pipeline: it makes attempts until each send is saved, refused or
+// given up as unknown, and keeps a channel's sends in order. It does no IO.
+//
+// Order does not rest on any timing. Each attempt names the unsettled send before it, and the home
+// saves it only behind that one.
+package outbox
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/ordered"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// Patience is how long a send is attempted before its outcome is unknown.
+	Patience = 12 * time.Second
+	// MaxSends and MaxBytes bound the unsettled sends.
+	MaxSends = 1 << 15
+	MaxBytes = 64 << 20
+	// flightBytes keeps the attempts of all channels well inside a link's queue.
+	flightBytes = 2 << 20
+	// sendOverhead stands for a send's fields besides the payload.
+	sendOverhead = 512
+	retryHint    = 250 * time.Millisecond
+)
+
+// Uplink is what an outbox needs to know of the bridges.
+type Uplink interface {
+	Links() (primary, standby wire.LinkID)
+	KnowsTime() bool
+	NetworkMs(now time.Duration) int64
+	RTT() time.Duration
+}
+
+// Send is one message on its way.
+type Send struct {
+	// Frame has the channel, key, salt, payload and signature.
+	Frame *wire.Send
+	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
+	// saved, and with any other problem this send saved nothing.
+	Done func(*wire.Ack)
+
+	lane     *lane
+	giveUpAt time.Duration
+	attempts []uint64
+	// open counts the attempts that may yet be saved, and expiresMs is when the last of them lapses.
+	open      int
+	expiresMs int64
+	flying    bool
+}
+
+func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
+
+// Outbox holds a peer's unsettled sends.
+type Outbox struct {
+	links  wire.Links
+	uplink Uplink
+
+	lanes       ordered.Map[string, *lane]
+	attempts    map[uint64]*Send
+	lastAttempt uint64
+	// sends and bytes count what is unsettled, and flying the bytes of the present rounds.
+	sends, bytes, flying int
+}
+
+// New returns an empty outbox.
+func New(links wire.Links, uplink Uplink) *Outbox {
+	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]*Send{}}
+}
+
+// Add queues a send behind the channel's earlier ones.
+func (o *Outbox) Add(now time.Duration, send *Send) {
+	if o.sends >= MaxSends || o.bytes+send.bytes() > MaxBytes {
+		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
+		return
+	}
+	l := o.lanes.Get(send.Frame.Channel)
+	if l == nil {
+		l = &lane{channel: send.Frame.Channel, window: fullWindow}
+		o.lanes.Put(l.channel, l)
+	}
+	send.lane, send.giveUpAt = l, now+Patience
+	l.queue = append(l.queue, send)
+	o.sends++
+	o.bytes += send.bytes()
+	o.fill(now, l)
+}
+
+// Ack handles the answer to an attempt.
+func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
+	send := o.attempts[ack.Attempt]
+	if send == nil {
+		return
+	}
+	delete(o.attempts, ack.Attempt)
+	l, problem := send.lane, ack.Problem
+	if problem.GetCode() != wire.Code_CODE_UNKNOWN {
+		send.open--
+	}
+	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
+	switch {
+	case problem == nil || problem.Code == wire.Code_CODE_KEY_REUSED || problem.Permanent() && send.open == 0:
+		o.settle(send, ack)
+		l.progress(now, o.hedgeTime(l))
+	case refusal && send.open == 0:
+		// Those behind it can only be saved behind it, so none of them ever will be.
+		o.settleFrom(send, func(*Send) *wire.Ack { return ack })
+	case ack.Attempt >= l.firstAttempt:
+		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
+			l.skewMs = ack.TimeMs - o.uplink.NetworkMs(now)
+		}
+		l.setback(now, problem)
+	}
+	o.fillAll(now)
+}
+
+// LinksChanged starts again the rounds that were on a link that is gone.
+func (o *Outbox) LinksChanged(now time.Duration) {
+	primary, standby := o.uplink.Links()
+	for l := range o.lanes.All {
+		if l.link == 0 || l.link != primary && l.link != standby {
+			o.restart(l, primary)
+		}
+	}
+	o.fillAll(now)
+}
+
+// Tick hedges the lanes that have stalled, and gives up the sends that are out of time.
+func (o *Outbox) Tick(now time.Duration) {
+	for l := range o.lanes.All {
+		switch {
+		case now < l.deadline():
+		case len(l.queue) == 0:
+			o.lanes.Delete(l.channel)
+		case now >= l.queue[0].giveUpAt:
+			o.giveUp(now, l)
+		default:
+			o.retry(l)
+		}
+	}
+	o.fillAll(now)
+}
+
+// Deadline returns when Tick is next due.
+func (o *Outbox) Deadline() time.Duration {
+	deadline := wire.Never
+	for _, l := range o.lanes.Values() {
+		deadline = min(deadline, l.deadline())
+	}
+	return deadline
+}
+
+// Close gives up every send.
+func (o *Outbox) Close(now time.Duration) {
+	for l := range o.lanes.All {
+		if len(l.queue) > 0 {
+			o.giveUp(now, l)
+		}
+	}
+}

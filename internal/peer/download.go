@@ -1,0 +1,206 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	firstRetry = 50 * time.Millisecond
+	maxRetry   = time.Second
+)
+
+// ErrUnavailable ends a download that ran out of patience.
+var ErrUnavailable = errors.New("shardline: no bridge could answer")
+
+// Download is a request for ranges of channels. It outlives links and bridges, by going on from
+// where each range had got to. Its callbacks get a query's index, and end it by returning an error.
+type Download struct {
+	Queries    []*wire.Query
+	Descending bool
+	// Patience is how long it may go without progress. Zero is for ever.
+	Patience time.Duration
+	// Span gets each query's range, and what is left of it whenever the download resumes. A span with
+	// a problem ends its query.
+	Span func(query int, span *wire.Span) error
+	// Run gets a range's records, a page at a time. If it is nil, only spans are asked for.
+	Run func(query int, run chain.Run) error
+	// Done is optional, and is told when a range is whole.
+	Done func(query int) error
+}
+
+// part is a query that is not finished. Once its range is known, the query names what is left.
+type part struct {
+	index          int
+	query          *wire.Query
+	epoch          uint32
+	after, through uint64
+	// seam is the chain hash where the last page ended, if there has been one.
+	seam     *chain.Hash
+	finished bool
+}
+
+// stopped wraps a callback's error, which no retry can mend.
+type stopped struct{ error }
+
+type download struct {
+	Download
+	peer     *Peer
+	parts    []*part
+	progress func()
+}
+
+// Fetch runs a download to its end.
+func (p *Peer) Fetch(ctx context.Context, request Download) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(p.hub.Context(), func() { cancel(ErrClosed) })()
+	d := &download{Download: request, peer: p}
+	for i, query := range request.Queries {
+		d.parts = append(d.parts, &part{index: i, query: query})
+	}
+	patience, failures := request.Patience, 0
+	if patience == 0 {
+		patience = wire.Never / 2
+	}
+	deadline := time.Now().Add(patience)
+	d.progress = func() { deadline, failures = time.Now().Add(patience), 0 }
+	for len(d.parts) > 0 {
+		err := d.attempt(ctx, deadline, failures%2 == 1)
+		if stop, ok := errors.AsType[stopped](err); ok {
+			return stop.error
+		}
+		if d.parts = slices.DeleteFunc(d.parts, func(t *part) bool { return t.finished }); len(d.parts) == 0 {
+			break
+		}
+		problem, _ := errors.AsType[*wire.Problem](err)
+		wait := problem.Retry() + rand.N(min(firstRetry<<min(failures, 10), maxRetry))
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case problem.Permanent():
+			return problem
+		case time.Until(deadline) < wait && problem.GetCode() == wire.Code_CODE_OVERLOADED:
+			return problem
+		case time.Until(deadline) < wait:
+			return p.whyUnavailable(err)
+		}
+		failures++
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (p *Peer) whyUnavailable(last error) error {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	if refusal := p.core.Uplink.Refusal; refusal.Permanent() {
+		return refusal
+	}
+	return fmt.Errorf("%w: %v", ErrUnavailable, last) //nolint:errorlint // The last cause is only for people to read.
+}
+
+func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool) error {
+	request := &wire.Read{Descending: d.Descending}
+	for _, t := range d.parts {
+		request.Queries = append(request.Queries, t.query)
+	}
+	starting, started := context.WithDeadline(ctx, deadline)
+	defer started()
+	r, err := d.peer.startRead(starting, request, d.Run != nil, standby)
+	if err != nil {
+		return err
+	}
+	defer d.peer.stopRead(r, context.Canceled)
+	var spans []*wire.Span
+	if err := d.peer.await(starting, r, spansTime, func(time.Duration) bool { spans = r.spans; return spans != nil }); err != nil {
+		return err
+	}
+	if len(spans) != len(d.parts) {
+		return errBadPage
+	}
+	setback, err := d.takeSpans(spans)
+	for err == nil && d.Run != nil {
+		var g *page
+		if g, err = d.peer.nextPage(ctx, r); err == nil {
+			err = d.takePage(g)
+		}
+	}
+	if setback != nil && (err == nil || errors.Is(err, io.EOF)) {
+		return setback
+	}
+	return err
+}
+
+// takeSpans returns the problem of a query that is to be tried again, apart from any error.
+func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err error) {
+	for i, span := range spans {
+		t := d.parts[i]
+		if span.Problem != nil && !span.Problem.Permanent() {
+			setback, t.through = span.Problem, t.after
+			continue
+		}
+		if span.Epoch != t.epoch || span.ExpiredThrough != 0 {
+			t.seam = nil
+		}
+		t.epoch, t.after, t.through = span.Epoch, span.After.GetSeq(), span.Through
+		t.query = &wire.Query{Channel: t.query.Channel, After: &wire.Cursor{Seq: t.after, Epoch: span.After.GetEpoch()}, BeforeSeq: t.through + 1}
+		if err := d.Span(t.index, span); err != nil {
+			return nil, stopped{err}
+		}
+		if span.Problem != nil || d.Run == nil {
+			t.through = t.after
+		}
+		if err := d.finishIfWhole(t); err != nil {
+			return nil, err
+		}
+	}
+	return setback, nil
+}
+
+func (d *download) takePage(g *page) error {
+	if g.query >= len(d.parts) {
+		return errBadPage
+	}
+	t, run := d.parts[g.query], g.run
+	adjoins, near, far := run.After() == t.after && run.Through() <= t.through, run.HashAt(run.After()), run.Hash()
+	if d.Descending {
+		adjoins, near, far = run.Through() == t.through && run.After() >= t.after, far, near
+	}
+	if !adjoins || run.Len() == 0 || g.channel != t.query.Channel || g.epoch != t.epoch || t.seam != nil && *t.seam != near {
+		return errBadPage
+	}
+	if d.Descending {
+		t.through = run.After()
+		t.query = &wire.Query{Channel: t.query.Channel, After: t.query.After, BeforeSeq: t.through + 1}
+	} else {
+		t.after = run.Through()
+		t.query = &wire.Query{Channel: t.query.Channel, After: chain.CursorAt(run.Record(t.after).ID()), BeforeSeq: t.through + 1}
+	}
+	t.seam = &far
+	if err := d.Run(t.index, run); err != nil {
+		return stopped{err}
+	}
+	d.progress()
+	return d.finishIfWhole(t)
+}
+
+func (d *download) finishIfWhole(t *part) error {
+	if t.finished = t.after >= t.through; t.finished && d.Done != nil {
+		if err := d.Done(t.index); err != nil {
+			return stopped{err}
+		}
+	}
+	return nil
+}

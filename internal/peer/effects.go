@@ -1,0 +1,60 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/hub"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// driver is the peer as the hub sees it.
+type driver struct{ *Peer }
+
+func (d driver) Deadline() time.Duration { return d.core.Deadline() }
+
+func (d driver) Tick(now time.Duration) {
+	d.core.Tick(now)
+	if refusal := d.core.Uplink.Refusal; refusal.Permanent() && !d.fatal {
+		d.setTrouble(refusal, true)
+	}
+	d.review(now)
+}
+
+func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
+	if !d.core.Mesh.Owns(id) && !d.fatal {
+		d.setTrouble(err, false)
+	}
+	d.core.LinkDown(now, id)
+	d.review(now)
+}
+
+// effects is the peer as the cores see it.
+type effects struct {
+	*hub.Hub
+	peer *Peer
+}
+
+func (e effects) Dial(address string, key identity.Key) wire.LinkID {
+	if key != (identity.Key{}) && e.peer.core.Map.WithKey(key) != nil {
+		e.peer.signal()
+	}
+	return e.Hub.Dial(func(ctx context.Context) (*link.Link, error) {
+		return e.peer.endpoint.Dial(ctx, address, key)
+	}, e.peer.receive)
+}
+
+func (e effects) Advanced(channel string) {
+	for _, watcher := range e.peer.watchers[channel] {
+		watcher.Advanced(channel)
+	}
+}
+
+func (e effects) Denied(channel string, problem *wire.Problem) {
+	for _, watcher := range e.peer.watchers[channel] {
+		watcher.Denied(channel, problem)
+	}
+	delete(e.peer.watchers, channel)
+}

@@ -1,0 +1,104 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/uplink"
+)
+
+const folderFormat = 1
+
+// Folder is what a peer keeps between runs: its key, the map and its pass. An old or empty one
+// only costs time.
+type Folder struct {
+	dir     string
+	lock    *flock.Flock
+	writing sync.Mutex
+}
+
+// remembered is the file network.json.
+type remembered struct {
+	Format     int               `json:"format"`
+	Map        string            `json:"map"`
+	Identity   identity.Key      `json:"identity"`
+	Membership uplink.Membership `json:"membership"`
+}
+
+// OpenFolder creates the folder if need be, and locks it.
+func OpenFolder(dir string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(dir, "LOCK"))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("the folder %s is in use by another peer", dir)
+	}
+	return &Folder{dir: dir, lock: lock}, nil
+}
+
+// Close releases the lock. A nil folder has none.
+func (f *Folder) Close() error {
+	if f == nil {
+		return nil
+	}
+	return f.lock.Close()
+}
+
+// Key returns the folder's identity key, which the first call makes.
+func (f *Folder) Key() (ed25519.PrivateKey, error) {
+	return keyfile.ReadOrCreate(filepath.Join(f.dir, "identity.pem"))
+}
+
+func (f *Folder) path() string { return filepath.Join(f.dir, "network.json") }
+
+func (f *Folder) load(network, self identity.Key) (*netmap.Map, uplink.Membership, error) {
+	if f == nil {
+		return nil, uplink.Membership{}, nil
+	}
+	text, err := os.ReadFile(f.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, uplink.Membership{}, nil
+	}
+	var stored remembered
+	var m *netmap.Map
+	if err == nil {
+		err = json.Unmarshal(text, &stored)
+	}
+	if err == nil {
+		m, err = netmap.Parse(stored.Map, network)
+	}
+	if err != nil {
+		return nil, uplink.Membership{}, fmt.Errorf("%s: %w (the file is only a cache, and can be deleted)", f.path(), err)
+	}
+	if stored.Identity != self {
+		return m, uplink.Membership{}, nil
+	}
+	return m, stored.Membership, nil
+}
+
+// store asks for the state once it may write, so that an older state never overwrites a newer.
+func (f *Folder) store(self identity.Key, current func() (*netmap.Map, uplink.Membership)) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	m, membership := current()
+	text, err := json.Marshal(remembered{Format: folderFormat, Map: m.Signed, Identity: self, Membership: membership})
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(f.path(), text, 0o600)
+}

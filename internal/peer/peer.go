@@ -1,0 +1,270 @@
+// Package peer runs a peer's cores on real links, and fetches history for it.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/hub"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/mesh"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/outbox"
+	"github.com/shardline/shardline/internal/peercore"
+	"github.com/shardline/shardline/internal/uplink"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// ErrClosed is the error of a call on a peer that has been closed.
+var ErrClosed = errors.New("shardline: closed")
+
+// door is ample for a relay's children and a bridge's call back.
+var door = hub.Door{PerSecond: 200, Burst: mesh.MaxInbound, Handshakes: 32}
+
+// Config is what a peer starts from.
+type Config struct {
+	Key      ed25519.PrivateKey
+	Network  identity.Key
+	Seeds    []string
+	Channels []string
+	Shard    *uint32
+	Grant    func(ctx context.Context, identity string) (string, error)
+	Listener net.Listener
+	Dial     link.DialFunc
+	// Folder is nil for a peer that keeps nothing.
+	Folder *Folder
+	Logger *slog.Logger
+}
+
+// Peer is a running peer. Its fields below the hub are guarded by the hub's lock.
+type Peer struct {
+	config    Config
+	endpoint  *link.Endpoint
+	readSlots chan struct{}
+	hub       *hub.Hub
+
+	core     *peercore.Core
+	grants   grants
+	reads    map[uint64]*read
+	lastRead uint64
+	watchers map[string][]Watcher
+	live     Live
+	state    uplink.State
+	// changed is closed and replaced when the state, the links to bridges or trouble change.
+	changed chan struct{}
+	// trouble is why the peer is not connected, and fatal whether waiting is unlikely to help.
+	trouble error
+	fatal   bool
+	unsaved bool
+}
+
+// Start begins to connect, and returns without waiting.
+func Start(config Config) (*Peer, error) {
+	endpoint, err := link.NewEndpoint(config.Key, config.Dial)
+	if err != nil {
+		return nil, err
+	}
+	p := &Peer{
+		config: config, endpoint: endpoint, readSlots: make(chan struct{}, wire.MaxReads*3/4),
+		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
+	}
+	attach := uplink.Config{
+		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,
+		Shard: config.Shard, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	if config.Listener != nil {
+		address, err := netip.ParseAddrPort(config.Listener.Addr().String())
+		if err != nil {
+			return nil, fmt.Errorf("the listener has no TCP address: %w", err)
+		}
+		attach.ListenPort = uint32(address.Port())
+	}
+	stored, membership, err := config.Folder.load(config.Network, attach.Self)
+	if err != nil {
+		return nil, err
+	}
+	if stored == nil && len(config.Seeds) == 0 {
+		return nil, errors.New("no bridge address was given, and no map is stored")
+	}
+	attach.Membership = membership
+	p.hub, p.live.peer = hub.New(driver{p}), p
+	p.core = peercore.New(attach, effects{p.hub, p}, access.Checker{})
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	if stored != nil {
+		p.core.SetMap(now, stored)
+	}
+	if config.Listener != nil {
+		p.hub.Accept(config.Listener, endpoint, door, p.serveNeighbour)
+	}
+	p.hub.Go(p.renewGrants)
+	return p, nil
+}
+
+// Connected waits for a bridge's welcome. It gives up when one refuses for good.
+func (p *Peer) Connected(ctx context.Context) error {
+	for {
+		p.hub.Lock()
+		state, changed, trouble, fatal := p.state, p.changed, p.trouble, p.fatal
+		p.hub.Unlock()
+		switch {
+		case state != uplink.Connecting:
+			return nil
+		case fatal:
+			return trouble
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("no bridge has welcomed the peer: %w", ctx.Err()), trouble)
+		}
+	}
+}
+
+// Done is closed when the peer is.
+func (p *Peer) Done() <-chan struct{} { return p.hub.Context().Done() }
+
+// Close drops every link, and ends unsettled sends as unknown.
+func (p *Peer) Close() {
+	p.hub.Shutdown()
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	p.core.Outbox.Close(now)
+}
+
+// Send queues a signed message, unless admit, which runs under the lock, says no. done also runs
+// under the lock.
+func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) error {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	if p.hub.Context().Err() != nil {
+		return ErrClosed
+	}
+	if admit() {
+		p.core.Outbox.Add(now, &outbox.Send{Frame: frame, Done: done})
+	}
+	return nil
+}
+
+// Inspect runs look under the lock.
+func (p *Peer) Inspect(look func(core *peercore.Core, state uplink.State, links int)) {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	look(p.core, p.state, p.hub.Len())
+}
+
+func (p *Peer) serveNeighbour(l *link.Link) {
+	address, err := netip.ParseAddrPort(l.RemoteAddr().String())
+	// A bridge's call back ends here, having seen the key.
+	frame, _ := l.ReadWithin(link.HandshakeTime)
+	if err != nil || frame.GetHello() == nil {
+		l.Close()
+		return
+	}
+	now := p.hub.Lock()
+	id := p.hub.Add(l)
+	if p.core.Mesh.Accept(now, id, l.Remote, address.Addr().Unmap()) {
+		p.core.Receive(now, id, frame)
+	} else {
+		p.hub.Close(id, nil)
+	}
+	p.hub.Unlock()
+	p.hub.Serve(id, l, p.receive)
+}
+
+func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
+	if signed, ok := frame.Kind.(*wire.Frame_Map); ok {
+		return p.receiveMap(signed.Map)
+	}
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	p.core.Receive(now, id, frame)
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Run:
+		return nil
+	case *wire.Frame_Welcome:
+		p.remember(kind.Welcome.Pass != nil)
+		p.signal()
+	case *wire.Frame_Goodbye:
+		if refusal := p.core.Uplink.Refusal; refusal != nil {
+			p.setTrouble(refusal, refusal.Permanent())
+		}
+	default:
+		p.answerRead(id, frame)
+	}
+	p.review(now)
+	return nil
+}
+
+func (p *Peer) receiveMap(signed string) error {
+	m, err := netmap.Parse(signed, p.config.Network)
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	if err != nil {
+		p.setTrouble(err, p.core.Map == nil)
+		return err
+	}
+	p.remember(p.core.SetMap(now, m))
+	return nil
+}
+
+// remember stores the map and the pass in the background. Losing them costs only a round trip.
+func (p *Peer) remember(changed bool) {
+	if !changed || p.unsaved || p.config.Folder == nil {
+		return
+	}
+	p.unsaved = true
+	p.hub.Go(func() {
+		err := p.config.Folder.store(identity.Of(p.config.Key), func() (*netmap.Map, uplink.Membership) {
+			p.hub.Lock()
+			defer p.hub.Unlock()
+			p.unsaved = false
+			return p.core.Map, p.core.Uplink.Membership
+		})
+		if err != nil {
+			p.config.Logger.Warn("cannot store the map", "error", err)
+		}
+	})
+}
+
+func (p *Peer) setTrouble(err error, fatal bool) {
+	if fatal && !p.fatal {
+		p.config.Logger.Warn("cannot join the network", "error", err)
+	}
+	p.trouble, p.fatal = err, fatal
+	p.signal()
+}
+
+func (p *Peer) signal() {
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// review tells those who wait about a change of state or the end of a link.
+func (p *Peer) review(now time.Duration) {
+	for _, r := range p.reads {
+		if !p.hub.Has(r.link) {
+			p.endRead(r, errLinkLost)
+		}
+	}
+	state := p.core.Uplink.State(now)
+	if state == p.state {
+		return
+	}
+	bridge, _ := p.core.Uplink.Bridges()
+	p.config.Logger.Info("state changed", "state", state, "bridge", bridge, "shard", p.core.Uplink.Membership.Shard)
+	p.state, p.trouble, p.fatal = state, nil, false
+	p.signal()
+	for _, watcher := range p.watchers[anyChannel] {
+		watcher.StateChanged(state)
+	}
+}

@@ -1,0 +1,196 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	spansTime = 3 * time.Second
+	pageTime  = 8 * time.Second
+	// unreadTime is how long a read holds its places, here and at the bridge, for a reader that
+	// has stopped. The download goes on from its cursor when the reader does.
+	unreadTime = 5 * time.Second
+)
+
+var (
+	errLinkLost = errors.New("the link to the bridge was lost")
+	errStalled  = errors.New("the bridge stopped answering")
+	errUnread   = errors.New("the reader paused")
+	errBadPage  = errors.New("the bridge sent a page that does not verify")
+)
+
+// read is one Read request on one link. The peer's lock guards it.
+type read struct {
+	id      uint64
+	link    wire.LinkID
+	arrived chan struct{}
+	unread  *time.Timer
+	credit  credit
+
+	spans []*wire.Span
+	pages []*page
+	// ended is io.EOF after a whole answer.
+	ended error
+}
+
+// page is checked in a goroutine of its own, so that hashing runs beside decryption.
+type page struct {
+	query   int
+	epoch   uint32
+	channel string
+	run     chain.Run
+	err     error
+	checked chan struct{}
+}
+
+func (g *page) check(m *netmap.Map, frame *wire.Run) {
+	defer close(g.checked)
+	g.channel, g.epoch = frame.GetChannel(), frame.GetSeal().GetEpoch()
+	if g.run, g.err = chain.ParseRun(frame); g.err == nil && !(access.Checker{}).Seal(m, g.channel, g.run, frame.Seal) {
+		g.err = errBadPage
+	}
+}
+
+// startRead waits for a place and a link, and sends the request.
+func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby bool) (*read, error) {
+	select {
+	case p.readSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	for {
+		r, changed := p.sendRead(request, paged, standby)
+		if r != nil {
+			return r, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			<-p.readSlots
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	via, standby := p.core.Uplink.Links()
+	if preferStandby && standby != 0 {
+		via = standby
+	}
+	if !p.hub.Has(via) {
+		return nil, p.changed
+	}
+	p.lastRead++
+	r := &read{id: p.lastRead, link: via, arrived: make(chan struct{}, 1), credit: newCredit(now)}
+	r.unread = time.AfterFunc(wire.Never, func() { p.stopRead(r, errUnread) })
+	if request.Id = r.id; paged {
+		request.Window = uint32(r.credit.window)
+	}
+	p.reads[r.id] = r
+	p.hub.Send(via, request)
+	return r, nil
+}
+
+func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
+	r := p.reads[frame.GetSpans().GetId()|frame.GetPage().GetId()|frame.GetReadEnd().GetId()]
+	if r == nil || r.link != from {
+		return
+	}
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Spans:
+		r.spans = kind.Spans.Spans
+	case *wire.Frame_Page:
+		g := &page{query: int(kind.Page.Query), checked: make(chan struct{})}
+		r.pages = append(r.pages, g)
+		go g.check(p.core.Map, kind.Page.Run)
+	case *wire.Frame_ReadEnd:
+		if problem := kind.ReadEnd.Problem; problem != nil {
+			p.endRead(r, problem)
+		} else {
+			p.endRead(r, io.EOF)
+		}
+	}
+	r.notify()
+}
+
+func (r *read) notify() {
+	select {
+	case r.arrived <- struct{}{}:
+	default:
+	}
+}
+
+func (p *Peer) endRead(r *read, reason error) {
+	if r.ended == nil {
+		r.ended = reason
+		delete(p.reads, r.id)
+		<-p.readSlots
+		r.notify()
+	}
+}
+
+// stopRead cancels a read, unless it has ended.
+func (p *Peer) stopRead(r *read, reason error) {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	if r.unread.Stop(); r.ended == nil {
+		p.hub.Send(r.link, &wire.ReadEnd{Id: r.id})
+		p.endRead(r, reason)
+	}
+}
+
+// await waits until take, which runs under the lock, gets what it wants, or the read ends.
+func (p *Peer) await(ctx context.Context, r *read, limit time.Duration, take func(now time.Duration) bool) error {
+	defer r.unread.Reset(unreadTime)
+	r.unread.Stop()
+	for {
+		now := p.hub.Lock()
+		taken, ended, rtt := take(now), r.ended, p.core.Uplink.RTT()
+		p.hub.Unlock()
+		switch {
+		case taken:
+			return nil
+		case ended != nil:
+			return ended
+		}
+		select {
+		case <-r.arrived:
+		case <-time.After(limit + 4*rtt):
+			return errStalled
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// nextPage returns the next verified page, or io.EOF, and gives the bridge credit for it.
+func (p *Peer) nextPage(ctx context.Context, r *read) (*page, error) {
+	var g *page
+	err := p.await(ctx, r, pageTime, func(time.Duration) bool {
+		if len(r.pages) > 0 {
+			g, r.pages[0], r.pages = r.pages[0], nil, r.pages[1:]
+		}
+		return g != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	<-g.checked
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	p.core.Mesh.Counters.FromHistory += uint64(g.run.Len())
+	if more := r.credit.consumed(now, g.run.Bytes(), p.core.Uplink.RTT()); more > 0 && r.ended == nil {
+		p.hub.Send(r.link, &wire.Credit{Id: r.id, Bytes: uint32(more)})
+	}
+	return g, g.err
+}

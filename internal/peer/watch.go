@@ -1,0 +1,85 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/follow"
+	"github.com/shardline/shardline/internal/uplink"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// anyChannel is the key of those who watch the peer's state. No channel has this name.
+const anyChannel = ""
+
+// Watcher is told of changes under the peer's lock, so it must only take note.
+type Watcher interface {
+	Advanced(channel string)
+	// Denied also ends the watch on that channel.
+	Denied(channel string, problem *wire.Problem)
+	StateChanged(state uplink.State)
+}
+
+// Live is the peer's channels, for use while Locked runs.
+type Live struct {
+	peer *Peer
+	// left are the channels that nobody watches any more.
+	left []string
+}
+
+// Locked runs use under the peer's lock, which watchers may also use to guard their own state.
+func (p *Peer) Locked(use func(*Live)) {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	use(&p.live)
+	p.core.Mesh.Leave(now, p.live.left)
+	p.live.left = nil
+}
+
+// WatchState has a watcher told of changes of state.
+func (l *Live) WatchState(watcher Watcher) {
+	l.peer.watchers[anyChannel] = append(l.peer.watchers[anyChannel], watcher)
+}
+
+// UnwatchState undoes WatchState.
+func (l *Live) UnwatchState(watcher Watcher) { l.remove(watcher, anyChannel) }
+
+// Watch joins channels for a watcher that does not watch them yet.
+func (l *Live) Watch(watcher Watcher, channels []string) error {
+	watchers := l.peer.watchers
+	total := len(watchers) - 1
+	for _, channel := range channels {
+		if watchers[channel] == nil {
+			total++
+		}
+	}
+	if total > wire.MaxChannels {
+		return fmt.Errorf("a peer can join %d channels, not %d", wire.MaxChannels, total)
+	}
+	for _, channel := range channels {
+		watchers[channel] = append(watchers[channel], watcher)
+	}
+	l.peer.core.Mesh.Join(channels)
+	return nil
+}
+
+// Unwatch ends a watch, and leaves the channel if it was the last.
+func (l *Live) Unwatch(watcher Watcher, channel string) {
+	if l.remove(watcher, channel) {
+		l.left = append(l.left, channel)
+	}
+}
+
+func (l *Live) remove(watcher Watcher, channel string) (last bool) {
+	watchers := l.peer.watchers
+	watchers[channel] = slices.DeleteFunc(watchers[channel], func(other Watcher) bool { return other == watcher })
+	if last = len(watchers[channel]) == 0; last {
+		delete(watchers, channel)
+	}
+	return last
+}
+
+// Window returns a channel's live window and its home's epoch.
+func (l *Live) Window(channel string) (*follow.Window, uint32) {
+	return l.peer.core.Mesh.Window(channel)
+}

@@ -1,0 +1,137 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// A peer leaves its primary only for a standby that has just shown itself better. So a pause of
+// the peer itself, or an election that every bridge feels, moves nobody.
+const (
+	// silenceTime is a missed beat, with slack.
+	silenceTime = wire.BeatEvery + 300*time.Millisecond
+	pingTime    = time.Second
+	// probeEvery paces the questions to the standby while the primary is in doubt.
+	probeEvery = 500 * time.Millisecond
+	// deadTime is when a doubted primary is closed although no standby has answered.
+	deadTime = 10 * time.Second
+	maxRTT   = 600 * time.Millisecond
+)
+
+// doubtAt returns when the primary counts as silent, unless it is heard first.
+func (u *Uplink) doubtAt() time.Duration {
+	if !u.primary.welcomed {
+		return wire.Never
+	}
+	return min(u.primary.heard+silenceTime+u.rtt, u.overdueAt(&u.primary))
+}
+
+func (u *Uplink) overdueAt(c *conn) time.Duration {
+	if !c.awaited {
+		return wire.Never
+	}
+	return c.pinged + pingTime + 2*u.rtt
+}
+
+// watchAt returns when the standby is to be asked or given up, and when the primary is.
+func (u *Uplink) watchAt() (standby, primary time.Duration) {
+	doubt := u.doubtAt()
+	switch {
+	case doubt == wire.Never:
+		return wire.Never, wire.Never
+	case !u.standby.welcomed:
+		standby = wire.Never
+	case u.standby.awaited:
+		standby = min(max(doubt, u.overdueAt(&u.standby)), u.standby.pinged+deadTime)
+	default:
+		standby = max(doubt, u.standby.pinged+probeEvery)
+	}
+	return standby, doubt + deadTime
+}
+
+// Tick acts on the deadlines that have passed.
+func (u *Uplink) Tick(now time.Duration) {
+	if now >= u.doubtAt() && !u.doubting {
+		u.standby.dialAt = min(u.standby.dialAt, now)
+	}
+	u.doubting = now >= u.doubtAt()
+	standby, primary := u.watchAt()
+	switch {
+	case now >= primary:
+		u.hangUp(&u.standby)
+		u.drop(now, &u.primary, 0)
+	case now < standby:
+	case u.standby.awaited:
+		u.drop(now, &u.standby, 0)
+	default:
+		u.ping(now, &u.standby)
+	}
+	u.dialDue(now)
+}
+
+// Deadline returns when Tick is next due.
+func (u *Uplink) Deadline() time.Duration {
+	standby, primary := u.watchAt()
+	deadline := min(standby, primary, u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
+	if !u.doubting {
+		deadline = min(deadline, u.doubtAt())
+	}
+	return deadline
+}
+
+// Suspect checks that the primary still answers.
+func (u *Uplink) Suspect(now time.Duration) { u.ping(now, &u.primary) }
+
+func (u *Uplink) ping(now time.Duration, c *conn) {
+	if c.welcomed && !c.awaited {
+		c.pinged, c.awaited = now, true
+		u.Effects.Send(c.link, &wire.Ping{Stamp: uint64(now) + 1})
+	}
+}
+
+func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
+	u.setClock(now, c, beat.TimeMs)
+	c.stale = 0
+	for _, home := range beat.Stale {
+		if u.Effects.Follows(home) {
+			c.stale++
+		}
+	}
+	if beat.Echo != 0 {
+		c.awaited = false
+		u.measure(now - c.pinged)
+		u.compare(now, c)
+	} else if c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery {
+		u.ping(now, &u.primary)
+		u.ping(now, &u.standby)
+	}
+	u.doubting = u.doubting && now >= u.doubtAt()
+}
+
+// compare moves to the standby if it has just answered while the primary is silent, or if both
+// have answered the same question and it is the fresher.
+func (u *Uplink) compare(now time.Duration, answered *conn) {
+	silent := answered == &u.standby && now >= u.doubtAt()
+	together := u.standby.welcomed && !u.primary.awaited && !u.standby.awaited && u.primary.pinged == u.standby.pinged
+	if silent || together && u.standby.stale < u.primary.stale {
+		u.drop(now, &u.primary, 0)
+	}
+}
+
+// measure follows a falling round trip at once and a rising one slowly, since a queue or a pause
+// only ever lengthens a sample.
+func (u *Uplink) measure(sample time.Duration) {
+	sample = min(sample, maxRTT)
+	if u.rtt == 0 || sample < u.rtt {
+		u.rtt = sample
+	} else {
+		u.rtt += (sample - u.rtt) / 8
+	}
+}
+
+func (u *Uplink) setClock(now time.Duration, from *conn, timeMs int64) {
+	if from == &u.primary || !u.KnowsTime() {
+		u.clock = time.Duration(timeMs)*time.Millisecond + u.rtt/2 - now
+	}
+}

@@ -1,0 +1,66 @@
+package shardline
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// ID names a message. IDs sort by time, as bytes and as text, and ascend with seq in a channel.
+type ID = chain.ID
+
+// Identity is a device's public key.
+type Identity = identity.Key
+
+// ParseID reads an ID's text form.
+func ParseID(text string) (ID, error) {
+	id, err := chain.ParseID(text)
+	if err != nil {
+		return ID{}, invalid(err)
+	}
+	return id, nil
+}
+
+// Message is a saved message.
+type Message struct {
+	ID      ID
+	Channel string
+	// Seq numbers a channel's messages from 1, without gaps.
+	Seq uint64
+	// Time is when the channel's home saved it.
+	Time   time.Time
+	Sender Identity
+	// User is whom the sender's grant named.
+	User string
+	// Key is the sender's key for retries.
+	Key string
+	// Payload is shared with other readers and must not be changed. Keeping it keeps its whole
+	// page in memory, so clone one that is kept for long.
+	Payload []byte
+}
+
+func messageOf(channel string, record chain.Record) Message {
+	id := record.ID()
+	return Message{
+		ID: id, Channel: channel, Seq: id.Seq(), Time: id.Time(), Sender: record.Sender(),
+		User: string(record.User()), Key: string(record.Key()), Payload: record.Payload(),
+	}
+}
+
+// Cursor returns the place just after the message.
+func (m Message) Cursor() Cursor { return Cursor{Seq: m.Seq, Epoch: m.ID.Epoch()} }
+
+// Cursor is a place in a channel, good on any peer. Store it in the same transaction as what the
+// message changed, and each message is applied exactly once across restarts.
+type Cursor struct {
+	// Seq is the last message that has been seen, or 0 for none.
+	Seq uint64 `json:"seq"`
+	// Epoch tells that message from one that took its number after an operator restored the shard.
+	Epoch uint32 `json:"epoch"`
+}
+
+func cursorOf(c *wire.Cursor) Cursor { return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch()} }
+
+func (c Cursor) frame() *wire.Cursor { return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch} }

@@ -1,0 +1,155 @@
+package shardline
+
+import (
+	"context"
+	"iter"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/peer"
+)
+
+// reader is the part of a subscription that only the loop over Events touches.
+type reader struct {
+	// ready is yielded in order: notices, and runs message by message.
+	ready []step
+	// wanting are the lanes that wait for a catch-up to be free.
+	wanting  []*lane
+	catchUps int
+	progress Progress
+}
+
+type step struct {
+	notice
+	run chain.Run
+}
+
+// Events yields the subscription's events until ctx ends or it is closed, which it yields as an
+// error. Only one loop may run at a time; a later one goes on where the last stopped.
+func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for {
+			event, ok := s.take()
+			if !ok {
+				if err := s.refill(ctx); err != nil {
+					yield(Event{}, err)
+					return
+				}
+			} else if !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Buffered reports whether another event is sure to come at once, so that a loop over Events can
+// put off a flush. Only that loop may call it.
+func (s *Subscription) Buffered() bool {
+	for len(s.ready) > 0 && s.ready[0].lane != nil && s.ready[0].lane.removed.Load() {
+		s.pop()
+	}
+	return len(s.ready) > 0
+}
+
+func (s *Subscription) pop() { s.ready[0], s.ready = step{}, s.ready[1:] }
+
+func (s *Subscription) take() (Event, bool) {
+	if !s.Buffered() {
+		return Event{}, false
+	}
+	next := &s.ready[0]
+	event, l := next.Event, next.lane
+	if next.run.Len() > 0 {
+		message := messageOf(l.channel, next.run.Record(next.run.After()+1))
+		event = Event{Kind: EventMessage, Channel: l.channel, Message: message, Cursor: message.Cursor()}
+		next.run = next.run.Since(message.Seq)
+	}
+	if next.run.Len() == 0 {
+		s.pop()
+	}
+	if event.Kind == EventCaughtUp {
+		event.Cursor = *l.cursor.Load()
+	} else if l != nil {
+		l.cursor.Store(new(event.Cursor))
+	}
+	return event, true
+}
+
+// refill waits for something to yield. It runs only when all that was ready has been yielded, so
+// each lane's cursor is then its true place.
+func (s *Subscription) refill(ctx context.Context) error {
+	select {
+	case <-s.wake:
+		s.peer.node.Locked(s.poll)
+	case result := <-s.fetched:
+		s.absorb(result)
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrClosed
+	case <-s.peer.node.Done():
+		return ErrClosed
+	}
+	s.startCatchUp()
+	return nil
+}
+
+func (s *Subscription) poll(live *peer.Live) {
+	if s.state != "" {
+		s.ready = append(s.ready, step{notice: notice{Event: Event{Kind: EventStatus, State: s.state}}})
+		s.state = ""
+	}
+	if len(s.notices) > 0 {
+		// These move cursors, so the lanes are looked at after them.
+		s.announce(s.notices...)
+		s.notices = nil
+		s.signal()
+		return
+	}
+	moved := s.moved
+	s.moved = nil
+	for _, l := range moved {
+		if l.queued = false; !l.removed.Load() {
+			s.pollLane(live, l)
+		}
+	}
+}
+
+func (s *Subscription) announce(notices ...notice) {
+	for _, n := range notices {
+		s.ready = append(s.ready, step{notice: n})
+	}
+}
+
+// pollLane takes what the live window has directly after the cursor, or else asks for history.
+func (s *Subscription) pollLane(live *peer.Live, l *lane) {
+	cursor := *l.cursor.Load()
+	if l.denied != nil {
+		s.remove(live, l)
+		s.announce(notice{Event: Event{Kind: EventDenied, Channel: l.channel, Cursor: cursor, Err: publicError(l.denied)}})
+		return
+	}
+	if l.fetching {
+		return
+	}
+	window, epoch := live.Window(l.channel)
+	at := cursor.Seq
+	s.reach(l, at)
+	for run, ok := window.Next(at); ok && epoch == l.epoch; run, ok = window.Next(at) {
+		s.ready = append(s.ready, step{notice{lane: l}, run})
+		at = run.Through()
+		s.reach(l, at)
+	}
+	switch behind := epoch > l.epoch || at < l.target || epoch == l.epoch && at < window.Head.Seq; {
+	case behind && at > cursor.Seq:
+		s.mark(l)
+	case behind:
+		l.fetching, s.wanting = true, append(s.wanting, l)
+	}
+}
+
+func (s *Subscription) reach(l *lane, seq uint64) {
+	if !l.caughtUp && seq >= l.target {
+		l.caughtUp = true
+		s.announce(notice{Event{Kind: EventCaughtUp, Channel: l.channel}, l})
+	}
+}

@@ -1,0 +1,133 @@
+package shardline
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Ack says that a message is saved.
+type Ack struct {
+	ID      ID
+	Channel string
+	Seq     uint64
+	// SavedBy names at least two bridges that have it on disk.
+	SavedBy []string
+}
+
+// SendOption changes one send.
+type SendOption func(*Pending)
+
+// WithKey sets the send key, which is otherwise random. A user's sends to one channel with the
+// same key are one message, from any device and for as long as it is kept.
+func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
+
+// Behind makes the send fail if an earlier one to the same channel has been refused or ended
+// unknown. Without it, a send made after that failure could overtake the earlier one's retry.
+func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier = earlier } }
+
+// Pending is a send whose outcome may still be open.
+type Pending struct {
+	key     string
+	earlier *Pending
+	done    chan struct{}
+	ack     Ack
+	err     error
+}
+
+// Key returns the send key.
+func (p *Pending) Key() string { return p.key }
+
+// Done is closed when the outcome is known, within 13 seconds of the send.
+func (p *Pending) Done() <-chan struct{} { return p.done }
+
+// Wait returns the outcome. An error is a [*RefusedError], [*UnknownError] or [*DeniedError], or
+// one of this package's variables. If ctx ends first the send goes on, and the error is both an
+// [*UnknownError] and ctx's.
+func (p *Pending) Wait(ctx context.Context) (Ack, error) {
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		if !p.settled() {
+			return Ack{}, fmt.Errorf("%w: %w", &UnknownError{Key: p.key}, ctx.Err())
+		}
+	}
+	return p.ack, p.err
+}
+
+func (p *Pending) settled() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *Pending) fail(err error) {
+	p.err = err
+	close(p.done)
+}
+
+func (p *Pending) settle(ack *wire.Ack) {
+	switch problem := ack.Problem; {
+	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
+		p.fail(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
+	case problem != nil:
+		p.fail(publicError(problem))
+	default:
+		p.ack.ID, p.ack.SavedBy = chain.IDFromBytes(ack.Id), ack.SavedBy
+		p.ack.Seq = p.ack.ID.Seq()
+		close(p.done)
+	}
+}
+
+// admit fails the send if the one that it is behind has failed.
+func (p *Pending) admit() bool {
+	earlier := p.earlier
+	if p.earlier = nil; earlier == nil || !earlier.settled() {
+		return true
+	}
+	if unknown, ok := errors.AsType[*UnknownError](earlier.err); ok {
+		p.fail(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
+	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
+		p.fail(refused)
+	}
+	return p.err == nil
+}
+
+// Send posts a message and waits for the outcome, as [Pending.Wait] does.
+func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options ...SendOption) (Ack, error) {
+	return p.SendAsync(channel, payload, options...).Wait(ctx)
+}
+
+// SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
+// in the order of the calls. When one is refused or ends unknown, so do all those queued behind
+// it, and the caller can repeat them in order.
+func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) *Pending {
+	pending := &Pending{key: rand.Text(), done: make(chan struct{}), ack: Ack{Channel: channel}}
+	for _, option := range options {
+		option(pending)
+	}
+	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", pending.key)); err != nil {
+		pending.fail(invalid(err))
+		return pending
+	}
+	if len(payload) > MaxPayloadBytes {
+		pending.fail(ErrTooLarge)
+		return pending
+	}
+	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload)}
+	rand.Read(frame.Salt)
+	frame.Signature = ed25519.Sign(p.key, chain.SendStatement(p.network, frame))
+	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
+		pending.fail(err)
+	}
+	return pending
+}

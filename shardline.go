@@ -1,0 +1,151 @@
+// Package shardline is a peer of a Shardline network: it posts messages, receives those of its
+// channels exactly once and in order, reads history, and relays to its neighbours.
+//
+// A [Peer] is an ordinary value with no global state, and is safe for concurrent use.
+package shardline
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Limits on what a caller may ask.
+const (
+	MaxPayloadBytes = chain.MaxPayloadBytes
+	// MaxNameBytes bounds a channel name and a send key.
+	MaxNameBytes = chain.MaxNameBytes
+	// MaxChannels bounds the channels that a peer joins, and those that one call names.
+	MaxChannels = wire.MaxChannels
+)
+
+// Options configure a peer. Network, Grant and, on a first start, Bridges are required.
+type Options struct {
+	// Network is the network's public key, in text form.
+	Network string
+	// Bridges are host:port addresses of bridges, any one of which can supply the map.
+	Bridges []string
+	// Grant returns a JWT for the peer's identity, from the app's backend. It is called at the
+	// start, and again before each grant expires.
+	Grant func(ctx context.Context, identity string) (string, error)
+
+	// Dir keeps the identity key, the map and the peer's place in its shard. It is locked while
+	// the peer is open. Without one, nothing is kept.
+	Dir string
+	// Identity replaces the key in Dir. With neither, the peer makes a new key.
+	Identity ed25519.PrivateKey
+
+	// Channels are those that the peer expects to join, smallest first. It lives in the home
+	// shard of the first that has room.
+	Channels []string
+	// Shard, if set, is the only shard that the peer tries.
+	Shard *int
+
+	// Listener makes the peer a relay, if a bridge can reach it there. The peer closes it.
+	// Without one the peer is a leaf.
+	Listener net.Listener
+	// Dial opens TCP connections. The default is a plain net.Dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// NoWait has Open return without waiting for a bridge.
+	NoWait bool
+	// Logger gets changes of state. The default discards them.
+	Logger *slog.Logger
+}
+
+// Peer is one device's membership of a network.
+type Peer struct {
+	node    *peer.Peer
+	folder  *peer.Folder
+	key     ed25519.PrivateKey
+	network identity.Key
+}
+
+// Open starts a peer and waits until a bridge has welcomed it. ctx bounds only that wait; from
+// then on the peer reconnects by itself until Close.
+func Open(ctx context.Context, options Options) (*Peer, error) {
+	p := &Peer{key: options.Identity}
+	if err := p.start(options); err != nil {
+		if options.Listener != nil {
+			_ = options.Listener.Close()
+		}
+		return nil, errors.Join(err, p.folder.Close())
+	}
+	if options.NoWait {
+		return p, nil
+	}
+	if err := p.node.Connected(ctx); err != nil {
+		return nil, errors.Join(publicError(err), p.Close())
+	}
+	return p, nil
+}
+
+func (p *Peer) start(options Options) (err error) {
+	if p.network, err = identity.Parse(options.Network); err != nil {
+		return invalid(fmt.Errorf("network key: %w", err))
+	}
+	if err := options.check(); err != nil {
+		return invalid(err)
+	}
+	if options.Dir != "" {
+		if p.folder, err = peer.OpenFolder(options.Dir); err != nil {
+			return err
+		}
+	}
+	if p.key == nil && p.folder == nil {
+		p.key = identity.Generate()
+	} else if p.key == nil {
+		if p.key, err = p.folder.Key(); err != nil {
+			return err
+		}
+	}
+	config := peer.Config{
+		Key: p.key, Network: p.network, Seeds: options.Bridges, Channels: options.Channels, Grant: options.Grant,
+		Listener: options.Listener, Dial: options.Dial, Folder: p.folder,
+		Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	}
+	if options.Shard != nil {
+		config.Shard = new(uint32(*options.Shard))
+	}
+	p.node, err = peer.Start(config)
+	return err
+}
+
+func (o *Options) check() error {
+	switch {
+	case o.Grant == nil:
+		return errors.New("Options.Grant is not set")
+	case o.Identity != nil && len(o.Identity) != ed25519.PrivateKeySize:
+		return errors.New("Options.Identity is not an Ed25519 private key")
+	case o.Shard != nil && (*o.Shard < 0 || *o.Shard >= chain.MaxShards):
+		return fmt.Errorf("there is no shard %d", *o.Shard)
+	}
+	for _, address := range o.Bridges {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("bridge %w", err)
+		}
+	}
+	return nil
+}
+
+// AddGrant widens the peer's rights with one more grant for the same user, until it expires.
+func (p *Peer) AddGrant(token string) error {
+	if err := p.node.AddGrant(token); err != nil {
+		return &DeniedError{Reason: err.Error()}
+	}
+	return nil
+}
+
+// Close drops the peer's connections. Unsettled sends end as unknown, and loops end with [ErrClosed].
+func (p *Peer) Close() error {
+	p.node.Close()
+	return p.folder.Close()
+}

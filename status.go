@@ -1,0 +1,58 @@
+package shardline
+
+import (
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/mesh"
+	"github.com/shardline/shardline/internal/peercore"
+	"github.com/shardline/shardline/internal/uplink"
+)
+
+// State is how well a peer is connected.
+type State = uplink.State
+
+// The states of a peer. In each of them it goes on trying, and loses nothing.
+const (
+	// StateConnecting has no bridge that answers.
+	StateConnecting = uplink.Connecting
+	// StateConnected is the ordinary state.
+	StateConnected = uplink.Connected
+	// StateStale has a bridge, which lacks news from the home of a joined channel.
+	StateStale = uplink.Stale
+)
+
+type (
+	// Neighbour is a link to another peer of the shard.
+	Neighbour = mesh.Neighbour
+	// ChannelStatus is the peer's place in one channel's mesh.
+	ChannelStatus = mesh.ChannelStatus
+	// Counters count payloads since the peer started.
+	Counters = mesh.Counters
+)
+
+// Status is a peer at one moment.
+type Status struct {
+	Identity Identity `json:"identity"`
+	User     string   `json:"user"`
+	Shard    int      `json:"shard"`
+	// Bridge and Standby are names, or empty while there is none.
+	Bridge  string `json:"bridge"`
+	Standby string `json:"standby"`
+	State   State  `json:"state"`
+	// Links counts all connections, to bridges and to peers.
+	Links      int             `json:"links"`
+	Neighbours []Neighbour     `json:"neighbours"`
+	Channels   []ChannelStatus `json:"channels"`
+	Counters   Counters        `json:"counters"`
+}
+
+// Status reports the peer's links and counters.
+func (p *Peer) Status() (status Status) {
+	p.node.Inspect(func(core *peercore.Core, state State, links int) {
+		status = Status{
+			Identity: identity.Of(p.key), User: core.Uplink.User, Shard: int(core.Uplink.Membership.Shard), State: state, Links: links,
+			Neighbours: core.Mesh.Neighbours(), Channels: core.Mesh.Channels(), Counters: core.Mesh.Counters,
+		}
+		status.Bridge, status.Standby = core.Uplink.Bridges()
+	})
+	return status
+}

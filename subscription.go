@@ -1,0 +1,205 @@
+package shardline
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Subscription yields each message of its channels once and in order, from history or live as
+// need be. It holds only a cursor for each, so a reader that stops costs nothing and loses nothing.
+type Subscription struct {
+	peer   *Peer
+	ctx    context.Context
+	cancel context.CancelFunc
+	wake   chan struct{}
+	// fetched carries catch-ups' results to the reader.
+	fetched chan fetched
+	reader
+
+	// The peer's lock guards the rest.
+	lanes map[string]*lane
+	// moved are the lanes that may have something to read, and notices the events that need no page.
+	moved   []*lane
+	notices []notice
+	// state is the peer's newest state, if the reader has not been told it.
+	state State
+}
+
+// lane is a subscription's place in one channel.
+type lane struct {
+	channel string
+	// cursor is just after the last event yielded. Only the reader moves it.
+	cursor  atomic.Pointer[Cursor]
+	removed atomic.Bool
+	// placed, queued and denied are guarded by the peer's lock.
+	placed, queued bool
+	denied         *wire.Problem
+
+	// The rest is the reader's. epoch is the home's when it last found the cursor on the chain.
+	epoch uint32
+	// target is the head at which the lane is caught up.
+	target uint64
+	// expected is how many messages its catch-up has still to bring.
+	expected           uint64
+	caughtUp, fetching bool
+}
+
+// notice is an event, and the lane whose cursor it moves.
+type notice struct {
+	Event
+	lane *lane
+}
+
+// Subscribe starts a subscription, as [Subscription.Add] on an empty one. ctx bounds only that.
+func (p *Peer) Subscribe(ctx context.Context, from map[string]Position) (*Subscription, error) {
+	s := &Subscription{peer: p, wake: make(chan struct{}, 1), fetched: make(chan fetched, 4), lanes: map[string]*lane{}}
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	p.node.Locked(func(live *peer.Live) { live.WatchState(watcher{s}) })
+	if err := s.Add(ctx, from); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Add joins channels, all or none. Once it returns, no message acknowledged later is missed.
+func (s *Subscription) Add(ctx context.Context, from map[string]Position) error {
+	channels := slices.Sorted(maps.Keys(from))
+	if err := checkChannels(channels); err != nil {
+		return err
+	}
+	lanes, err := s.open(channels)
+	if err != nil {
+		return err
+	}
+	spans, err := s.peer.locate(ctx, channels, func(channel string) Position { return from[channel] })
+	s.peer.node.Locked(func(live *peer.Live) {
+		for i, l := range lanes {
+			if err != nil {
+				s.remove(live, l)
+			} else {
+				s.place(l, from[l.channel], spans[i])
+			}
+		}
+	})
+	return err
+}
+
+// open joins the meshes first, so that live delivery is ready by the time the positions are.
+func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
+	s.peer.node.Locked(func(live *peer.Live) {
+		if s.ctx.Err() != nil {
+			err = ErrClosed
+		} else if i := slices.IndexFunc(channels, func(channel string) bool { return s.lanes[channel] != nil }); i >= 0 {
+			err = invalid(fmt.Errorf("the subscription already has channel %q", channels[i]))
+		} else if err = live.Watch(watcher{s}, channels); err != nil {
+			err = invalid(err)
+		} else {
+			for _, channel := range channels {
+				s.lanes[channel] = &lane{channel: channel}
+				lanes = append(lanes, s.lanes[channel])
+			}
+		}
+	})
+	return lanes, err
+}
+
+func (s *Subscription) place(l *lane, from Position, span *wire.Span) {
+	start := cursorOf(span.After)
+	// The cursor moves over a reset or an expiry only when the reader is told of it.
+	events := spanNotices(l, span)
+	if len(events) > 0 && from.cursor != nil {
+		start = *from.cursor
+	}
+	l.cursor.Store(&start)
+	l.placed, l.epoch, l.target = true, span.Epoch, span.Through
+	s.notices = append(s.notices, events...)
+	s.mark(l)
+}
+
+func spanNotices(l *lane, span *wire.Span) (notices []notice) {
+	if span.ResetTo != nil {
+		notices = append(notices, notice{Event{Kind: EventReset, Channel: l.channel, Cursor: cursorOf(span.ResetTo)}, l})
+	}
+	if span.ExpiredThrough != 0 {
+		notices = append(notices, notice{Event{Kind: EventExpired, Channel: l.channel, Cursor: cursorOf(span.After)}, l})
+	}
+	return notices
+}
+
+// Remove leaves channels. It skips those that the subscription does not have.
+func (s *Subscription) Remove(channels ...string) {
+	s.peer.node.Locked(func(live *peer.Live) {
+		for _, channel := range channels {
+			if l := s.lanes[channel]; l != nil {
+				s.remove(live, l)
+			}
+		}
+	})
+}
+
+func (s *Subscription) remove(live *peer.Live, l *lane) {
+	if !l.removed.Swap(true) {
+		delete(s.lanes, l.channel)
+		live.Unwatch(watcher{s}, l.channel)
+	}
+}
+
+// Close leaves every channel, and ends a loop over Events with [ErrClosed].
+func (s *Subscription) Close() {
+	s.peer.node.Locked(func(live *peer.Live) {
+		s.cancel()
+		live.UnwatchState(watcher{s})
+		for _, l := range s.lanes {
+			s.remove(live, l)
+		}
+	})
+}
+
+// Cursors returns each channel's place, just after the last event that was yielded.
+func (s *Subscription) Cursors() map[string]Cursor {
+	cursors := map[string]Cursor{}
+	s.peer.node.Locked(func(*peer.Live) {
+		for channel, l := range s.lanes {
+			if l.placed {
+				cursors[channel] = *l.cursor.Load()
+			}
+		}
+	})
+	return cursors
+}
+
+func (s *Subscription) mark(l *lane) {
+	if l != nil && l.placed && !l.queued {
+		l.queued, s.moved = true, append(s.moved, l)
+		s.signal()
+	}
+}
+
+func (s *Subscription) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// watcher keeps the peer's callbacks out of Subscription's methods.
+type watcher struct{ *Subscription }
+
+func (w watcher) Advanced(channel string) { w.mark(w.lanes[channel]) }
+
+func (w watcher) Denied(channel string, problem *wire.Problem) {
+	w.lanes[channel].denied = problem
+	w.mark(w.lanes[channel])
+}
+
+func (w watcher) StateChanged(state State) {
+	w.state = state
+	w.signal()
+}
