@@ -3,6 +3,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -81,18 +82,16 @@ func reply(w http.ResponseWriter, body any) {
 
 func (c Config) serveGrant(w http.ResponseWriter, r *http.Request) {
 	var request struct {
-		User     string       `json:"user"`
-		Identity identity.Key `json:"identity"`
+		User     string `json:"user"`
+		Identity string `json:"identity"`
 	}
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request)
-	if err == nil {
-		err = chain.CheckName("user name", request.User)
-	}
-	if err != nil {
+	holder, keyErr := identity.Parse(request.Identity)
+	if err := cmp.Or(err, keyErr, chain.CheckName("user name", request.User)); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	grant, err := c.Grant(request.User, request.Identity)
+	grant, err := c.Grant(request.User, holder)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

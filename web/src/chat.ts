@@ -1,0 +1,180 @@
+import type { Client, Progress, Status } from "@shardline/client";
+import { arrange, count, find, html, onSubmit } from "./dom.js";
+import { Room, SCREENFUL } from "./room.js";
+import { Timeline } from "./timeline.js";
+
+const FIRST_CHANNELS = { general: 0, "garden-club": 0, "book-swap": 0, "bike-repair": 0 };
+const NEAR_EDGE_PX = 120;
+const CAUGHT_UP_SHOWN_MS = 4000;
+
+export function notify(problem: unknown): void {
+  const notice = find("#notice");
+  notice.hidden = !problem;
+  notice.textContent = problem instanceof Error ? problem.message : "";
+}
+
+/** The channel list, the open room and the composer. */
+export class Chat {
+  private readonly rooms = new Map<string, Room>();
+  private readonly tabs = new Map<Room, HTMLElement>();
+  private readonly timeline: Timeline;
+  private open?: Room;
+  private frame = 0;
+  private state?: Status["state"];
+  private hideProgress?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    private readonly client: Client,
+    user: string,
+    /** The key in localStorage for the joined channels and how far each has been read. */
+    private readonly memoryKey: string,
+  ) {
+    this.timeline = new Timeline(user, client.identity);
+  }
+
+  async start(): Promise<void> {
+    const { client } = this;
+    const remembered = localStorage.getItem(this.memoryKey);
+    const channels: [string, number][] = remembered ? JSON.parse(remembered) : Object.entries(FIRST_CHANNELS);
+    client.on("status", (status) => this.showStatus(status));
+    client.on("progress", (progress) => this.showProgress(progress));
+    client.on("post", (post) => {
+      this.rooms.get(post.channel)?.track(post);
+      this.changed();
+    });
+    await Promise.all(channels.map(([name, readSeq]) => this.join(name, readSeq)));
+    this.listen();
+    this.showStatus(client.status);
+    await this.enter(new URLSearchParams(location.search).get("channel") ?? channels[0]?.[0] ?? "general");
+  }
+
+  private async join(name: string, readSeq: number): Promise<Room> {
+    const { client } = this;
+    const room = new Room(name, readSeq, client, () => this.changed());
+    const stored = await client.stored(name, SCREENFUL);
+    client.subscribe(name, (event) => (event.kind === "ended" ? notify(event.error) : room.take(event)), {
+      start: { last: SCREENFUL },
+    });
+    for (const post of client.outbox) if (post.channel === name) room.posts.set(post.key, post);
+    room.merge(stored);
+    this.rooms.set(name, room);
+    return room;
+  }
+
+  private async enter(name: string): Promise<void> {
+    const room = this.rooms.get(name) ?? (await this.join(name, 0));
+    if (this.open) this.open.browsing = false;
+    this.open = room;
+    const url = new URL(location.href);
+    url.searchParams.set("channel", name);
+    history.replaceState(null, "", url);
+    this.render();
+    find("#scroller").scrollTop = 0;
+    find("#composer textarea").focus();
+  }
+
+  private listen(): void {
+    const { client } = this;
+    const text = find<HTMLTextAreaElement>("#composer textarea");
+    const channel = find<HTMLInputElement>("#join input");
+    const scroller = find("#scroller");
+    const earlier = () => this.open?.loadEarlier().catch(notify);
+    onSubmit("#composer", () => this.send(text));
+    text.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      this.send(text);
+    });
+    onSubmit("#join", () => {
+      this.enter(channel.value.trim()).catch(notify);
+      channel.value = "";
+    });
+    find("#toggle").addEventListener("click", () =>
+      this.state === "offline" ? client.connect() : client.disconnect(),
+    );
+    find("#earlier").addEventListener("click", earlier);
+    // The scroller is reversed: 0 is the bottom, and scrolling up goes below it.
+    scroller.addEventListener("scroll", () => {
+      if (!this.open) return;
+      this.open.browsing = scroller.scrollTop < -NEAR_EDGE_PX;
+      if (scroller.scrollHeight + scroller.scrollTop - scroller.clientHeight < NEAR_EDGE_PX) void earlier();
+    });
+  }
+
+  private send(input: HTMLTextAreaElement): void {
+    const text = input.value;
+    if (!this.open || text.trim() === "") return;
+    input.value = "";
+    notify(undefined);
+    find("#scroller").scrollTop = 0;
+    this.client.send(this.open.name, text).catch((error) => {
+      input.value ||= text;
+      notify(error);
+    });
+  }
+
+  private showStatus({ state, error }: Status): void {
+    if (state === "connecting" && this.state !== state) void this.showNewest();
+    if (error || this.state === "connecting") notify(error);
+    this.state = state;
+    const label = find("#state");
+    label.textContent = label.dataset.state = state;
+    find("#toggle").textContent = state === "offline" ? "Go online" : "Go offline";
+  }
+
+  /** Asked before the link is up, so that it leaves with the first frames and comes ahead of the catch-up. */
+  private async showNewest(): Promise<void> {
+    // If the link stays down this fails, which is harmless: the subscriptions bring the same messages.
+    const pages = await this.client.history([...this.rooms.keys()], { limit: SCREENFUL }).catch(() => []);
+    for (const { channel, messages } of pages) this.rooms.get(channel)?.merge(messages);
+  }
+
+  private showProgress({ done, total }: Progress): void {
+    const bar = find("#catch-up");
+    bar.hidden = total === 0;
+    find("#catch-up span").textContent =
+      done < total
+        ? `Catching up: ${done.toLocaleString("en")} of ${count(total, "message")}`
+        : `Caught up on ${count(total, "message")}`;
+    Object.assign(find<HTMLProgressElement>("#catch-up progress"), { max: total || 1, value: done });
+    clearTimeout(this.hideProgress);
+    if (done === total) this.hideProgress = setTimeout(() => Object.assign(bar, { hidden: true }), CAUGHT_UP_SHOWN_MS);
+  }
+
+  private changed(): void {
+    this.frame ||= requestAnimationFrame(() => {
+      this.frame = 0;
+      this.render();
+    });
+  }
+
+  private render(): void {
+    const { open } = this;
+    if (!open) return;
+    open.readSeq = open.head;
+    const rooms = [...this.rooms.values()];
+    localStorage.setItem(this.memoryKey, JSON.stringify(rooms.map(({ name, readSeq }) => [name, readSeq])));
+    arrange(
+      find("#channels"),
+      rooms.map((room) => this.tab(room)),
+    );
+    find("#title").textContent = open.name;
+    find("#summary").textContent = count(open.head, "message");
+    find<HTMLTextAreaElement>("#composer textarea").placeholder = `Message #${open.name}`;
+    this.timeline.render(open);
+  }
+
+  private tab(room: Room): HTMLElement {
+    let tab = this.tabs.get(room);
+    if (!tab) {
+      tab = html("li", {}, html("button", { type: "button" }, html("bdi", {}, room.name)));
+      tab.addEventListener("click", () => void this.enter(room.name));
+      this.tabs.set(room, tab);
+    }
+    const unread = room.head - room.readSeq;
+    tab.ariaCurrent = String(room === this.open);
+    if (unread > 0) tab.dataset.unread = unread > 999 ? "999+" : String(unread);
+    else delete tab.dataset.unread;
+    return tab;
+  }
+}

@@ -1,0 +1,85 @@
+import type { ChannelEvent, Client, Message, Post } from "@shardline/client";
+
+export const SCREENFUL = 50;
+/** A room that is not being scrolled back holds this many messages. */
+const USUAL_LENGTH = 200;
+
+/** One channel as the page shows it: a stretch of its log with no gap, then this device's posts. */
+export class Room {
+  messages: Message[] = [];
+  /** By send key, until the saved message takes the post's place. */
+  readonly posts = new Map<string, Post>();
+  readonly savedBy = new Map<string, readonly string[]>();
+  /** The reader has scrolled up, so old messages must stay. */
+  browsing = false;
+  private expiredThrough = 0;
+  private loading = false;
+
+  constructor(
+    readonly name: string,
+    /** The last seq that the reader has seen. */
+    public readSeq: number,
+    private readonly client: Client,
+    private readonly changed: () => void,
+  ) {}
+
+  get head(): number {
+    return this.messages.at(-1)?.seq ?? 0;
+  }
+
+  get hasEarlier(): boolean {
+    return (this.messages[0]?.seq ?? 0) > this.expiredThrough + 1;
+  }
+
+  take(event: ChannelEvent): void {
+    if (event.kind === "messages") this.merge(event.messages);
+    if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
+    if (event.kind === "reset") {
+      this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
+      this.readSeq = Math.min(this.readSeq, event.cursor.seq);
+      this.changed();
+    }
+  }
+
+  track(post: Post): void {
+    if (post.state === "queued" || this.posts.has(post.key)) this.posts.set(post.key, post);
+    if (post.state !== "saved") return;
+    void post.saved.then(({ seq, savedBy }) => {
+      this.savedBy.set(post.key, savedBy);
+      if (seq <= this.head) this.posts.delete(post.key);
+      this.changed();
+    });
+  }
+
+  /** The newest screenful can arrive before the catch-up that leads to it, and then the newer stretch wins. */
+  merge(batch: readonly Message[]): void {
+    const [first, last] = [batch[0]?.seq, batch.at(-1)?.seq];
+    if (first === undefined || last === undefined) return;
+    for (const { sender, key } of batch) if (sender === this.client.identity) this.posts.delete(key);
+    const start = this.messages[0]?.seq ?? first;
+    if (first > this.head + 1) this.messages = [...batch];
+    else if (last >= start - 1) {
+      const newer = batch.filter(({ seq }) => seq > this.head);
+      this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
+    }
+    if (!this.browsing) this.messages = this.messages.slice(-USUAL_LENGTH);
+    this.changed();
+  }
+
+  async loadEarlier(): Promise<void> {
+    if (this.loading || !this.hasEarlier) return;
+    this.loading = this.browsing = true;
+    try {
+      if (this.client.status.state === "connected") {
+        const page = await this.client.history(this.name, { before: this.messages[0]?.id, limit: SCREENFUL });
+        if (!page.more) this.expiredThrough = (page.messages[0] ?? this.messages[0] ?? { seq: 1 }).seq - 1;
+        this.merge(page.messages);
+      } else {
+        this.merge(await this.client.stored(this.name, this.messages.length + SCREENFUL));
+      }
+    } finally {
+      this.loading = false;
+      this.changed();
+    }
+  }
+}

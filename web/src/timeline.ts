@@ -1,0 +1,76 @@
+import type { Message, Post } from "@shardline/client";
+import { arrange, find, html } from "./dom.js";
+import type { Room } from "./room.js";
+
+const COLOURS = 6;
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+const marks: Record<Post["state"], string> = {
+  queued: "◌ in the outbox",
+  sending: "◌ sending",
+  waiting: "◌ the channel is busy: trying again",
+  saved: "✓ saved",
+  failed: "✕ not sent",
+};
+
+function body(payload: Uint8Array): HTMLElement {
+  try {
+    return html("p", { class: "text", dir: "auto" }, decoder.decode(payload));
+  } catch {
+    return html("p", { class: "text binary" }, `${payload.length} bytes that are not text`);
+  }
+}
+
+function stamp(time: number): HTMLElement {
+  const date = new Date(time);
+  const format = date.toDateString() === new Date().toDateString() ? clock : calendar;
+  return html("time", { datetime: date.toISOString() }, format.format(date));
+}
+
+function row(user: string, payload: Uint8Array, ...details: HTMLElement[]): HTMLElement {
+  const letters = [...user];
+  const colour = letters.reduce((sum, letter) => sum + (letter.codePointAt(0) ?? 0), 0) % COLOURS;
+  const avatar = html("span", { class: `avatar colour-${colour}`, "aria-hidden": "true" }, letters[0] ?? "");
+  const heading = html("header", {}, html("bdi", {}, user), ...details, html("span", { class: "mark" }));
+  return html("li", {}, avatar, heading, body(payload));
+}
+
+function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement {
+  const label = item.querySelector(".mark");
+  item.dataset.state = state;
+  if (label && label.textContent !== marks[state] + detail) label.textContent = marks[state] + detail;
+  return item;
+}
+
+/** The list of the open room's messages. */
+export class Timeline {
+  private readonly rows = new WeakMap<Message | Post, HTMLElement>();
+
+  constructor(
+    private readonly user: string,
+    private readonly identity: string,
+  ) {}
+
+  render(room: Room): void {
+    const saved = room.messages.map((message) => {
+      const item = this.rowOf(message, () => row(message.user, message.payload, stamp(message.time)));
+      const bridges = room.savedBy.get(message.key)?.join(" and ");
+      return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
+    });
+    const pending = [...room.posts.values()].map((post) => {
+      const item = this.rowOf(post, () => row(this.user, post.payload));
+      return mark(item, post.state, post.state === "failed" ? `: ${post.error?.message}` : "");
+    });
+    arrange(find("#messages"), [...saved, ...pending]);
+    find("#earlier").hidden = !room.hasEarlier;
+    find("#beginning").hidden = room.hasEarlier;
+  }
+
+  private rowOf(item: Message | Post, build: () => HTMLElement): HTMLElement {
+    const element = this.rows.get(item) ?? build();
+    this.rows.set(item, element);
+    return element;
+  }
+}
