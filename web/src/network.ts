@@ -89,8 +89,10 @@ export class NetworkView {
     });
     const bridgeBoxes = bridges.flatMap(({ report: { name }, up, savedRate }, row) => {
       const link = name === primary ? "primary" : name === standby ? "standby" : undefined;
+      const edge = link && curve(link, [COLUMN.you, height / 2], [COLUMN.bridge, bridgeY(row)]);
+      edge?.setAttribute("data-bridge", name);
       return [
-        ...(link ? [curve(link, [COLUMN.you, height / 2], [COLUMN.bridge, bridgeY(row)])] : []),
+        ...(edge ? [edge] : []),
         box(
           up ? "bridge" : "bridge down",
           COLUMN.bridge,

@@ -1,0 +1,162 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { WebSocket } from "ws";
+import type { Client, Post } from "../src/index.js";
+import { FileStorage } from "../src/node.js";
+import { Network, run } from "./support/network.js";
+import { Shaper } from "./support/shaper.js";
+import { listen, numbered, say } from "./support/talk.js";
+
+let network: Network;
+beforeEach(async () => {
+  network = await Network.start();
+});
+afterEach(() => network.stop());
+
+const hasStandby = (client: Client) => expect.poll(() => client.status.standby).toBeDefined();
+
+test.each(["SIGKILL", "SIGSTOP", "SIGTERM"] as const)(
+  "talk goes on through %s of a client's bridge",
+  async (signal) => {
+    const [talker, listener] = [await network.client("talker"), await network.client("listener")];
+    const channels = ["a", "b", "c", "d"];
+    const heard = [talker, listener].flatMap((client) => channels.map((channel) => listen(client, channel)));
+    await Promise.all([...heard.map(({ ready }) => ready), hasStandby(talker), hasStandby(listener)]);
+    const victim = talker.status.bridge;
+    const texts = numbered("m", 200);
+    const posts: Promise<unknown>[] = [];
+    for (const [i, text] of texts.entries()) {
+      posts.push(...channels.map((channel) => say(talker, channel, [text])));
+      if (i === 50) network.signal(victim, signal);
+      await sleep(10);
+    }
+    await Promise.all(posts);
+    await expect.poll(() => heard.map((subscription) => subscription.texts)).toEqual(heard.map(() => texts));
+    await expect.poll(() => talker.status.bridge).toSatisfy((bridge) => bridge && bridge !== victim);
+    if (signal === "SIGSTOP") network.signal(victim, "SIGCONT");
+    for (const channel of channels) expect(await network.texts(channel)).toEqual(texts);
+  },
+);
+
+test("a sender that is killed in mid-send neither loses nor repeats a post", async () => {
+  const dir = join(network.dir, "mortal");
+  const accepted: string[] = [];
+  let restored = 0;
+  for (let life = 0; life < 6; life++) {
+    const child = spawn(process.execPath, ["--import=tsx", "test/support/sender.ts", network.page, dir, String(life)]);
+    const ended = once(child, "exit");
+    for await (const line of createInterface(child.stdout)) {
+      const [word, value = ""] = line.split(" ");
+      if (word === "restored") restored += Number(value);
+      else accepted.push(value);
+      if (value === `${life}.${25 + 3 * life}`) child.kill("SIGKILL");
+    }
+    await ended;
+  }
+  const heir = await network.client("mortal", { storage: await FileStorage.open(dir) });
+  await Promise.all(heir.outbox.map(({ saved }) => saved));
+  const saved = await network.texts("mortal");
+  expect(restored).toBeGreaterThan(0);
+  expect(new Set(saved).size).toBe(saved.length);
+  // A kill between the write and the printed line leaves a post that is saved though never reported.
+  expect(saved.filter((text) => accepted.includes(text))).toEqual(accepted);
+});
+
+test("with every bridge down, posts wait; when they return, all goes on", async () => {
+  const client = await network.client("patient");
+  const heard = listen(client, "outage");
+  await heard.ready;
+  await say(client, "outage", ["before"]);
+  for (const { name } of network.bridges) await network.kill(name);
+  await expect.poll(() => client.status.state).toBe("connecting");
+  const waiting = say(client, "outage", numbered("during", 3));
+  for (const { name } of network.bridges) network.launch(name);
+  await waiting;
+  await expect.poll(() => heard.texts).toEqual(["before", ...numbered("during", 3)]);
+});
+
+test("refused posts wait for the hint and keep their order", async () => {
+  await network.command("network", "set", "--user-message-rate=20", "--user-message-burst=5");
+  const client = await network.client("flooder");
+  const states = new Set<Post["state"]>();
+  client.on("post", ({ state }) => states.add(state));
+  await say(client, "flood", numbered("m", 30));
+  expect(states).toContain("waiting");
+  expect(await network.texts("flood")).toEqual(numbered("m", 30));
+});
+
+test("a shard that is forced back resets the cursor to the last common message", async () => {
+  const client = await network.client("witness");
+  const heard = listen(client, "rewound");
+  await heard.ready;
+  const survivor = (await say(client, "rewound", numbered("kept", 3))).at(-1)?.savedBy[0];
+  const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
+  await network.kill(survivor);
+  await say(client, "rewound", numbered("lost", 2));
+  await expect.poll(() => heard.texts.length).toBe(5);
+  for (const name of others) await network.kill(name);
+  network.launch(survivor);
+  await network.until(survivor, "livez");
+  const forced = network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
+  await expect.poll(() => network.mapVersion(survivor)).toBe(2);
+  for (const name of others) await rm(network.node(name).dir, { recursive: true });
+  for (const name of others) network.launch(name);
+  await forced;
+  await say(client, "rewound", numbered("new", 3));
+  await expect.poll(() => heard.texts).toEqual([...numbered("kept", 3), ...numbered("lost", 2), ...numbered("new", 3)]);
+  expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
+    { kind: "reset", cursor: { seq: 3, epoch: 0 } },
+  ]);
+});
+
+test("a cursor behind the retention hears what it has missed", async () => {
+  await network.command("network", "set", "--retention=1s");
+  const client = await network.client("late");
+  await say(client, "fleeting", numbered("gone", 3));
+  await expect.poll(async () => (await client.history("fleeting")).expiredThrough).toBe(3);
+  const heard = listen(client, "fleeting", { after: { seq: 1, epoch: 0 } });
+  await heard.ready;
+  await say(client, "fleeting", ["fresh"]);
+  await expect.poll(() => heard.texts).toEqual(["fresh"]);
+  expect(heard.others[0]).toEqual({ kind: "expired", cursor: { seq: 3, epoch: 0 } });
+});
+
+test("a link on which one page takes seconds still catches up", async () => {
+  const texts = numbered("m", 600).map((text) => text.padEnd(1000));
+  await say(await network.client("writer"), "slow", texts);
+  const shaper = await new Shaper(1, 200).cover(network.urls);
+  const Shaped = class extends WebSocket {
+    constructor(url: string) {
+      super(shaper.routes[url] ?? url);
+    }
+  };
+  const heard = listen(await network.client("phone", { WebSocket: Shaped }), "slow", { start: "beginning" });
+  await expect
+    .poll(() => heard.texts.length)
+    .toBe(texts.length)
+    .finally(() => shaper.close());
+  expect(heard.texts).toEqual(texts);
+});
+
+test("a bridge with a certificate serves wss://", async () => {
+  const generator = join((await run("go", ["env", "GOROOT"])).stdout.trim(), "src/crypto/tls/generate_cert.go");
+  await run("go", ["run", generator, "--host=127.0.0.1", "--ca", "--ecdsa-curve=P256"], { cwd: network.dir });
+  await network.kill("bridge-0");
+  network.launch("bridge-0", `--web-cert=${network.dir}/cert.pem`, `--web-key=${network.dir}/key.pem`);
+  await network.until("bridge-0", "readyz");
+  const ca = await readFile(join(network.dir, "cert.pem"));
+  const Secure = class extends WebSocket {
+    constructor(url: string) {
+      super(url.replace("ws:", "wss:"), { ca });
+    }
+  };
+  const client = await network.client("careful", { WebSocket: Secure });
+  await say(client, "secure", ["over TLS"]);
+  expect(client.status.bridge).toBe("bridge-0");
+  expect(await network.texts("secure")).toEqual(["over TLS"]);
+});

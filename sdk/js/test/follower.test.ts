@@ -1,0 +1,69 @@
+import { create } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import { bigEndian, concat } from "../src/bytes.js";
+import { Run } from "../src/chain.js";
+import { Follower } from "../src/follower.js";
+import { SpanSchema } from "../src/gen/wire_pb.js";
+import { loadSha256 } from "../src/sha256.js";
+import { seeded } from "./support/talk.js";
+
+await loadSha256();
+const LENGTH = 200;
+
+/** A channel's log, from which any stretch can be cut. `fork` makes its content differ. */
+function makeLog(fork: number) {
+  const records = Array.from({ length: LENGTH }, (_, i) => {
+    const body = concat([1], new Uint8Array(8), bigEndian(i + 1, 8), new Uint8Array(32 + 2 + 16), [fork]);
+    return concat(bigEndian(body.length, 4), body);
+  });
+  const whole = new Run("c", 0, new Uint8Array(32), concat(...records));
+  return (after: number, through: number) =>
+    new Run("c", after, whole.hashAt(after), concat(...records.slice(after, through)));
+}
+
+function follow() {
+  const seqs: number[] = [];
+  const sink = { congested: false, placed() {}, jumped() {}, caughtUp() {} };
+  const follower = new Follower(
+    "c",
+    undefined,
+    "beginning",
+    Object.assign(sink, {
+      messages: (_: Run, messages: { seq: number }[]) => seqs.push(...messages.map(({ seq }) => seq)),
+    }),
+  );
+  return { follower, sink, seqs };
+}
+
+const span = (after: number, through: number) =>
+  create(SpanSchema, { after: { seq: BigInt(after) }, through: BigInt(through) });
+const cut = makeLog(0);
+
+test("any mix of lost, repeated and overlapping runs delivers each message once, in order", () => {
+  for (let seed = 0; seed < 200; seed++) {
+    const random = seeded(seed);
+    const upTo = (most: number) => Math.floor(random() * (most + 1));
+    const { follower, sink, seqs } = follow();
+    for (let head = 0, step = 0; follower.seq < LENGTH && step < 5000; step++) {
+      head = Math.min(head + upTo(3), LENGTH);
+      sink.congested = random() < 0.2;
+      if (random() < 0.6) follower.takeLive(cut(Math.max(head - upTo(5), 0), head));
+      if (random() < 0.05) follower.doubt();
+      if (follower.needsRead && random() < 0.3) {
+        follower.takeSpan(span(follower.seq, head));
+        follower.takePage(cut(Math.max(follower.seq - upTo(5), 0), Math.min(follower.seq + upTo(9), head)));
+      }
+    }
+    expect(seqs, `seed ${seed}`).toEqual(Array.from({ length: LENGTH }, (_, i) => i + 1));
+  }
+});
+
+test("a run from another chain is never delivered", () => {
+  const { follower, seqs } = follow();
+  follower.takeSpan(span(0, 2));
+  follower.takePage(cut(0, 2));
+  const forked = makeLog(1)(2, 3);
+  follower.takeLive(forked);
+  expect(() => follower.takePage(forked)).toThrow("does not continue");
+  expect(seqs).toEqual([1, 2]);
+});

@@ -1,0 +1,40 @@
+import { mkdir, readdir, readFile, symlink, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
+import { afterAll, expect, test } from "vitest";
+import { Network, run } from "./support/network.js";
+import { sdkDir } from "./support/program.js";
+
+const network = await Network.start();
+afterAll(() => network.stop());
+
+test("the manual's first example type-checks and runs against the packed package", async () => {
+  const app = join(network.dir, "app");
+  const installed = join(app, "node_modules/@shardline/client");
+  await mkdir(installed, { recursive: true });
+  await run("npm", ["pack", "--pack-destination", app], { cwd: sdkDir });
+  const tarball = (await readdir(app)).find((name) => name.endsWith(".tgz")) ?? "";
+  await run("tar", ["-xzf", join(app, tarball), "-C", installed, "--strip-components=1"]);
+  // The declared dependencies are linked in, so that the test needs no registry.
+  const { dependencies } = JSON.parse(await readFile(join(installed, "package.json"), "utf8"));
+  for (const name of [...Object.keys(dependencies), "ws", "@types"]) {
+    await mkdir(dirname(join(app, "node_modules", name)), { recursive: true });
+    await symlink(join(sdkDir, "node_modules", name), join(app, "node_modules", name));
+  }
+  const manual = await readFile(join(sdkDir, "../../docs/javascript.md"), "utf8");
+  await writeFile(join(app, "hello.mjs"), /```js\n(.*?)```/s.exec(manual)?.[1] ?? "");
+  const typeCheck = [
+    "--noEmit",
+    "--allowJs",
+    "--checkJs",
+    "--strict",
+    "--module",
+    "nodenext",
+    "--types",
+    "node",
+    "hello.mjs",
+  ];
+  await run(join(sdkDir, "node_modules/.bin/tsc"), typeCheck, { cwd: app });
+  const { stdout } = await run(process.execPath, ["hello.mjs", network.page], { cwd: app });
+  expect(stdout).toMatch(/saved as 1 by bridge-\d/);
+  expect(await network.texts("general")).toEqual(["Hello from Node"]);
+});

@@ -1,0 +1,109 @@
+import { join } from "node:path";
+import type { BrowserContext, Page } from "playwright-core";
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { launch } from "./support/browser.js";
+import { Network } from "./support/network.js";
+import { numbered, say } from "./support/talk.js";
+
+let network: Network;
+let browser: BrowserContext;
+let problems: string[];
+
+beforeEach(async () => {
+  network = await Network.start();
+  browser = await launch(join(network.dir, "profile"));
+  problems = [];
+});
+afterEach(async () => {
+  await browser.close();
+  await network.stop();
+  expect(problems).toEqual([]);
+});
+
+async function visit(user: string, state = "connected"): Promise<Page> {
+  const page = await browser.newPage();
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (line) => line.text().includes("Content Security Policy") && problems.push(line.text()));
+  await page.goto(`${network.page}/?${new URLSearchParams({ user })}`);
+  await page.waitForSelector(`#state:text-is("${state}")`);
+  return page;
+}
+
+async function type(page: Page, ...texts: string[]): Promise<void> {
+  for (const text of texts) {
+    await page.fill("#composer textarea", text);
+    await page.keyboard.press("Enter");
+  }
+}
+
+const shown = (page: Page, selector = "#messages .text") => expect.poll(() => page.locator(selector).allTextContents());
+
+test("a conversation goes on while a bridge is killed, and the picture shows it", async () => {
+  const [first, second] = [await visit("first"), await visit("second")];
+  await expect.poll(() => first.locator("#picture .edge.standby").count()).toBe(1);
+  await shown(first, "#bridges-up").toEqual(["3/3"]);
+  const victim = (await first.getAttribute("#picture .edge.primary", "data-bridge")) ?? undefined;
+  const texts = numbered("line", 30);
+  for (const [i, text] of texts.entries()) {
+    await type(first, text);
+    if (i === 10) network.signal(victim, "SIGKILL");
+  }
+  await shown(second).toEqual(texts);
+  await type(second, "heard it all");
+  await shown(first).toEqual([...texts, "heard it all"]);
+  await shown(first, '[data-state="saved"] .text').toEqual(texts);
+  await shown(first, "#picture .bridge.down .name").toEqual([victim]);
+  await expect.poll(() => first.locator("#picture .edge.leads").count()).toBe(2);
+});
+
+test("a page that crashes in mid-send neither loses nor repeats its posts", async () => {
+  const page = await visit("mortal");
+  // The bridges take the attempts only when they wake, so they save posts whose answers nobody gets.
+  for (const { name } of network.bridges) network.signal(name, "SIGSTOP");
+  await type(page, ...numbered("line", 5));
+  await shown(page, '[data-state="sending"] .text').toEqual(numbered("line", 5));
+  const session = await browser.newCDPSession(page);
+  await Promise.all([page.waitForEvent("crash"), void session.send("Page.crash").catch(() => {})]);
+  for (const { name } of network.bridges) network.signal(name, "SIGCONT");
+  const reborn = await visit("mortal");
+  await type(reborn, "line 5");
+  await shown(reborn, '[data-state="saved"] .text').toEqual(numbered("line", 6));
+  await shown(reborn).toEqual(numbered("line", 6));
+  expect(await network.texts("general")).toEqual(numbered("line", 6));
+});
+
+test("going offline, catching up and scrolling back show each message once", async () => {
+  const [page, neighbour] = [await visit("traveller"), await network.client("neighbour")];
+  await page.click("#toggle");
+  await type(page, "written offline");
+  await shown(page, '[data-state="queued"] .text').toEqual(["written offline"]);
+  await Promise.all([
+    say(neighbour, "general", numbered("missed", 400)),
+    say(neighbour, "book-swap", numbered("book", 7)),
+  ]);
+  await page.click("#toggle");
+  await shown(page, '[data-state="saved"] .text').toEqual(["written offline"]);
+  await shown(page, '#channels [data-unread="7"]').toEqual(["book-swap"]);
+  await expect
+    .poll(async () => {
+      await page.locator("#scroller").evaluate((scroller) => scroller.scrollTo(0, -scroller.scrollHeight));
+      return page.locator("#messages .text").allTextContents();
+    })
+    .toEqual([...numbered("missed", 400), "written offline"]);
+});
+
+test("what users write stays text", async () => {
+  const markup = '<img src=x onerror="document.title=1"><b>bold</b>';
+  const page = await visit(markup);
+  await page.fill("#join input", markup);
+  await page.keyboard.press("Enter");
+  await shown(page, "#title").toEqual([markup]);
+  await type(page, markup);
+  await shown(page, '[data-state="saved"] :is(bdi, .text)').toEqual([markup, markup]);
+  expect(await page.locator("main img, #channels img, b").count()).toBe(0);
+});
+
+test("a second tab under one name is told why it cannot start", async () => {
+  await visit("twin");
+  await shown(await visit("twin", "starting"), "#notice").toEqual([expect.stringContaining("another tab")]);
+});

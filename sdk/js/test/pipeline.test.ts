@@ -1,0 +1,80 @@
+import { create } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import { AckSchema, Code } from "../src/gen/wire_pb.js";
+import { type Behind, Pipeline } from "../src/pipeline.js";
+import type { Draft } from "../src/statements.js";
+import { numbered, seeded } from "./support/talk.js";
+
+const STEP_MS = 20;
+const FAULTS_END_MS = 30_000;
+
+/** A pipeline against a model of a home, over links that lose, delay and reorder until the faults end. */
+function simulate(seed: number, keys: string[]) {
+  const random = seeded(seed);
+  const log: string[] = [];
+  const outcomes = new Map<string, "saved" | "failed" | "maybe">();
+  const skewMs = (random() - 0.5) * 60_000;
+  let pending: { due: number; happen(): void }[] = [];
+  let [now, lastAttempt] = [0, 0n];
+  const chance = (odds: number) => now < FAULTS_END_MS && random() < odds;
+  const travel = (happen: () => void) =>
+    chance(0.1) || pending.push({ due: now + (chance(0.2) ? random() * 3000 : 1), happen });
+  const moment = () => ({ now, networkMs: 1e6 + now, rttMs: 10 });
+  const groupMs = () => Math.round(1e6 + now + skewMs);
+
+  function decide(key: string, expiresMs: number, behind?: Behind): Code | undefined {
+    if (chance(0.02)) return Code.DENIED;
+    if (chance(0.05)) return Code.UNAVAILABLE;
+    if (log.includes(key)) return undefined;
+    if (chance(0.05)) return Code.OVERLOADED;
+    if (expiresMs < groupMs() || expiresMs > groupMs() + 30_000) return Code.EXPIRED;
+    if (behind && !log.includes(behind.key) && !(behind.lapsesMs && behind.lapsesMs < groupMs()))
+      return Code.OUT_OF_ORDER;
+    log.push(key);
+    return chance(0.1) ? Code.UNKNOWN : undefined;
+  }
+
+  const pipeline: Pipeline<Draft> = new Pipeline<Draft>(
+    {
+      attempt({ key }, expiresMs, behind) {
+        const attempt = ++lastAttempt;
+        travel(() => {
+          const code = decide(key, expiresMs, behind);
+          const ack = create(AckSchema, { attempt, timeMs: BigInt(groupMs()), problem: code ? { code } : undefined });
+          travel(() => pipeline.takeAck(ack, moment()));
+        });
+        return attempt;
+      },
+      forget() {},
+      waiting() {},
+      saved: ({ key }) => outcomes.set(key, "saved"),
+      failed: ({ key }, _, maybeSaved) => outcomes.set(key, maybeSaved ? "maybe" : "failed"),
+    },
+    random,
+  );
+  for (const unsent = [...keys]; now < 120_000 && (outcomes.size < keys.length || pending.length > 0); now += STEP_MS) {
+    const key = random() < 0.2 ? unsent.shift() : undefined;
+    if (key) pipeline.push({ channel: "c", key, salt: new Uint8Array(), payload: new Uint8Array() }, false);
+    if (chance(0.002)) pipeline.restart();
+    const due = pending.filter((event) => event.due <= now);
+    pending = pending.filter((event) => event.due > now);
+    for (const { happen } of due) happen();
+    pipeline.tick(moment());
+  }
+  return { log, outcomes };
+}
+
+test("posts settle in order, are saved in order, and their outcomes are true", () => {
+  const keys = numbered("post", 40);
+  const seen = new Set<string | undefined>();
+  for (let seed = 0; seed < 1000; seed++) {
+    const { log, outcomes } = simulate(seed, keys);
+    const expected = keys.filter(
+      (key) => outcomes.get(key) === "saved" || (outcomes.get(key) === "maybe" && log.includes(key)),
+    );
+    expect([...outcomes.keys()], `seed ${seed}`).toEqual(keys);
+    expect(log, `seed ${seed}`).toEqual(expected);
+    for (const outcome of outcomes.values()) seen.add(outcome);
+  }
+  expect(seen).toEqual(new Set(["saved", "failed", "maybe"]));
+});

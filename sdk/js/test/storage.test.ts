@@ -1,0 +1,66 @@
+import { mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { MemoryStorage } from "../src/index.js";
+import { FileStorage } from "../src/node.js";
+import { launch, pageWith } from "./support/browser.js";
+import * as contract from "./support/storage-contract.js";
+
+declare const loaded: typeof contract;
+
+let dir: string;
+beforeEach(async () => {
+  dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
+});
+afterEach(() => rm(dir, { recursive: true }));
+
+test("memory keeps the contract", async () => {
+  const storage = new MemoryStorage();
+  expect(await contract.exercise(async () => storage)).toBe(200);
+});
+
+test("files keep the contract, and their log stays in proportion", async () => {
+  expect(await contract.exercise(() => FileStorage.open(dir), 100_000)).toBe(200);
+  expect((await stat(join(dir, "log"))).size).toBeLessThan(2 * 40 * 100_000 + 2e6);
+});
+
+test("IndexedDB keeps the contract", async () => {
+  const browser = await launch(dir);
+  try {
+    const page = await pageWith(browser, "test/support/storage-contract.ts");
+    expect(await page.evaluate(() => loaded.exercise(() => loaded.IndexedDbStorage.open("contract")))).toBe(200);
+  } finally {
+    await browser.close();
+  }
+});
+
+test("a log that is cut anywhere opens with whole batches, and takes more", async () => {
+  const storage = await FileStorage.open(dir);
+  const value = new Uint8Array([1]);
+  await storage.write(
+    [
+      { put: "a", value },
+      { put: "b", value },
+    ],
+    true,
+  );
+  await storage.close();
+  const log = await readFile(join(dir, "log"));
+  for (let length = 0; length <= log.length; length += length < log.length - 5 ? 5 : 1) {
+    await writeFile(join(dir, "log"), log.subarray(0, length));
+    const torn = await FileStorage.open(dir);
+    await torn.write([{ put: "c", value }], false);
+    await torn.close();
+    const mended = await FileStorage.open(dir);
+    const keys = (await mended.last({ from: "a", to: "z" }, 9)).map(([key]) => key);
+    expect(keys).toEqual(length === log.length ? ["a", "b", "c"] : ["c"]);
+    await mended.close();
+  }
+});
+
+test("a directory has one user at a time", async () => {
+  const storage = await FileStorage.open(dir);
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
+  await storage.close();
+});

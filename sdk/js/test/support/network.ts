@@ -1,0 +1,160 @@
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { importPKCS8, SignJWT } from "jose";
+import { WebSocket } from "ws";
+import { Client, type Options } from "../../src/index.js";
+import { program } from "./program.js";
+
+export const run = promisify(execFile);
+
+export interface Node {
+  name: string;
+  role: "bridge" | "peer";
+  pid: number;
+  dir: string;
+  argv: string[];
+  admin: string;
+  web: string;
+  api: string;
+  token: string;
+}
+
+export interface Rights {
+  seconds?: number;
+  /** The channels that the grant covers begin with this. */
+  prefix?: string;
+}
+
+/** A network from `shardline up`: real bridges and one Go peer, each its own process. */
+export class Network {
+  private readonly clients: Client[] = [];
+  private readonly restarted: ChildProcess[] = [];
+
+  private constructor(
+    readonly dir: string,
+    readonly page: string,
+    readonly key: string,
+    readonly nodes: Node[],
+    private readonly up: ChildProcess,
+  ) {}
+
+  static async start({ shards = 2, bridges = 3, peers = 1 } = {}): Promise<Network> {
+    const dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
+    const flags = [`--dir=${dir}`, `--shards=${shards}`, `--bridges=${bridges}`, `--peers=${peers}`];
+    const up = spawn(program, ["up", ...flags]);
+    const page = await new Promise<string>((resolve, reject) => {
+      let output = "";
+      const read = (chunk: Buffer) => {
+        output += chunk;
+        const url = /browser:\s+(http:\S+)\s/.exec(output)?.[1];
+        if (url) resolve(url);
+      };
+      up.stdout.on("data", read);
+      up.stderr.on("data", read);
+      up.on("exit", () => reject(new Error(`up ended: ${output}`)));
+    });
+    const { network } = await (await fetch(`${page}/config`)).json();
+    return new Network(dir, page, network, JSON.parse(await readFile(join(dir, "nodes.json"), "utf8")), up);
+  }
+
+  get bridges(): Node[] {
+    return this.nodes.filter(({ role }) => role === "bridge");
+  }
+
+  get urls(): string[] {
+    return this.bridges.map(({ web }) => web);
+  }
+
+  node(name: string | undefined): Node {
+    const node = this.nodes.find((candidate) => candidate.name === name);
+    if (!node) throw new Error(`there is no node ${name}`);
+    return node;
+  }
+
+  /** Issues a grant as an application's backend would. */
+  async grant(user: string, identity: string, { seconds = 3600, prefix = "" }: Rights = {}): Promise<string> {
+    const issuer = await importPKCS8(await readFile(join(this.dir, "issuer.pem"), "utf8"), "EdDSA");
+    return new SignJWT({ identity, read: { prefixes: [prefix] }, post: { prefixes: [prefix] } })
+      .setProtectedHeader({ alg: "EdDSA" })
+      .setSubject(user)
+      .setIssuedAt()
+      .setExpirationTime(`${seconds}s`)
+      .sign(issuer);
+  }
+
+  async client(user: string, options: Partial<Options> = {}): Promise<Client> {
+    const grant = (identity: string) => this.grant(user, identity);
+    const client = await Client.open({ network: this.key, bridges: this.urls, grant, WebSocket, ...options });
+    this.clients.push(client);
+    return client;
+  }
+
+  /** A channel's texts as the Go peer reads them. */
+  async texts(channel: string): Promise<string[]> {
+    const { api, token } = this.node("peer-0");
+    const response = await fetch(`${api}/v1/messages?${new URLSearchParams({ channel })}`, {
+      headers: { authorization: `Bearer ${token}` },
+    });
+    const lines = (await response.text())
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line));
+    if (!lines.at(-1).end) throw new Error(`the peer's answer has no end: ${JSON.stringify(lines.at(-1))}`);
+    return lines.slice(0, -1).map(({ text }) => text);
+  }
+
+  async command(...words: string[]): Promise<void> {
+    await run(program, [...words, `--dir=${this.dir}`]);
+  }
+
+  async liftLimits(): Promise<void> {
+    const limits = ["user-message", "channel-message", "channel-byte"].flatMap((of) => [`${of}-rate`, `${of}-burst`]);
+    await this.command("network", "set", ...limits.map((limit) => `--${limit}=1000000000`));
+  }
+
+  signal(name: string | undefined, signal: NodeJS.Signals): void {
+    process.kill(this.node(name).pid, signal);
+  }
+
+  /** Kills a bridge, and waits until its ports are free. */
+  async kill(name: string | undefined): Promise<void> {
+    this.signal(name, "SIGKILL");
+    while (await this.answers(name, "livez")) await sleep(20);
+  }
+
+  /** Starts a dead bridge again. */
+  launch(name: string | undefined, ...flags: string[]): void {
+    const node = this.node(name);
+    const child = spawn(program, [...node.argv.slice(1), ...flags], { stdio: "ignore" });
+    node.pid = child.pid as number;
+    this.restarted.push(child);
+  }
+
+  async until(name: string | undefined, path: "livez" | "readyz"): Promise<void> {
+    while (!(await this.answers(name, path))) await sleep(50);
+  }
+
+  async mapVersion(name: string | undefined): Promise<number> {
+    return (await (await fetch(`${this.node(name).admin}/status`)).json()).map_version;
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all(this.clients.map((client) => client.close()));
+    const running = [this.up, ...this.restarted].filter((child) => child.exitCode === null && !child.signalCode);
+    for (const child of running) child.kill(child === this.up ? "SIGINT" : "SIGKILL");
+    await Promise.all(running.map((child) => once(child, "exit")));
+    await rm(this.dir, { recursive: true });
+  }
+
+  private answers(name: string | undefined, path: string): Promise<boolean> {
+    return fetch(`${this.node(name).admin}/${path}`).then(
+      ({ ok }) => ok,
+      () => false,
+    );
+  }
+}

@@ -1,0 +1,35 @@
+import { type Change, type Storage, sortable } from "../../src/storage.js";
+import { seeded } from "./talk.js";
+
+export { IndexedDbStorage } from "../../src/indexeddb.js";
+
+/** Runs random writes, reads and reopenings against a plain Map, and returns how many reads agreed. */
+export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Promise<number> {
+  const random = seeded(7);
+  const key = () => sortable(Math.floor(random() * 40));
+  const range = (from = key(), to = key()) => (from < to ? { from, to } : { from: to, to: `${from}~` });
+  const model = new Map<string, number>();
+  const within = ({ from, to }: { from: string; to: string }) =>
+    [...model.keys()].filter((k) => from <= k && k < to).sort();
+  let storage = await open();
+  let agreed = 0;
+  for (let step = 0; step < 200; step++) {
+    const [put, remove, clear] = [key(), key(), range()];
+    const changes: Change[] = [{ put, value: new Uint8Array(valueBytes).fill(step) }];
+    model.set(put, step);
+    if (step % 3 === 0) changes.push({ remove });
+    if (step % 3 === 0) model.delete(remove);
+    if (step % 20 === 0) changes.push({ clear });
+    if (step % 20 === 0) for (const gone of within(clear)) model.delete(gone);
+    await storage.write(changes, step % 10 === 0);
+    if (step % 90 === 89) storage = await storage.close().then(open);
+    const asked = range();
+    const got = (await storage.last(asked, 5)).map(([k, value]) => [k, value[0]]);
+    const want = within(asked)
+      .slice(-5)
+      .map((k) => [k, model.get(k)]);
+    if (String(got) === String(want) && (await storage.get(remove))?.[0] === model.get(remove)) agreed++;
+  }
+  await storage.close();
+  return agreed;
+}

@@ -1,0 +1,94 @@
+import { readFileSync } from "node:fs";
+import { expect, test } from "vitest";
+import { bigEndian, concat } from "../src/bytes.js";
+import { decodeFrames } from "../src/frames.js";
+import { firstIdAt, formatId, parseId } from "../src/id.js";
+import { Identity, PublicKey } from "../src/identity.js";
+import { NetworkMap } from "../src/netmap.js";
+import { loadSha256 } from "../src/sha256.js";
+import { proofStatement, sendStatement } from "../src/statements.js";
+import { seeded } from "./support/talk.js";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../../internal/chain/testdata/vectors.json", import.meta.url), "utf8"),
+);
+const bytes = (base64: string) => new Uint8Array(Buffer.from(base64, "base64"));
+
+await loadSha256();
+const network = new PublicKey(vectors.network);
+const map = await NetworkMap.parse(vectors.map, network);
+const device = await Identity.fromSeed(bytes(vectors.device.seed));
+
+function decode(frame: Uint8Array) {
+  const [decoded] = decodeFrames(concat(bigEndian(frame.length, 4), frame));
+  if (decoded?.case !== "run") throw new Error("not a run");
+  return decoded.value;
+}
+
+const check = async (frame: Uint8Array) => map.check(decode(frame));
+
+test("keys, homes and placement agree with Go", () => {
+  expect(device.key.text).toBe(vectors.device.identity);
+  for (const { channel, home, epoch } of vectors.homes)
+    expect([map.home(channel), map.epochOf(channel)]).toEqual([home, epoch]);
+  expect(map.placement(device.key, vectors.placement.channels)).toEqual(vectors.placement.shards);
+});
+
+test("signatures agree with Go", async () => {
+  const { proof, send } = vectors;
+  const draft = { ...send, salt: bytes(send.salt), payload: bytes(send.payload) };
+  expect(await device.sign(proofStatement(bytes(proof.bridge), bytes(proof.nonce)))).toEqual(bytes(proof.signature));
+  expect(await device.sign(sendStatement(network, draft))).toEqual(bytes(send.signature));
+});
+
+test("IDs agree with Go", () => {
+  expect(formatId(firstIdAt(new Date(vectors.first_id.time)))).toBe(vectors.first_id.id);
+  for (const { id } of vectors.runs[1].messages) expect(formatId(parseId(id))).toBe(id);
+  for (const bad of ["", "8".repeat(26), "0".repeat(25), `${"0".repeat(25)}U`])
+    expect(() => parseId(bad)).toThrow("not a message ID");
+});
+
+test("sealed runs give the messages that Go put in", async () => {
+  for (const { frame, hash, messages } of vectors.runs) {
+    const run = await check(bytes(frame));
+    expect(run.hashAt(run.through)).toEqual(bytes(hash));
+    expect(run.messagesSince(0)).toEqual(
+      messages.map((m: { payload: string }) => ({ ...m, payload: bytes(m.payload) })),
+    );
+  }
+});
+
+test("a map of another network is refused", async () => {
+  await expect(NetworkMap.parse(vectors.map, device.key)).rejects.toMatchObject({ code: "incompatible" });
+});
+
+test("no change to a run's content or seal passes", async () => {
+  const frame = decode(bytes(vectors.runs[0].frame));
+  const { seal } = frame;
+  if (!seal) throw new Error("the vector has no seal");
+  for (const field of [frame.previous, frame.records, seal.signature]) {
+    for (const [i, byte] of field.entries()) {
+      field[i] = byte ^ 1;
+      await expect(map.check(frame), `byte ${i}`).rejects.toThrow();
+      field[i] = byte;
+    }
+  }
+  const seals = [undefined, { ...seal, epoch: seal.epoch - 1 }, { ...seal, signer: seal.signer + 1 }];
+  for (const change of [{ channel: "other" }, { after: 1n }, ...seals.map((other) => ({ seal: other }))]) {
+    await expect(map.check({ ...frame, ...change })).rejects.toThrow();
+  }
+  await map.check(frame);
+});
+
+test("fuzz: a garbled frame is refused, or gives the original messages", async () => {
+  const random = seeded(1);
+  const pick = (below: number) => Math.floor(random() * below);
+  const original = bytes(vectors.runs[0].frame);
+  const messages = (await check(original)).messagesSince(0);
+  for (let i = 0; i < 3000; i++) {
+    const frame = original.slice(0, random() < 0.2 ? pick(original.length) : undefined);
+    for (let edits = pick(4); edits >= 0; edits--) frame[pick(frame.length)] = pick(256);
+    const run = await check(frame).catch(() => undefined);
+    if (run) expect(run.messagesSince(0)).toEqual(messages);
+  }
+});
