@@ -1,0 +1,245 @@
+package admit
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/shardline/shardline/internal/apply"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// maxCopies bounds the attempts that wait on one proposal.
+	maxCopies = 32
+	// sendOverhead is roughly the memory that a waiting send takes beside its payload.
+	sendOverhead = 512
+	// retryHint goes with answers that an election will soon change.
+	retryHint = 50 * time.Millisecond
+)
+
+// Request is an attempt, and where its answer goes.
+type Request struct {
+	Send    *wire.Send
+	Arrived time.Duration
+	Done    func(*wire.Ack)
+}
+
+// Bytes returns roughly the memory that the request holds.
+func (r Request) Bytes() int { return len(r.Send.Payload) + sendOverhead }
+
+// Reply is an answer for the driver to pass to Done.
+type Reply struct {
+	Request
+	Ack *wire.Ack
+}
+
+type flightKey struct {
+	apply.Name
+	salt string
+}
+
+// flight is a send in the log that has not been applied, with every attempt that waits on it.
+type flight struct {
+	key      flightKey
+	requests []Request
+}
+
+type proposal struct {
+	index   uint64
+	flights []*flight
+}
+
+// Desk takes attempts to a Replica's log and gives each exactly one Reply. An attempt that reached
+// the log is answered by its entry's outcome, or as unknown; any other problem means it never did.
+type Desk struct {
+	gate    *Gate
+	replica *replica.Replica
+	ledger  apply.Ledger
+	names   [netmap.Seats]string
+
+	// term is the leadership to which the flights belong.
+	term     uint64
+	flights  map[flightKey]*flight
+	proposed []proposal
+	bytes    int
+	replies  []Reply
+}
+
+// NewDesk returns a Desk, which needs SetMap before its first request.
+func NewDesk(r *replica.Replica, ledger apply.Ledger) *Desk {
+	return &Desk{gate: NewGate(netmap.Limits{}), replica: r, ledger: ledger, flights: map[flightKey]*flight{}}
+}
+
+// SetMap gives the seats' names and the limits.
+func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
+	d.names, d.gate.Limits = names, limits
+}
+
+// Serve deals with as many requests as fill one entry, in order, and returns how many. It takes
+// none while a leader is settling in or handing over.
+func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
+	status := d.follow()
+	if !status.Open {
+		if d.replica.Leads() {
+			return 0, nil
+		}
+		for _, request := range requests {
+			d.fail(request, wire.Code_CODE_UNAVAILABLE, "this bridge does not lead the channel's shard")
+		}
+		return len(requests), nil
+	}
+	judge := apply.Judge{Find: d.ledger.Find, Now: d.replica.Now(), Cutoff: chain.Stamp(d.replica.Progress().Cutoff)}
+	strain := Strain{Backlog: d.replica.Backlog(), DiskFull: d.replica.Full()}
+	if len(d.proposed) > 0 {
+		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
+	}
+	var batch []*flight
+	taken := 0
+	for size := 0; taken < len(requests) && size < replica.MaxBatchBytes; taken++ {
+		strain.Bytes = d.bytes
+		f, err := d.take(now, requests[taken], judge, strain)
+		if err != nil {
+			d.propose(batch)
+			return taken, err
+		}
+		if size += requests[taken].Bytes(); f != nil {
+			batch = append(batch, f)
+		}
+	}
+	d.propose(batch)
+	return taken, nil
+}
+
+// take answers a request, adds it to a flight, or returns a new flight for it.
+func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
+	send := request.Send
+	key := flightKey{apply.NameOf(send), string(send.Salt)}
+	if f := d.flights[key]; f != nil && bytes.Equal(f.requests[0].Send.Payload, send.Payload) {
+		if len(f.requests) == maxCopies {
+			d.fail(request, wire.Code_CODE_UNKNOWN, "the send is still being saved")
+		} else {
+			f.requests, d.bytes = append(f.requests, request), d.bytes+request.Bytes()
+		}
+		return nil, nil
+	}
+	outcome, err := judge.Repeat(send)
+	if outcome.Decided() {
+		// The record's index is not kept, but whoever holds all that is committed holds it.
+		d.reply(request, outcome, d.holders(d.replica.Committed()))
+		return nil, nil
+	}
+	if err == nil {
+		earlier := flightKey{apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}, string(send.Behind.GetSalt())}
+		outcome, err = judge.Obstacle(send, d.flights[earlier] != nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !outcome.Decided() {
+		outcome.Problem = d.gate.Admit(now, send, strain)
+	}
+	if outcome.Decided() {
+		d.reply(request, outcome, nil)
+		return nil, nil
+	}
+	f := &flight{key: key, requests: []Request{request}}
+	d.flights[key], d.bytes = f, d.bytes+request.Bytes()
+	return f, nil
+}
+
+func (d *Desk) propose(batch []*flight) {
+	if len(batch) == 0 {
+		return
+	}
+	sends := make([]*wire.Send, len(batch))
+	for i, f := range batch {
+		sends[i] = f.requests[0].Send
+	}
+	index, err := d.replica.Propose(sends)
+	if err == nil {
+		d.proposed = append(d.proposed, proposal{index, batch})
+		return
+	}
+	for _, f := range batch {
+		d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNAVAILABLE, "the log took no proposal")}, nil)
+	}
+}
+
+// Applied answers the attempts in entries that the Replica has just been told are applied.
+func (d *Desk) Applied(changes *apply.Changes) {
+	d.follow()
+	for len(d.proposed) > 0 && d.proposed[0].index <= changes.Progress.Index {
+		p := d.proposed[0]
+		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
+		holders := d.holders(p.index)
+		for i, f := range p.flights {
+			d.land(f, changes.Outcomes[p.index][i], holders)
+		}
+	}
+}
+
+// Replies returns the answers that are ready.
+func (d *Desk) Replies() []Reply {
+	d.follow()
+	replies := d.replies
+	d.replies = nil
+	return replies
+}
+
+// Abandon answers all that is in the log as unknown.
+func (d *Desk) Abandon() {
+	for _, p := range d.proposed {
+		for _, f := range p.flights {
+			d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNKNOWN, "the shard's leader changed while the send was being saved")}, nil)
+		}
+	}
+	d.proposed = nil
+}
+
+// follow abandons the flights of a leadership that has ended, since others may fill their indexes.
+func (d *Desk) follow() replica.Status {
+	status := d.replica.Status()
+	if !status.Settled || status.Term != d.term {
+		d.Abandon()
+	}
+	d.term = status.Term
+	return status
+}
+
+func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
+	if d.flights[f.key] == f {
+		delete(d.flights, f.key)
+	}
+	for _, request := range f.requests {
+		d.bytes -= request.Bytes()
+		d.reply(request, outcome, holders)
+	}
+}
+
+func (d *Desk) holders(index uint64) (names []string) {
+	for _, seat := range d.replica.Holders(index) {
+		names = append(names, d.names[seat])
+	}
+	return names
+}
+
+func problem(code wire.Code, detail string) *wire.Problem {
+	return (&wire.Problem{Code: code, Detail: detail}).WithRetry(retryHint)
+}
+
+func (d *Desk) fail(request Request, code wire.Code, detail string) {
+	d.reply(request, apply.Outcome{Problem: problem(code, detail)}, nil)
+}
+
+func (d *Desk) reply(request Request, outcome apply.Outcome, holders []string) {
+	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs}
+	if outcome.Problem == nil {
+		ack.Id, ack.SavedBy = outcome.ID[:], holders
+	} else if leader := d.replica.Status().Leader; leader != replica.Nobody {
+		ack.Leader = d.names[leader]
+	}
+	d.replies = append(d.replies, Reply{request, ack})
+}

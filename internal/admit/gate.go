@@ -1,0 +1,168 @@
+// Package admit decides what enters a shard's log, and answers each attempt. It does no IO.
+package admit
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// maxAccounts bounds the users, and the channels, that are remembered. The idlest goes first.
+	maxAccounts = 1 << 16
+
+	// Load is recent traffic in units of one small message. It decays with a time constant of a
+	// second, so it settles at the rate a second.
+	unitBytes = 4 << 10
+	// lightLoad is ordinary talk. Such a sender may use the reserve of a channel that others have drained.
+	lightLoad = 8
+	reserve   = 1.0 / 8
+
+	// Past strainedDelay the heaviest are refused, and past maxDelay or maxQueueBytes everyone is.
+	strainedDelay = time.Second
+	maxDelay      = 2 * time.Second
+	maxQueueBytes = 32 << 20
+	adjustEvery   = 100 * time.Millisecond
+
+	maxHint  = 10 * time.Second
+	diskHint = 10 * time.Second
+)
+
+// Strain is the state of the shard when a send arrives.
+type Strain struct {
+	// Delay is how long the oldest unanswered send has waited, and Bytes the size of them all.
+	Delay time.Duration
+	Bytes int
+	// Backlog is how far behind the slowest bridge is in serving its peers.
+	Backlog  time.Duration
+	DiskFull bool
+}
+
+// bucket is a token bucket, kept as what has been spent so that its zero value is full.
+type bucket struct {
+	spent float64
+	// promised is the refill that earlier hints have spoken for.
+	promised float64
+}
+
+func (b *bucket) refill(tokens float64) {
+	b.spent, b.promised = max(b.spent-tokens, 0), max(b.promised-tokens, 0)
+}
+
+// wait returns zero if cost fits within burst, and else a hint that queues behind earlier hints.
+func (b *bucket) wait(cost, burst float64, rate int) time.Duration {
+	short := b.spent + cost - max(burst, cost)
+	if short <= 0 {
+		return 0
+	}
+	seconds := (short + b.promised) / float64(rate)
+	b.promised = min(b.promised+cost, maxHint.Seconds()*float64(rate))
+	return min(max(time.Duration(seconds*float64(time.Second)), time.Millisecond), maxHint)
+}
+
+type account struct {
+	at              time.Duration
+	messages, bytes bucket
+	load            float64
+}
+
+// Gate holds the budgets of one shard's users and channels.
+type Gate struct {
+	Limits netmap.Limits
+
+	users, channels *simplelru.LRU[string, *account]
+	// ceiling is the most load that one user or channel may have. It falls while the shard is
+	// strained, so that the heaviest are refused first, and rises out of reach afterwards.
+	ceiling    float64
+	heaviest   float64
+	adjustedAt time.Duration
+	refusals   int
+}
+
+// NewGate returns a Gate with full budgets.
+func NewGate(limits netmap.Limits) *Gate {
+	// NewLRU fails only for a size below 1.
+	users, _ := simplelru.NewLRU[string, *account](maxAccounts, nil)
+	channels, _ := simplelru.NewLRU[string, *account](maxAccounts, nil)
+	return &Gate{Limits: limits, users: users, channels: channels, ceiling: math.Inf(1)}
+}
+
+// Admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
+func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Problem {
+	if strain.DiskFull {
+		return wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
+	}
+	g.adjust(now, strain)
+	if strain.Delay > maxDelay || strain.Bytes > maxQueueBytes {
+		return overloaded("the channel's shard is saving all that it can", g.spread(strain))
+	}
+	limits, size := g.Limits, float64(len(send.Payload))
+	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
+	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
+	share, ceiling := 1-reserve, g.ceiling
+	if user.load < lightLoad {
+		share, ceiling = 1, 2*ceiling
+	}
+	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
+		return overloaded("the user is over the limit of messages a second", wait)
+	}
+	if wait := channel.messages.wait(1, share*float64(limits.ChannelMessageBurst), limits.ChannelMessageRate); wait > 0 {
+		return overloaded("the channel is over its limit of messages a second", wait)
+	}
+	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
+		return overloaded("the channel is over its limit of bytes a second", wait)
+	}
+	if max(user.load, channel.load) > ceiling {
+		return overloaded("the shard is behind, and this user or channel is among its busiest", g.spread(strain))
+	}
+	user.messages.spent++
+	channel.messages.spent++
+	channel.bytes.spent += size
+	user.load += 1 + size/unitBytes
+	channel.load += 1 + size/unitBytes
+	g.heaviest = max(g.heaviest, user.load, channel.load)
+	return nil
+}
+
+func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Duration, messageRate, byteRate int) *account {
+	a, ok := accounts.Get(name)
+	if !ok {
+		a = &account{at: now}
+		accounts.Add(strings.Clone(name), a)
+	}
+	seconds := (now - a.at).Seconds()
+	a.messages.refill(seconds * float64(messageRate))
+	a.bytes.refill(seconds * float64(byteRate))
+	a.at, a.load = now, a.load*math.Exp(-seconds)
+	return a
+}
+
+func (g *Gate) adjust(now time.Duration, strain Strain) {
+	passed := now - g.adjustedAt
+	if passed < adjustEvery {
+		return
+	}
+	if max(strain.Delay, strain.Backlog) > strainedDelay || strain.Bytes > maxQueueBytes/2 {
+		g.ceiling = max(min(g.ceiling, g.heaviest)*0.9, 2*lightLoad)
+	} else {
+		g.ceiling *= math.Exp(2 * passed.Seconds())
+	}
+	g.adjustedAt, g.heaviest = now, g.heaviest*math.Exp(-passed.Seconds())
+}
+
+// spread scatters hints over once to twice the time that the shard is behind.
+func (g *Gate) spread(strain Strain) time.Duration {
+	const steps = 64
+	g.refusals++
+	behind := min(max(strain.Delay, strain.Backlog, strainedDelay/4), maxHint/2)
+	return behind + behind*time.Duration(g.refusals%steps)/steps
+}
+
+func overloaded(reason string, wait time.Duration) *wire.Problem {
+	return (&wire.Problem{Code: wire.Code_CODE_OVERLOADED, Detail: reason}).WithRetry(wait)
+}

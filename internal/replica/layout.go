@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+)
+
+// Layout is what the map says of one shard.
+type Layout struct {
+	Version uint64
+	Epoch   uint32
+	Keys    [netmap.Seats]identity.Key
+	// Survivor is the seat from whose disk the epoch starts, or Nobody.
+	Survivor  int
+	Retention time.Duration
+}
+
+// LayoutOf reads a shard's Layout from the map.
+func LayoutOf(m *netmap.Map, shard uint32) Layout {
+	const century = 100 * 365 * 24 * 3600
+	layout := Layout{
+		Version:   m.Version,
+		Epoch:     m.Shards[shard].Epoch,
+		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
+		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
+	}
+	for seat, bridge := range m.Seated(shard) {
+		layout.Keys[seat] = bridge.Key
+	}
+	return layout
+}
+
+// SetLayout follows a newer map, in which this bridge has kept its seat.
+func (r *Replica) SetLayout(layout Layout) {
+	keys := slices.Concat(layout.Keys[0][:], layout.Keys[1][:], layout.Keys[2][:])
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(slices.Clone(keys), layout.Epoch))
+	before, fresh := r.layout, r.roll.boot == 0 || r.layout.Epoch != layout.Epoch
+	r.layout, r.assignment = layout, binary.BigEndian.Uint64(sum[:])
+	r.dormant = r.hard.Epoch > layout.Epoch || r.hard.Version > layout.Version && !bytes.Equal(r.hard.Keys, keys)
+	if r.dormant {
+		r.node, r.roll = nil, rollCall{waiting: "a newer map: the data folder has seen one"}
+		return
+	}
+	r.noteHolders(keys)
+	if fresh || r.node == nil && before.Keys != layout.Keys {
+		r.beginRollCall()
+		return
+	}
+	for _, seat := range r.others() {
+		if before.Keys[seat] == layout.Keys[seat] {
+			continue
+		}
+		r.peers[seat] = peer{nonce: r.nonce()}
+		// A leader counts on what the old holder acknowledged, and the new one has none of it.
+		if r.Leads() {
+			r.resign()
+		}
+		r.Disconnected(seat)
+	}
+}
+
+// noteHolders records who has left which seat. Answers wait for this write, so whoever has taken
+// part in a seat is on record with both of the others.
+func (r *Replica) noteHolders(keys []byte) {
+	if r.hard.Version >= r.layout.Version {
+		return
+	}
+	if len(r.hard.Displaced) != netmap.Seats {
+		r.hard.Displaced = make([]uint64, netmap.Seats)
+	}
+	for seat, key := range slices.Collect(slices.Chunk(r.hard.Keys, len(identity.Key{}))) {
+		if !bytes.Equal(key, r.layout.Keys[seat][:]) {
+			r.hard.Displaced[seat] = r.hard.Version
+			if seat == r.config.Seat {
+				r.hard.ClearedAt, r.hard.Founding = 0, false
+			}
+		}
+	}
+	r.hard.Version, r.hard.Keys = r.layout.Version, keys
+	r.write(&Write{Hard: r.hard, Sync: true})
+}

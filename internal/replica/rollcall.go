@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica/savepb"
+)
+
+const (
+	// recallTicks is how long a seat stays below its floor with no leader before it asks again.
+	// A floor can come from an uncommitted tail that has since gone.
+	recallTicks = 30
+
+	// MaxBatchBytes is where a proposal is cut. With one more send it still fits a frame.
+	MaxBatchBytes    = 512 << 10
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 8 << 20
+	maxApplyingBytes = 16 << 20
+)
+
+// rollCall guards Raft against a disk that has gone back, which a seat cannot see by itself.
+// Whatever it voted for or acknowledged involved one of the other two. So it asks both, spends
+// the highest term, and neither stands nor votes for a log below the higher of theirs: its floor.
+type rollCall struct {
+	boot    uint64
+	calling bool
+	echoes  [netmap.Seats]uint64
+	answers [netmap.Seats]*savepb.Answer
+	waiting string
+
+	// version is the older of the maps under which the two answered.
+	version uint64
+	floor   Position
+	reached bool
+	cleared bool
+}
+
+func (r *Replica) beginRollCall() {
+	r.drain()
+	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: "an answer from both other seats"}
+	r.reads.forget()
+	for seat := range r.peers {
+		r.peers[seat] = peer{nonce: r.nonce()}
+	}
+	r.thenInThisBoot(func() {
+		r.roll.calling = true
+		r.tickRollCall()
+	})
+}
+
+func (r *Replica) thenInThisBoot(then func()) {
+	boot := r.roll.boot
+	r.afterWrites(func() {
+		if r.roll.boot == boot {
+			then()
+		}
+	})
+}
+
+func (r *Replica) tickRollCall() {
+	if r.node != nil && !r.roll.reached && r.ticks-r.vote.leaderAt > recallTicks {
+		r.beginRollCall()
+		return
+	}
+	for _, seat := range r.others() {
+		r.call(seat)
+	}
+}
+
+func (r *Replica) call(seat int) {
+	if r.roll.calling && r.roll.answers[seat] == nil {
+		own := r.ownAnswer()
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: r.roll.echoes[seat]}
+		r.send(seat, 0, &savepb.Envelope{Kind: &savepb.Envelope_Call{Call: call}})
+	}
+}
+
+// ownAnswer is true of the disk once the writes so far are done.
+func (r *Replica) ownAnswer() *savepb.Answer {
+	answer := &savepb.Answer{Version: r.hard.Version, Displaced: slices.Clone(r.hard.Displaced)}
+	if r.hard.Epoch != r.layout.Epoch {
+		answer.Outdated = r.tail.Index > 0
+		return answer
+	}
+	answer.Term, answer.LastTerm, answer.LastIndex = r.hard.Term, r.tail.Term, r.tail.Index
+	answer.ClearedAt, answer.Founding = r.hard.ClearedAt, r.hard.Founding
+	return answer
+}
+
+// answerCall fences the caller's earlier process before it answers. Only a live process can echo
+// the current nonce, so a late call from a dead one cannot undo that.
+func (r *Replica) answerCall(from int, boot uint64, call *savepb.Call) {
+	p := &r.peers[from]
+	if p.boot != boot || !p.called {
+		if call.Echo != p.nonce {
+			r.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Challenge{Challenge: p.nonce}})
+			return
+		}
+		*p = peer{boot: boot, called: true, nonce: r.nonce(), heardAt: r.ticks, snapshotting: p.snapshotting}
+		if r.Leads() && r.countsOnMore(from, call) {
+			r.resign()
+		}
+		r.Disconnected(from)
+	}
+	r.drain()
+	answer, assignment := r.ownAnswer(), r.assignment
+	r.thenInThisBoot(func() {
+		if r.assignment == assignment && p.boot == boot {
+			r.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
+		}
+	})
+}
+
+// countsOnMore reports whether the caller may lack something that it acknowledged to this leader.
+// Raft never lowers that record within a term.
+func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
+	term := r.node.BasicStatus().GetTerm()
+	r.eachFollower(func(seat int, progress tracker.Progress) {
+		if seat == caller && progress.Match > 0 {
+			lacks = call.LastTerm != term || call.LastIndex < progress.Match
+		}
+	})
+	return lacks
+}
+
+func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
+	p := &r.peers[from]
+	if !r.roll.calling || p.boot != 0 && p.boot != boot || len(answer.Displaced) != netmap.Seats {
+		return
+	}
+	p.boot, r.roll.answers[from] = boot, answer
+	if others := r.others(); r.roll.answers[others[0]] == nil || r.roll.answers[others[1]] == nil {
+		return
+	}
+	r.roll.answers[r.config.Seat] = r.ownAnswer()
+	tally := r.tally()
+	if obstacle := r.obstacle(tally); obstacle != "" {
+		r.roll.waiting, r.roll.answers = obstacle, [netmap.Seats]*savepb.Answer{}
+		return
+	}
+	r.roll.calling, r.roll.version, r.roll.floor = false, tally.version, tally.floor
+	r.roll.waiting = "its log to catch up with the other seats'"
+	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
+	rebuild := r.enterEpoch(tally)
+	r.reachFloor(r.tail)
+	r.write(&Write{Rebuild: rebuild, Hard: r.hard, Sync: true})
+	r.thenInThisBoot(r.startRaft)
+}
+
+func (r *Replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: raftID(r.config.Seat), Storage: storage{r}, Applied: r.handed, Logger: r.config.Logger,
+		HeartbeatTick: 1, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		panic(err) // The settings are constants.
+	}
+	r.node = node
+	r.vote.leaderAt, r.vote.quietUntil = r.ticks, 0
+	if r.roll.reached {
+		r.clear()
+	}
+}
+
+// reachFloor notes in hard, which the caller then writes, that a log has reached the floor.
+func (r *Replica) reachFloor(last Position) bool {
+	if last.compare(r.roll.floor) >= 0 {
+		r.roll.reached, r.hard.ClearedAt = true, r.roll.version
+	}
+	return r.roll.reached
+}
+
+func (r *Replica) checkFloor() {
+	if r.node != nil && !r.roll.reached && r.reachFloor(r.log.last()) {
+		r.write(&Write{Hard: r.hard, Sync: true})
+		r.thenInThisBoot(r.clear)
+	}
+}
+
+func (r *Replica) clear() {
+	r.roll.cleared, r.roll.waiting = true, ""
+	r.campaignIfDue()
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/netmap"
+)
+
+// tally is what the three answers of a roll call come to, this seat's own among them.
+type tally struct {
+	term uint64
+	// floor and version are of the other two.
+	floor   Position
+	version uint64
+	// blank is set if no seat has a log of this epoch.
+	blank     bool
+	founding  bool
+	outdated  bool
+	displaced [netmap.Seats]uint64
+	// newcomers have not been cleared since their seat last had another holder, or their disk was lost.
+	newcomers int
+}
+
+func (r *Replica) tally() tally {
+	t := tally{version: math.MaxUint64, blank: true}
+	for seat, answer := range r.roll.answers {
+		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
+		t.blank = t.blank && answer.LastIndex == 0
+		for i, version := range answer.Displaced {
+			t.displaced[i] = max(t.displaced[i], version)
+		}
+		if seat == r.config.Seat {
+			continue
+		}
+		t.version, t.outdated = min(t.version, answer.Version), t.outdated || answer.Outdated
+		if last := (Position{answer.LastTerm, answer.LastIndex}); last.compare(t.floor) > 0 {
+			t.floor = last
+		}
+	}
+	for seat, answer := range r.roll.answers {
+		if answer.ClearedAt <= t.displaced[seat] {
+			t.newcomers++
+		}
+	}
+	return t
+}
+
+// obstacle says what the seat must wait for, if the answers do not let it start.
+func (r *Replica) obstacle(t tally) string {
+	unfounded := t.blank && r.layout.Epoch > 0
+	switch {
+	case t.version <= t.displaced[r.config.Seat]:
+		return "the other seats to get the current map"
+	case unfounded && r.layout.Survivor != r.config.Seat:
+		return "the survivor to begin the epoch"
+	case unfounded && r.tail.Index == 0 && t.outdated:
+		return "another survivor: this one holds nothing, and another seat does"
+	case !t.blank && !t.founding && t.newcomers > 1:
+		return "an operator: two seats are new or have lost their data, so saved messages may be missing"
+	}
+	return ""
+}
+
+// enterEpoch moves a disk of an earlier epoch into the map's. The survivor keeps its state only
+// if nobody holds a log of the new epoch; its own disk may be an old copy otherwise.
+func (r *Replica) enterEpoch(t tally) *Rebuild {
+	if r.hard.Epoch == r.layout.Epoch && (!t.blank || r.layout.Epoch == 0) {
+		return nil
+	}
+	rebuild := &Rebuild{}
+	if t.blank {
+		// The tail is not known to be committed, and another history may have used its seqs. Under
+		// the new epoch's IDs, no cursor can mistake the one for the other.
+		rebuild = &Rebuild{Found: true, Tail: r.log.after(r.handed)}
+		r.hard.Term++
+		r.tail = Position{r.hard.Term, r.tail.Index + 1}
+	} else {
+		r.tail = Position{}
+	}
+	r.hard.Epoch, r.hard.Founding, r.hard.ClearedAt = r.layout.Epoch, t.blank, 0
+	r.hard.BaseTerm, r.hard.BaseIndex = r.tail.Term, r.tail.Index
+	return rebuild
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/replica/savepb"
+)
+
+func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
+	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Displaced[to]
+	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
+	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
+	e.BacklogMs = uint32(r.ownBacklog().Milliseconds())
+	return Message{to, e}
+}
+
+func (r *Replica) send(to int, boot uint64, e *savepb.Envelope) {
+	r.out.Messages = append(r.out.Messages, r.address(to, boot, e))
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	to := seatOf(m.GetTo())
+	p := &r.peers[to]
+	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // Raft's messages have no field that can be invalid.
+	}
+	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
+	switch {
+	case m.GetType() != raftpb.MsgSnap:
+		if p.boot != 0 && (!full || len(m.Entries) == 0) {
+			r.send(to, p.boot, e)
+		}
+	case p.boot == 0 || full:
+		r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case !p.snapshotting:
+		// If one is under way, its end frees Raft to ask again.
+		p.snapshotting = true
+		r.out.Snapshots = append(r.out.Snapshots, r.address(to, p.boot, e))
+	}
+}
+
+// Receive takes an envelope from the holder of a seat.
+func (r *Replica) Receive(from int, e *savepb.Envelope) {
+	if r.dormant || e.Assignment != r.assignment || e.ToBoot != r.roll.boot && e.GetCall() == nil {
+		return
+	}
+	if r.roll.version != 0 && r.roll.version <= e.Displaced {
+		// Another bridge has held this seat, under a map that this one missed.
+		r.beginRollCall()
+		return
+	}
+	switch kind := e.Kind.(type) {
+	case *savepb.Envelope_Call:
+		r.answerCall(from, e.Boot, kind.Call)
+	case *savepb.Envelope_Challenge:
+		if r.roll.echoes[from] != kind.Challenge {
+			r.roll.echoes[from] = kind.Challenge
+			r.call(from)
+		}
+	case *savepb.Envelope_Answer:
+		r.takeAnswer(from, e.Boot, kind.Answer)
+	case *savepb.Envelope_Raft:
+		if r.node != nil && r.peers[from].boot == 0 {
+			// The bare envelope tells it that it has been displaced.
+			r.send(from, e.Boot, &savepb.Envelope{})
+		}
+	}
+	if e.Boot != r.peers[from].boot {
+		return
+	}
+	r.hear(from, e)
+	if m := r.open(from, e); m != nil && m.GetType() != raftpb.MsgSnap {
+		r.step(from, e, m)
+	}
+	if ms := e.GetWantTimeMs(); ms != 0 && r.Leads() {
+		r.WantTime(ms)
+	}
+}
+
+func (r *Replica) hear(from int, e *savepb.Envelope) {
+	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
+	r.clock.sample(from, chain.Stamp(e.Wall))
+	if r.hard.Founding && r.hard.Epoch == r.layout.Epoch && e.Cleared {
+		r.hard.Founding = false
+		r.write(&Write{Hard: r.hard, Sync: true})
+	}
+}
+
+// open returns the Raft message in an envelope, if it is between the current processes.
+func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
+	if r.node == nil || e.GetRaft() == nil || e.Assignment != r.assignment ||
+		e.Boot != r.peers[from].boot || e.ToBoot != r.roll.boot {
+		return nil
+	}
+	m := new(raftpb.Message)
+	if proto.Unmarshal(e.GetRaft(), m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.config.Seat) {
+		return nil
+	}
+	return m
+}
+
+func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
+	if !r.mayStep(from, m) {
+		return
+	}
+	before := r.node.BasicStatus()
+	_ = r.node.Step(m)
+	after := r.node.BasicStatus()
+	if seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
+		r.vote.leaderAt, r.vote.quietUntil = r.ticks, 0
+		r.clock.now = chain.Stamp(e.Stamp)
+	}
+	if after.GetVote() != raft.None && (after.GetTerm() != before.GetTerm() || after.GetVote() != before.GetVote()) {
+		r.awaitElection()
+	}
+}
+
+// WantsSnapshot reports whether an offer comes from the current leader, so that its records may be staged.
+func (r *Replica) WantsSnapshot(from int, offer *savepb.Envelope) bool {
+	m := r.open(from, offer)
+	return m.GetType() == raftpb.MsgSnap && m.GetTerm() >= r.node.BasicStatus().GetTerm()
+}
+
+// InstallSnapshot follows an offer whose records have all been staged, and calls installed once the
+// disk has it. It reports false if the offer has gone stale.
+func (r *Replica) InstallSnapshot(from int, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
+	if !r.WantsSnapshot(from, offer) {
+		return false
+	}
+	m := r.open(from, offer)
+	m.Snapshot = describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
+	m.Snapshot.Data = savepb.Encode(manifest)
+	_ = r.node.Step(m)
+	r.drain()
+	r.afterWrites(installed)
+	return true
+}
+
+// SnapshotEnded reports that a transfer to a seat is over, whatever came of it. Raft then probes
+// that seat's log, and asks for another if it must.
+func (r *Replica) SnapshotEnded(to int) {
+	r.peers[to].snapshotting = false
+	if r.node != nil {
+		r.node.ReportSnapshot(raftID(to), raft.SnapshotFailure)
+	}
+}

@@ -1,0 +1,249 @@
+// Package store keeps a bridge's Raft logs and messages in one Pebble database.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/replica/savepb"
+)
+
+// Format is the version of the layout in keys.go.
+const Format = 1
+
+const databaseName = "db"
+
+// ErrDamaged marks data that fails its checks. The cure is SetAside and a refill from the other seats.
+var ErrDamaged = errors.New("the data is damaged")
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
+}
+
+// Folder is a locked data folder.
+type Folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+// Lock creates a data folder if need be, and keeps other bridges out of it.
+func Lock(files vfs.FS, dir string) (*Folder, error) {
+	if err := makeDurableDir(files, dir); err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	lock, err := files.Lock(files.PathJoin(dir, "LOCK"))
+	if _, unusable := errors.AsType[*fs.PathError](err); unusable {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data folder %s is in use by another bridge: %w", dir, err)
+	}
+	return &Folder{files, dir, lock}, nil
+}
+
+func makeDurableDir(files vfs.FS, dir string) error {
+	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) || files.PathDir(dir) == dir {
+		return err
+	}
+	if err := makeDurableDir(files, files.PathDir(dir)); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(files, files.PathDir(dir))
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	handle, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// Close releases the folder.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
+func (f *Folder) SetAside() (string, error) {
+	for n := 1; ; n++ {
+		aside := f.fs.PathJoin(f.dir, fmt.Sprint("damaged-", n))
+		if _, err := f.fs.Stat(aside); err != nil {
+			return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
+		}
+	}
+}
+
+// Space says how full the folder's disk is. The marks are a tenth of the disk, at most 1 GiB, and half that.
+func (f *Folder) Space() savepb.Space {
+	usage, err := f.fs.GetDiskUsage(f.dir)
+	switch mark := min(usage.TotalBytes/10, 1<<30); {
+	case err != nil || usage.AvailBytes >= mark:
+		return savepb.Space_SPACE_AMPLE
+	case usage.AvailBytes >= mark/2:
+		return savepb.Space_SPACE_LOW
+	}
+	return savepb.Space_SPACE_EXHAUSTED
+}
+
+// Store is an open database.
+type Store struct {
+	folder *Folder
+	db     *pebble.DB
+	events *events
+}
+
+// Open opens the folder's database, or makes one. An error that is ErrDamaged calls for SetAside.
+func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error) {
+	path := f.fs.PathJoin(f.dir, databaseName)
+	names, _ := f.fs.List(path)
+	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{})}
+	options := tuned(f.fs, events)
+	// Without its manifest, Pebble would start afresh and delete the tables.
+	options.ErrorIfNotExists = len(names) > 0
+	var db *pebble.DB
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		db, err = pebble.Open(path, options)
+		opened <- err
+	}()
+	var err error
+	select {
+	case err = <-opened:
+	case <-events.dead:
+		return nil, events.death
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); err != nil && (len(names) == 0 || ok && errno != syscall.ENOENT) {
+		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
+	} else if err != nil {
+		return nil, damaged("%w", err)
+	}
+	s := &Store{f, db, events}
+	if err := s.claim(network); err != nil {
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w", f.dir, err), db.Close())
+	}
+	return s, nil
+}
+
+func tuned(files vfs.FS, events *events) *pebble.Options {
+	options := &pebble.Options{
+		FS: files, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize: 384 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: 1000,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = events.check(info.Details) },
+			BackgroundError: func(err error) { events.logger.Error("storage error", "error", events.check(err)) },
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// Payloads are opaque, and often encrypted.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// claim marks a new database as the network's, or checks that it is.
+func (s *Store) claim(network identity.Key) error {
+	label, err := s.get(s.db, labelKey)
+	switch {
+	case err != nil:
+		return err
+	case label == nil:
+		return s.db.Set(labelKey, append([]byte{Format}, network[:]...), pebble.Sync)
+	case label[0] != Format:
+		return fmt.Errorf("it has storage format %d, and this release reads format %d", label[0], Format)
+	case !bytes.Equal(label[1:], network[:]):
+		owner, _ := identity.FromBytes(label[1:])
+		return fmt.Errorf("it belongs to network %s, not %s", owner, network)
+	}
+	return nil
+}
+
+// get returns a copy of a value, or nil.
+func (s *Store) get(from pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, s.events.check(err)
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
+}
+
+// Sync makes all writes so far durable.
+func (s *Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
+
+// Backup writes a consistent copy into a new folder, which can later serve as a data folder.
+func (s *Store) Backup(dir string) error {
+	files := s.folder.fs
+	if names, _ := files.List(dir); len(names) > 0 {
+		return fmt.Errorf("backup folder %s is not empty", dir)
+	}
+	if err := makeDurableDir(files, dir); err != nil {
+		return err
+	}
+	return s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL())
+}
+
+// Damage delivers the first damage found while running.
+func (s *Store) Damage() <-chan error { return s.events.damage }
+
+// Dead is closed once a write has failed. Calls under way may then never return, nor may Close be called.
+func (s *Store) Dead() <-chan struct{} { return s.events.dead }
+
+// Death returns the failure, once Dead is closed.
+func (s *Store) Death() error { return s.events.death }
+
+// Close syncs and closes the database.
+func (s *Store) Close() error { return s.db.Close() }
+
+// events hears from Pebble.
+type events struct {
+	logger *slog.Logger
+	damage chan error
+	dying  sync.Once
+	dead   chan struct{}
+	death  error
+}
+
+// check reports err if it is a sign of damage, and returns it.
+func (e *events) check(err error) error {
+	if pebble.IsCorruptionError(err) {
+		err = damaged("%w", err)
+	}
+	if errors.Is(err, ErrDamaged) {
+		select {
+		case e.damage <- err:
+		default:
+		}
+	}
+	return err
+}
+
+func (e *events) Infof(format string, args ...any)  { e.logger.Debug(fmt.Sprintf(format, args...)) }
+func (e *events) Errorf(format string, args ...any) { e.logger.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return, or Pebble would report the failed write as done.
+func (e *events) Fatalf(format string, args ...any) {
+	e.dying.Do(func() {
+		e.death = fmt.Errorf("the disk failed: "+format, args...)
+		close(e.dead)
+	})
+	select {}
+}
