@@ -1,0 +1,58 @@
+# Example Prometheus rules. They expect the bridges' admin addresses in a job named "shardline".
+groups:
+  - name: shardline
+    rules:
+      - alert: ShardlineShardHasNoLeader
+        expr: max by (shard) (shardline_group_is_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Shard {{ $labels.shard }} saves nothing. See which of its bridges are down with shardline status." }
+      - alert: ShardlineBridgeDown
+        expr: up{job="shardline"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is down. Restart no other bridge of its shards until it is back or replaced." }
+      - alert: ShardlineBridgeNotReady
+        expr: shardline_ready == 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is not cleared in all its shards. Its /readyz says what it waits for." }
+      - alert: ShardlineFeedLags
+        expr: shardline_feed_lag_seconds > 3
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} gets no news from shard {{ $labels.shard }}, so deliveries may be late." }
+      - alert: ShardlineDiskLow
+        expr: shardline_group_disk_space > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is short of disk. Add space, move a seat or set a retention." }
+      - alert: ShardlineSendsRefused
+        expr: >
+          sum(rate(shardline_attempts_total{outcome=~"overloaded|disk_full"}[5m]))
+          / sum(rate(shardline_attempts_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 1% of attempts to send are refused." }
+      - alert: ShardlineSlowDisk
+        expr: histogram_quantile(0.99, rate(shardline_group_log_write_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} takes over 100 ms to sync its log." }
+      - alert: ShardlineDamagedData
+        expr: shardline_group_damage_total > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has set damaged data aside. Check its disk." }
+      - alert: ShardlineLeadersFlap
+        expr: increase(shardline_group_leader_changes_total[15m]) > 20
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} sees frequent elections." }
+      - alert: ShardlineMapsDiffer
+        expr: max(shardline_map_version) != min(shardline_map_version)
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The bridges hold different maps. Run shardline network publish." }
+      - alert: ShardlineDescriptorsLow
+        expr: process_open_fds{job="shardline"} / process_max_fds > 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is near its limit of open files." }

@@ -1,0 +1,350 @@
+openapi: 3.0.3
+info:
+  title: Shardline peer API
+  version: "1"
+  description: >
+    A peer serves this API on loopback to programs on its own machine. The peer's folder has its
+    address and token in api.json. http-api.md explains it with examples.
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/messages:
+    post:
+      operationId: send
+      summary: Post a message, and wait until two bridges have saved it
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - name: Idempotency-Key
+          in: header
+          description: The send key. A repeat with the same key and payload gets the first id and seq.
+          schema: { type: string, minLength: 1, maxLength: 128 }
+      requestBody:
+        description: The payload, up to 128 KiB. It may be empty, and its content type is ignored.
+        content:
+          "*/*":
+            schema: { type: string, format: binary }
+      responses:
+        "201":
+          description: Saved.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Ack" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "422": { $ref: "#/components/responses/KeyReused" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+    get:
+      operationId: history
+      summary: Read a range of a channel's saved messages
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - $ref: "#/components/parameters/after"
+        - { name: before, in: query, description: Only messages before this ID., schema: { $ref: "#/components/schemas/ID" } }
+        - { name: since, in: query, description: Only messages of this time or later., schema: { type: string, format: date-time } }
+        - { name: until, in: query, description: Only messages before this time., schema: { type: string, format: date-time } }
+        - { name: limit, in: query, description: Without it the answer has the whole range., schema: { type: integer, minimum: 1 } }
+        - { name: order, in: query, description: With desc the newest come first., schema: { type: string, enum: [asc, desc], default: asc } }
+      responses:
+        "200":
+          description: JSON Lines, a Message on each and then an End. Without the End it was cut short.
+          content:
+            application/x-ndjson:
+              schema: { type: string }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/events:
+    get:
+      operationId: events
+      summary: Follow channels, from now or from an earlier place
+      parameters:
+        - name: channel
+          in: query
+          required: true
+          description: Repeat it for each channel.
+          schema: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
+        - $ref: "#/components/parameters/after"
+        - { name: last, in: query, description: Start with this many of each channel's newest messages., schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/lastEventID"
+      responses:
+        "200": { $ref: "#/components/responses/Events" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+    post:
+      operationId: eventsFrom
+      summary: Follow many channels, each from its own place
+      parameters:
+        - $ref: "#/components/parameters/lastEventID"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [channels]
+              properties:
+                channels: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/From" } }
+      responses:
+        "200": { $ref: "#/components/responses/Events" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/heads:
+    post:
+      operationId: heads
+      summary: Get each channel's newest seq and ID
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [channels]
+              properties:
+                channels: { type: array, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
+      responses:
+        "200":
+          description: The heads, in the request's order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [heads]
+                properties:
+                  heads: { type: array, items: { $ref: "#/components/schemas/Head" } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/grants:
+    post:
+      operationId: addGrant
+      summary: Give the running peer one more grant
+      requestBody:
+        required: true
+        description: The grant, a JWT.
+        content:
+          text/plain:
+            schema: { type: string }
+      responses:
+        "204": { description: The peer holds the grant. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Describe the peer
+      responses:
+        "200":
+          description: The peer's state.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    channel:
+      name: channel
+      in: query
+      required: true
+      schema: { $ref: "#/components/schemas/Channel" }
+    after:
+      name: after
+      in: query
+      description: Only messages after this ID.
+      schema: { $ref: "#/components/schemas/After" }
+    lastEventID:
+      name: Last-Event-ID
+      in: header
+      description: An event's id from a stream of the same channels, on any peer. It overrides every other starting place.
+      schema: { type: string }
+  headers:
+    RetryAfter:
+      required: true
+      description: retry_after_ms, rounded up to seconds.
+      schema: { type: integer, minimum: 1 }
+  responses:
+    Events:
+      description: >
+        Server-sent events. `ready` comes first, and nothing acknowledged after it is missed. The data of a
+        `message` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
+        `expired` and `denied` is a Notice.
+      content:
+        text/event-stream:
+          schema: { type: string }
+    Invalid:
+      description: "`invalid`: a malformed name, ID, time, parameter or body."
+      content: &problem
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Unauthorized:
+      description: "`unauthorized`: the token is missing or wrong."
+      content: *problem
+    Forbidden:
+      description: "`denied`: no current grant allows it. `foreign_origin`: the request came from a web page."
+      content: *problem
+    TooLarge:
+      description: "`too_large`: a payload over 128 KiB, or another body over 2 MiB."
+      content: *problem
+    KeyReused:
+      description: "`key_reused`: the send key already names another payload."
+      content: *problem
+    Refused:
+      description: "`refused`: this request saved nothing and never will. Repeat it after the hint."
+      headers: &retry
+        Retry-After: { $ref: "#/components/headers/RetryAfter" }
+      content: *problem
+    Unsettled:
+      description: >
+        `unknown`: the send may have been saved, and a repeat with the body's `key` settles it.
+        `unavailable`: a read had no answer.
+      headers: *retry
+      content: *problem
+  schemas:
+    Channel: { type: string, minLength: 1, maxLength: 128, description: "1 to 128 bytes of UTF-8, compared exactly." }
+    ID: { type: string, pattern: "^[0-7][0-9A-HJKMNP-TV-Z]{25}$", description: A message ID. IDs sort by time as strings. }
+    After: { type: string, pattern: "^(start|[0-7][0-9A-HJKMNP-TV-Z]{25})$", description: "A message ID, or `start`." }
+    Identity: { type: string, pattern: "^[A-Za-z0-9_-]{43}$", description: An Ed25519 public key in base64url. }
+    Count: { type: integer, format: int64, minimum: 0 }
+    State: { type: string, enum: [connecting, connected, stale] }
+    Ack:
+      type: object
+      additionalProperties: false
+      required: [id, channel, seq, saved_by]
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        channel: { $ref: "#/components/schemas/Channel" }
+        seq: { $ref: "#/components/schemas/Count" }
+        saved_by: { type: array, minItems: 2, items: { type: string }, description: Bridges that hold the message durably. }
+    Message:
+      type: object
+      additionalProperties: false
+      required: [id, channel, seq, time, sender, user, key]
+      oneOf: [{ required: [text] }, { required: [base64] }]
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        channel: { $ref: "#/components/schemas/Channel" }
+        seq: { type: integer, format: int64, minimum: 1 }
+        time: { type: string, format: date-time }
+        sender: { $ref: "#/components/schemas/Identity" }
+        user: { type: string }
+        key: { type: string, description: The send key. }
+        text: { type: string, description: "The payload, if it is UTF-8." }
+        base64: { type: string, format: byte, description: "The payload, if it is not." }
+    End:
+      type: object
+      additionalProperties: false
+      required: [end, more, complete_until]
+      properties:
+        end: { type: boolean, enum: [true] }
+        more: { type: boolean, description: The limit left some of the range out. }
+        complete_until: { type: string, format: date-time, description: No message saved later will have an earlier time. }
+        expired_through: { type: integer, format: int64, description: Retention has removed the messages up to this seq. }
+    Head:
+      type: object
+      additionalProperties: false
+      required: [channel, seq]
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        seq: { $ref: "#/components/schemas/Count" }
+        id: { $ref: "#/components/schemas/ID" }
+    Cursor:
+      type: object
+      additionalProperties: false
+      required: [seq]
+      properties:
+        seq: { $ref: "#/components/schemas/Count" }
+        epoch: { $ref: "#/components/schemas/Count" }
+    From:
+      type: object
+      additionalProperties: false
+      description: It takes at most one of after, last and cursor. With none the channel starts now.
+      required: [channel]
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        after: { $ref: "#/components/schemas/After" }
+        last: { $ref: "#/components/schemas/Count" }
+        cursor: { $ref: "#/components/schemas/Cursor" }
+    Notice:
+      type: object
+      additionalProperties: false
+      properties:
+        channel: { $ref: "#/components/schemas/Channel" }
+        cursors: { type: object, additionalProperties: { $ref: "#/components/schemas/Cursor" }, description: "ready: where each channel starts." }
+        cursor: { $ref: "#/components/schemas/Cursor" }
+        done: { $ref: "#/components/schemas/Count" }
+        total: { $ref: "#/components/schemas/Count" }
+        state: { $ref: "#/components/schemas/State" }
+        detail: { type: string }
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [status, title, code, detail]
+      properties:
+        status: { type: integer }
+        title: { type: string }
+        code:
+          type: string
+          enum: [invalid, unauthorized, denied, foreign_origin, not_found, method_not_allowed, too_large, key_reused, refused, unknown, unavailable]
+        detail: { type: string }
+        retry_after_ms: { type: integer, minimum: 1 }
+        key: { type: string, description: The send key with which to repeat a send. }
+    Status:
+      type: object
+      additionalProperties: false
+      required: [identity, user, shard, bridge, state, links, neighbours, channels, counters]
+      properties:
+        identity: { $ref: "#/components/schemas/Identity" }
+        user: { type: string }
+        shard: { type: integer }
+        bridge: { type: string }
+        standby: { type: string }
+        state: { $ref: "#/components/schemas/State" }
+        links: { $ref: "#/components/schemas/Count" }
+        neighbours:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              identity: { $ref: "#/components/schemas/Identity" }
+              address: { type: string }
+              inbound: { type: boolean }
+        channels:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              channel: { $ref: "#/components/schemas/Channel" }
+              head: { $ref: "#/components/schemas/Count" }
+              depth: { type: integer, description: Hops from a bridge. }
+              parent: { type: string, description: "The peer that pushes the channel, or empty for the bridge." }
+              children: { $ref: "#/components/schemas/Count" }
+              lazy: { $ref: "#/components/schemas/Count" }
+        counters: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }

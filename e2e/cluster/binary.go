@@ -1,0 +1,117 @@
+// Package cluster runs real Shardline networks for tests: every node a process of the shardline
+// command, on real sockets and disks. A Ledger records what clients send and get, and checks that
+// record against the promises.
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	program = "github.com/shardline/shardline/cmd/shardline"
+	// Patience bounds every wait. It is far more than any promise, so that only a hang reaches it.
+	Patience = 90 * time.Second
+)
+
+var binaryDir string
+
+// Main is the body of TestMain in a package that uses this one.
+func Main(m *testing.M) {
+	m.Run()
+	_ = os.RemoveAll(binaryDir)
+}
+
+var build = sync.OnceValues(func() (_ string, err error) {
+	if binaryDir, err = os.MkdirTemp("", "shardline-e2e-"); err != nil {
+		return "", err
+	}
+	binary := filepath.Join(binaryDir, "shardline")
+	if output, err := exec.Command("go", "build", "-o", binary, program).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w\n%s", err, output)
+	}
+	// The go command caches a test's result against the files that it has looked at.
+	sources, err := exec.Command("go", "list", "-deps", "-f",
+		`{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`, program).Output()
+	for source := range strings.Lines(string(sources)) {
+		_, _ = os.Stat(strings.TrimSpace(source))
+	}
+	return binary, err
+})
+
+// Binary returns the path of the shardline command, built once.
+func Binary(t testing.TB) string {
+	t.Helper()
+	binary, err := build()
+	if err != nil {
+		t.Fatalf("building shardline: %v", err)
+	}
+	return binary
+}
+
+// Result is how a command ended.
+type Result struct {
+	Stdout, Stderr string
+	Err            error
+}
+
+// Try runs a shardline command to its end, with the given standard input.
+func Try(t testing.TB, input string, args ...string) Result {
+	t.Helper()
+	return TryProgram(t, input, append([]string{Binary(t)}, args...)...)
+}
+
+// TryProgram is Try for any program.
+func TryProgram(t testing.TB, input string, argv ...string) Result {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &stdout, &stderr
+	err := cmd.Run()
+	if ctx.Err() != nil {
+		t.Fatalf("%q did not end:\n%s%s", argv, &stdout, &stderr)
+	}
+	return Result{Stdout: stdout.String(), Stderr: stderr.String(), Err: err}
+}
+
+// Run returns the output of a shardline command that must succeed.
+func Run(t testing.TB, args ...string) string {
+	t.Helper()
+	result := Try(t, "", args...)
+	if result.Err != nil {
+		t.Fatalf("shardline %q: %v\n%s%s", args, result.Err, result.Stdout, result.Stderr)
+	}
+	return result.Stdout
+}
+
+// Eventually waits until check returns nil.
+func Eventually(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); ; time.Sleep(20 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", Patience, err)
+		}
+	}
+}
+
+// Must returns value, and panics with err if there is one. It is for set-up that cannot fairly fail.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

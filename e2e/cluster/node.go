@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shardline/shardline/internal/apiclient"
+	"github.com/shardline/shardline/internal/localnet"
+)
+
+// Node is one process of a Cluster. Its methods that can fail the test belong on the test's goroutine.
+type Node struct {
+	localnet.Node
+	// Client is a peer's HTTP API.
+	Client apiclient.Client
+
+	t testing.TB
+	// restarted is set while the process is the test's child, and not that of `up`.
+	restarted *localnet.Process
+}
+
+// Signal sends the process a signal.
+func (n *Node) Signal(signal syscall.Signal) {
+	n.t.Helper()
+	if err := syscall.Kill(n.PID, signal); err != nil {
+		n.t.Fatalf("%v for %s: %v", signal, n.Name, err)
+	}
+}
+
+// Running reports whether the process exists.
+func (n *Node) Running() bool { return syscall.Kill(n.PID, 0) == nil }
+
+func (n *Node) end(signal syscall.Signal) {
+	n.t.Helper()
+	n.Signal(signal)
+	Eventually(n.t, func() error {
+		if n.Running() {
+			return fmt.Errorf("%s has outlived %v", n.Name, signal)
+		}
+		return nil
+	})
+}
+
+// Kill crashes the process, and waits until it has gone.
+func (n *Node) Kill() { n.t.Helper(); n.end(syscall.SIGKILL) }
+
+// Terminate stops the process as a service manager does, and waits until it has gone.
+func (n *Node) Terminate() { n.t.Helper(); n.end(syscall.SIGTERM) }
+
+// Pause freezes the process. Its connections stay open.
+func (n *Node) Pause() { n.t.Helper(); n.Signal(syscall.SIGSTOP) }
+
+// Resume wakes a paused process.
+func (n *Node) Resume() { n.t.Helper(); n.Signal(syscall.SIGCONT) }
+
+// Wipe deletes the folder of a node that is not running.
+func (n *Node) Wipe() { Must(0, os.RemoveAll(n.Dir)) }
+
+// Launch runs the node's argv again, and does not wait for it.
+func (n *Node) Launch() {
+	n.restarted = Must(localnet.Launch(n.Argv, n.Log))
+	n.PID = n.restarted.PID()
+}
+
+// Start is Launch, then AwaitReady.
+func (n *Node) Start() {
+	n.t.Helper()
+	n.Launch()
+	n.AwaitReady()
+}
+
+// AwaitReady waits until a bridge is cleared in all its shards, or a peer can read.
+func (n *Node) AwaitReady() {
+	n.t.Helper()
+	Eventually(n.t, func() error {
+		if !n.Running() {
+			n.t.Fatalf("%s has ended before it was ready", n.Name)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), Patience)
+		defer cancel()
+		return n.Probe(ctx, []string{"probe"})
+	})
+}
+
+// Get returns the body of a page at a bridge's admin address.
+func (n *Node) Get(path string) (string, error) {
+	response, err := http.Get(n.Admin + path)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = errors.New(response.Status)
+	}
+	return string(body), err
+}
+
+// Sockets counts the process's open sockets. It skips the test where /proc does not show them.
+func (n *Node) Sockets() (count int) {
+	n.t.Helper()
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID))
+	if len(descriptors) == 0 {
+		n.t.Skip("counting sockets needs /proc")
+	}
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, "socket:") {
+			count++
+		}
+	}
+	return count
+}

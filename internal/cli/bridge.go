@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+const defaultAdmin = "127.0.0.1:7401"
+
+type bridgeFlags struct {
+	dir, key, mapFile    string
+	listen, admin        string
+	web, webCert, webKey string
+	drainTime            time.Duration
+}
+
+func bridgeCommand() *cobra.Command {
+	var f bridgeFlags
+	cmd := &cobra.Command{
+		Use:   "bridge --key FILE --map FILE --dir DIR",
+		Short: "Run a bridge",
+		Long: "Run a bridge. Its key says which of the map's bridges it is.\n" +
+			"SIGTERM drains it first: leadership and peers move to other bridges. SIGINT stops it at once.",
+		Args: arguments(0, 0),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.key, "key", "", "the bridge's identity key, from the key command")
+	flags.StringVar(&f.mapFile, "map", "", "the signed map; the bridge overwrites it with each newer one")
+	flags.StringVar(&f.dir, "dir", "", "the folder for messages; it holds only what other bridges can restore")
+	flags.StringVar(&f.listen, "listen", "", "the address for links (default: the map's port, on every interface)")
+	flags.StringVar(&f.admin, "admin", defaultAdmin, "the address for /livez, /readyz, /metrics and /status")
+	flags.StringVar(&f.web, "web", "", "the address for browsers' WebSocket links (default: none)")
+	flags.StringVar(&f.webCert, "web-cert", "", "a certificate chain in PEM, to serve wss://")
+	flags.StringVar(&f.webKey, "web-key", "", "that certificate's key")
+	flags.DurationVar(&f.drainTime, "drain-time", 30*time.Second, "the longest that draining may take")
+	require(cmd, "key", "map", "dir")
+	cmd.MarkFlagsRequiredTogether("web-cert", "web-key")
+	logger := logFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), logger()) }
+	return cmd
+}
+
+func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err error) {
+	if config.Key, err = keyfile.Read(f.key); err != nil {
+		return config, err
+	}
+	if config.Map, err = operate.ReadMap(f.mapFile); err != nil {
+		return config, err
+	}
+	self := config.Map.WithKey(identity.Of(config.Key))
+	if self == nil {
+		return config, fmt.Errorf("the key in %s (%s) is not a bridge's in version %d of the map in %s",
+			f.key, identity.Of(config.Key), config.Map.Version, f.mapFile)
+	}
+	config.SaveMap = func(m *netmap.Map) error { return operate.WriteMap(f.mapFile, m) }
+	// Better to fail now than at the first change of map.
+	if err := config.SaveMap(config.Map); err != nil {
+		return config, fmt.Errorf("the bridge must be able to replace its map: %w", err)
+	}
+	if f.listen == "" {
+		_, port, _ := net.SplitHostPort(self.Address)
+		f.listen = ":" + port
+	}
+	config.Dir, config.Logger = f.dir, logger.With("bridge", self.Name)
+	config.Listener, err = listen("listen", f.listen)
+	return config, err
+}
+
+func (f bridgeFlags) webListener() (net.Listener, error) {
+	web, err := listen("web", f.web)
+	switch {
+	case err != nil || f.webCert == "":
+		return web, err
+	case web == nil:
+		return nil, errors.New("--web-cert needs --web")
+	}
+	return withTLS(web, f.webCert, f.webKey)
+}
+
+func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
+	// The ports come first: a second copy of a running bridge must stop before it rewrites the map.
+	admin, err := listen("admin", f.admin)
+	if err != nil {
+		return err
+	}
+	web, err := f.webListener()
+	if err != nil {
+		return err
+	}
+	config, err := f.config(logger)
+	if err != nil {
+		return err
+	}
+	node, err := bridge.Start(config)
+	if err != nil {
+		return err
+	}
+	adminRoutes := http.NewServeMux()
+	adminRoutes.Handle("/", node.AdminHandler())
+	adminRoutes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), node.Backup))
+	defer serveHTTP(admin, adminRoutes, logger)()
+	defer serveHTTP(web, node.WebHandler(), logger)()
+	config.Logger.Info("started", "listen", config.Listener.Addr(), "map_version", config.Map.Version, "release", version())
+	select {
+	case <-node.Done():
+		return errors.Join(node.Err(), node.Close())
+	case <-ctx.Done():
+	}
+	if errors.Is(context.Cause(ctx), errTerminated) {
+		draining, cancel := context.WithTimeout(context.Background(), f.drainTime)
+		defer cancel()
+		if err := node.Drain(draining); err != nil {
+			config.Logger.Warn("stopping before the drain has finished", "error", err)
+		}
+	}
+	config.Logger.Info("stopping")
+	return node.Close()
+}

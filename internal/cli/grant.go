@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+// dirFlag adds --dir to a command that works on a network's folder.
+func dirFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", cmp.Or(os.Getenv("SHARDLINE_DIR"), defaultDir), "the network's folder; $SHARDLINE_DIR sets the default")
+}
+
+func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []string) error) *cobra.Command {
+	dir := dirFlag(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		network, err := operate.Open(*dir)
+		if err != nil {
+			return err
+		}
+		return run(network, args)
+	}
+	return cmd
+}
+
+func keyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "key FILE",
+		Short: "Print a key file's public key, making the file if there is none",
+		Args:  arguments(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := os.MkdirAll(filepath.Dir(args[0]), 0o700); err != nil {
+				return err
+			}
+			key, err := keyfile.ReadOrCreate(args[0])
+			if err == nil {
+				fmt.Println(identity.Of(key))
+			}
+			return err
+		},
+	}
+}
+
+func grantCommand() *cobra.Command {
+	var grant access.Grant
+	cmd := &cobra.Command{
+		Use:     "grant USER --identity KEY",
+		Short:   "Print a grant that lets one device read and post as a user",
+		Example: "  shardline grant ada --identity \"$(shardline key ada/identity.pem)\" --read general --read 'club/*' --post 'club/*'",
+		Args:    arguments(1, 1),
+	}
+	flags := cmd.Flags()
+	holder := flags.String("identity", "", "the public `key` of the device that may present the grant")
+	read := flags.StringArray("read", nil, "a `channel` to read; a final * makes it a prefix")
+	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
+	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
+	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
+	require(cmd, "identity")
+	cmd.MarkFlagsOneRequired("read", "post", "operator")
+	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
+		if *lifetime < time.Second {
+			return errors.New("--lifetime must be at least 1s")
+		}
+		if grant.Identity, err = identity.Parse(*holder); err != nil {
+			return fmt.Errorf("--identity: %w", err)
+		}
+		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post)); err != nil {
+			return err
+		}
+		token, err := network.Grant(args[0], grant, *lifetime)
+		if err == nil {
+			fmt.Println(token)
+		}
+		return err
+	})
+}
+
+func addToScope(scope *access.Scope, patterns []string) error {
+	for _, pattern := range patterns {
+		if err := chain.CheckChannel(pattern); err != nil {
+			return err
+		}
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			scope.Prefixes = append(scope.Prefixes, prefix)
+		} else {
+			scope.Channels = append(scope.Channels, pattern)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+const hostsForm = "HOSTS is a file with a line for each bridge: NAME HOST:PORT KEY [zone=ZONE] [web=URL]"
+
+func networkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "network",
+		Short: "Create, check and change a network's signed map",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(),
+		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand())
+	return cmd
+}
+
+func say(line string) { fmt.Println(printable(line)) }
+
+func warnOfWeaknesses(m *netmap.Map) {
+	for _, weakness := range operate.Weaknesses(m) {
+		say("warning: " + weakness)
+	}
+}
+
+func readHosts(path string) ([]netmap.Bridge, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	bridges, err := operate.ParseHosts(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return bridges, nil
+}
+
+func createCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create HOSTS --shards N --dial-range CIDR",
+		Short: "Make a network's keys and its first map",
+		Long:  "Make a network's keys and its first map, with each shard's seats spread over zones.\n" + hostsForm,
+		Args:  arguments(1, 1),
+	}
+	dir := dirFlag(cmd)
+	name := cmd.Flags().String("name", "shardline", "the network's name")
+	shards := cmd.Flags().Int("shards", 0, "the number of shards, which can never change")
+	settings := settingFlags(cmd, netmap.DefaultLimits())
+	require(cmd, "shards", "dial-range")
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if *shards < 1 || *shards > chain.MaxShards {
+			return fmt.Errorf("--shards must be 1 to %d", chain.MaxShards)
+		}
+		draft := netmap.Map{Name: *name, Limits: netmap.DefaultLimits(), DialRanges: []netip.Prefix{}}
+		if draft.Bridges, err = readHosts(args[0]); err != nil {
+			return err
+		}
+		if draft.Shards, err = netmap.Layout(draft.Bridges, *shards); err != nil {
+			return err
+		}
+		if err := settings(&draft); err != nil {
+			return err
+		}
+		network, err := operate.Create(*dir, draft)
+		if err != nil {
+			return err
+		}
+		showMap(network.Map)
+		fmt.Println()
+		say("Copy " + filepath.Join(*dir, operate.MapFile) + " to each bridge. Keep the two .pem files beside it secret.")
+		warnOfWeaknesses(network.Map)
+		return nil
+	}
+	return cmd
+}
+
+func showCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Print the folder's map", Args: arguments(0, 0)}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
+		if *asJSON {
+			return printJSON(os.Stdout, map[string]any{"network": network.Map.Network, "map": network.Map})
+		}
+		showMap(network.Map)
+		return nil
+	})
+}
+
+func showMap(m *netmap.Map) {
+	t := newTable(os.Stdout)
+	t.row("network", m.Network)
+	t.row("name", m.Name)
+	t.row("version", m.Version)
+	t.row("issuers", m.Issuers)
+	t.row("dial-ranges", m.DialRanges)
+	for _, limit := range limitsOf(new(m.Limits)) {
+		t.row(limit.flag, *limit.value)
+	}
+	t.row("retention", describeRetention(m.Limits))
+	t.row()
+	t.row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")
+	for _, bridge := range m.Bridges {
+		t.row(bridge.Name, bridge.Address, bridge.Zone, bridge.Key, m.ShardsOf(bridge.Name), bridge.Web)
+	}
+	t.row()
+	t.row("SHARD", "EPOCH", "SEATS")
+	for i, shard := range m.Shards {
+		t.row(i, shard.Epoch, strings.Join(shard.Seats[:], " "))
+	}
+	_ = t.Flush()
+}
+
+func checkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check the map and every bridge in it; fail unless all is well",
+		Long:  "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.",
+		Args:  arguments(0, 0),
+	}
+	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
+		survey, err := network.Survey(cmd.Context(), "")
+		if err != nil {
+			return err
+		}
+		warnOfWeaknesses(network.Map)
+		if faults := survey.Faults(network.Map); len(faults) > 0 {
+			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
+		}
+		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
+		return nil
+	})
+}
+
+func publishCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "publish", Short: "Hand the folder's map to every bridge", Args: arguments(0, 0)}
+	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
+		survey, err := network.Publish(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, report := range survey {
+			if absent := survey.Absent(network.Map, report.Name); absent != "" {
+				err = errors.Join(err, errors.New(absent))
+			} else {
+				say(fmt.Sprintf("%s holds map version %d", report.Name, network.Map.Version))
+			}
+		}
+		return err
+	})
+}

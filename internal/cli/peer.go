@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/apiclient"
+	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/keyfile"
+)
+
+type peerFlags struct {
+	options               shardline.Options
+	key, grant, tokenFile string
+	listen, api           string
+}
+
+func peerCommand() *cobra.Command {
+	var f peerFlags
+	cmd := &cobra.Command{
+		Use:   "peer --network KEY --bridge HOST:PORT --dir DIR --grant FILE",
+		Short: "Run a peer with an HTTP API",
+		Args:  arguments(0, 0),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.options.Network, "network", "", "the network's public key")
+	flags.StringSliceVar(&f.options.Bridges, "bridge", nil, "a bridge's address, to fetch the map from; give several if you can")
+	flags.StringVar(&f.options.Dir, "dir", "", "the peer's folder")
+	flags.StringVar(&f.grant, "grant", "", "a file that holds the peer's grant; it is read again at each refresh")
+	flags.StringVar(&f.key, "key", "", "the peer's identity key (default DIR/identity.pem)")
+	flags.StringArrayVar(&f.options.Channels, "channel", nil, "the peer's channels, smallest first, to choose its shard by")
+	shard := flags.Int("shard", 0, "live in this shard only")
+	flags.StringVar(&f.listen, "listen", "", "the address at which to relay to other peers (default: none, a leaf)")
+	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the loopback address of the HTTP API; DIR/api.json names it and the token")
+	flags.StringVar(&f.tokenFile, "token-file", "", "a file that holds the API's token (default: a random one, kept in DIR/api.json)")
+	require(cmd, "network", "bridge", "dir", "grant")
+	logger := logFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if os.Getenv("GOMAXPROCS") == "" {
+			// Each message is a few microseconds of work, and waking a second thread for it costs more.
+			runtime.GOMAXPROCS(1)
+		}
+		f.options.Shard = ifSet(cmd, "shard", shard)
+		return unlessSignalled(cmd, f.run(cmd.Context(), logger()))
+	}
+	return cmd
+}
+
+func (f peerFlags) token() (string, error) {
+	if f.tokenFile != "" {
+		return readToken(f.tokenFile)
+	}
+	earlier, _ := apiclient.Load(f.options.Dir)
+	return cmp.Or(earlier.Token, rand.Text()), nil
+}
+
+func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.Peer, err error) {
+	options := f.options
+	options.Logger = logger
+	options.Grant = func(context.Context, string) (string, error) { return readToken(f.grant) }
+	if f.key != "" {
+		if options.Identity, err = keyfile.Read(f.key); err != nil {
+			return nil, err
+		}
+	}
+	if options.Listener, err = listen("listen", f.listen); err != nil {
+		return nil, err
+	}
+	return shardline.Open(ctx, options)
+}
+
+func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
+	token, err := f.token()
+	if err != nil {
+		return err
+	}
+	address, err := net.ResolveTCPAddr("tcp", f.api)
+	if err != nil || !address.IP.IsLoopback() {
+		return errors.Join(fmt.Errorf("--api must be a loopback address such as 127.0.0.1:7410, not %q", f.api), err)
+	}
+	listener, err := listen("api", address.String())
+	if err != nil {
+		return err
+	}
+	api := httpapi.New(token)
+	defer serveHTTP(listener, api, logger)()
+	peer, err := f.open(ctx, logger)
+	if err != nil {
+		return err
+	}
+	api.Attach(peer)
+	client := apiclient.Client{API: "http://" + listener.Addr().String(), Token: token}
+	if err := client.Save(f.options.Dir); err != nil {
+		return errors.Join(err, peer.Close())
+	}
+	status := peer.Status()
+	logger.Info("started", "identity", status.Identity, "user", status.User, "shard", status.Shard, "api", client.API)
+	<-ctx.Done()
+	return peer.Close()
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/apiclient"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/httpapi"
+)
+
+// withPeer adds --peer to a command that talks to one.
+func withPeer(cmd *cobra.Command, run func(ctx context.Context, peer apiclient.Client, args []string) error) *cobra.Command {
+	dir := cmd.Flags().String("peer", cmp.Or(os.Getenv("SHARDLINE_PEER"), filepath.Join(defaultDir, "peer-0")),
+		"the folder of a running peer; $SHARDLINE_PEER sets the default")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		peer, err := apiclient.Load(*dir)
+		if err != nil {
+			return err
+		}
+		return run(cmd.Context(), peer, args)
+	}
+	return cmd
+}
+
+func sendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "send CHANNEL [TEXT...]",
+		Short: "Post a message, and wait until two bridges have saved it",
+		Long:  "Post TEXT, or without it the bytes of standard input. A send that is refused or unsettled is repeated under one key.",
+		Args:  arguments(1, -1),
+	}
+	key := cmd.Flags().String("key", "", "the send key; a repeat with the same one saves nothing twice (default: random)")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	asJSON := cmd.Flags().Bool("json", false, "print the acknowledgment as JSON")
+	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) (err error) {
+		payload := []byte(strings.Join(args[1:], " "))
+		if len(args) == 1 {
+			if payload, err = readInput(ctx); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, *timeout)
+		defer cancel()
+		ack, err := send(ctx, peer, args[0], cmp.Or(*key, rand.Text()), payload)
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return printJSON(os.Stdout, ack)
+		}
+		fmt.Println(printable(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", "))))
+		return nil
+	})
+}
+
+func readInput(ctx context.Context) (payload []byte, err error) {
+	done := make(chan error, 1)
+	var input []byte
+	go func() {
+		var err error
+		input, err = io.ReadAll(io.LimitReader(os.Stdin, shardline.MaxPayloadBytes+1))
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return input, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func send(ctx context.Context, peer apiclient.Client, channel, key string, payload []byte) (ack httpapi.Ack, err error) {
+	if len(payload) > shardline.MaxPayloadBytes {
+		return ack, chain.ErrPayloadTooLarge
+	}
+	unsettled := false
+	err = apiclient.Retry(ctx, func() error {
+		ack, err = peer.Send(ctx, channel, key, payload)
+		unsettled = unsettled || apiclient.MayHaveSaved(err)
+		return err
+	})
+	if err != nil && unsettled {
+		return ack, fmt.Errorf("%w; the message may have been saved: repeat the command with --key %s to settle it", err, shellWord(key))
+	}
+	return ack, err
+}

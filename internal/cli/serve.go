@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// logFlags adds a node's logging flags, and returns what makes its logger once they are parsed.
+func logFlags(cmd *cobra.Command) func() *slog.Logger {
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	asJSON := cmd.Flags().Bool("log-json", false, "log JSON Lines in place of key=value text")
+	return func() *slog.Logger {
+		options := &slog.HandlerOptions{Level: level}
+		if *asJSON {
+			return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		}
+		return slog.New(slog.NewTextHandler(os.Stderr, options))
+	}
+}
+
+// listen returns nil for an empty address.
+func listen(flag, address string) (listener net.Listener, err error) {
+	if address == "" {
+		return nil, nil
+	}
+	if listener, err = net.Listen("tcp", address); err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	return listener, nil
+}
+
+func withTLS(listener net.Listener, certFile, keyFile string) (net.Listener, error) {
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), nil
+}
+
+// serveHTTP serves a listener, if there is one, until stop is called.
+func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	if listener != nil {
+		go func() { _ = server.Serve(listener) }()
+	}
+	return func() { _ = server.Close() }
+}

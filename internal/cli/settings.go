@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+type limit struct {
+	flag, usage string
+	value       *int
+}
+
+func limitsOf(l *netmap.Limits) []limit {
+	return []limit{
+		{"shard-peers", "peers in one shard", &l.ShardPeers},
+		{"bridge-links", "peers' links to one bridge", &l.BridgeLinks},
+		{"user-message-rate", "messages a second from one user", &l.UserMessageRate},
+		{"user-message-burst", "messages at once from one user", &l.UserMessageBurst},
+		{"channel-message-rate", "messages a second in one channel", &l.ChannelMessageRate},
+		{"channel-message-burst", "messages at once in one channel", &l.ChannelMessageBurst},
+		{"channel-byte-rate", "payload bytes a second in one channel", &l.ChannelByteRate},
+		{"channel-byte-burst", "payload bytes at once in one channel", &l.ChannelByteBurst},
+	}
+}
+
+func describeRetention(l netmap.Limits) string {
+	if l.RetentionSeconds == 0 {
+		return "off"
+	}
+	return (time.Duration(l.RetentionSeconds) * time.Second).String()
+}
+
+// settingFlags adds a flag for each of a map's settings, and returns the edit that applies those
+// that the user gave.
+func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
+	flags := cmd.Flags()
+	for _, limit := range limitsOf(&given) {
+		flags.IntVar(limit.value, limit.flag, *limit.value, "the limit on "+limit.usage)
+	}
+	retention := flags.Duration("retention", 0, "delete messages older than this, such as 720h; 0 keeps them for ever")
+	ranges := flags.StringSlice("dial-range", nil, "every `CIDR` range in which nodes may dial peers")
+	return func(m *netmap.Map) (err error) {
+		for i, limit := range limitsOf(&m.Limits) {
+			if flags.Changed(limit.flag) {
+				*limit.value = *limitsOf(&given)[i].value
+			}
+		}
+		if flags.Changed("retention") {
+			if *retention != 0 && *retention < time.Second {
+				return errors.New("--retention must be 0, or at least 1s")
+			}
+			m.Limits.RetentionSeconds = int64(retention.Seconds())
+		}
+		if flags.Changed("dial-range") {
+			m.DialRanges, err = parseEach("dial-range", *ranges, netip.ParsePrefix)
+		}
+		return err
+	}
+}
+
+func parseEach[T any](flag string, texts []string, parse func(string) (T, error)) ([]T, error) {
+	values := make([]T, len(texts))
+	for i, text := range texts {
+		var err error
+		if values[i], err = parse(text); err != nil {
+			return nil, fmt.Errorf("--%s: %w", flag, err)
+		}
+	}
+	return values, nil
+}
+
+func setCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, dial ranges or grant issuers", Args: arguments(0, 0)}
+	settings := settingFlags(cmd, netmap.Limits{})
+	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
+	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
+		if given := cmd.Flags().NFlag(); given == 0 || given == 1 && cmd.Flags().Changed("dir") {
+			return errors.New("name a setting to change (see `shardline network set --help`)")
+		}
+		return network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
+			if cmd.Flags().Changed("issuer") {
+				m.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
+			}
+			return errors.Join(err, settings(m))
+		}, say)
+	})
+}

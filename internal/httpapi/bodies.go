@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"time"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline"
+)
+
+// Ack is the answer to a send that was saved.
+type Ack struct {
+	ID      shardline.ID `json:"id"`
+	Channel string       `json:"channel"`
+	Seq     uint64       `json:"seq"`
+	SavedBy []string     `json:"saved_by"`
+}
+
+// Message is a line of history, and the data of a message event.
+type Message struct {
+	ID      shardline.ID       `json:"id"`
+	Channel string             `json:"channel"`
+	Seq     uint64             `json:"seq"`
+	Time    time.Time          `json:"time"`
+	Sender  shardline.Identity `json:"sender"`
+	User    string             `json:"user"`
+	Key     string             `json:"key"`
+	// Text is the payload if that is UTF-8. Otherwise Base64 is.
+	Text   *string `json:"text,omitempty"`
+	Base64 []byte  `json:"base64,omitempty"`
+}
+
+// Payload returns the bytes that were sent.
+func (m Message) Payload() []byte {
+	if m.Text != nil {
+		return []byte(*m.Text)
+	}
+	return m.Base64
+}
+
+func messageOf(m shardline.Message) Message {
+	message := Message{ID: m.ID, Channel: m.Channel, Seq: m.Seq, Time: m.Time, Sender: m.Sender, User: m.User, Key: m.Key}
+	if utf8.Valid(m.Payload) {
+		message.Text = new(string(m.Payload))
+	} else {
+		message.Base64 = m.Payload
+	}
+	return message
+}
+
+// End is the last line of a history that is whole.
+type End struct {
+	End            bool      `json:"end"`
+	More           bool      `json:"more"`
+	CompleteUntil  time.Time `json:"complete_until"`
+	ExpiredThrough uint64    `json:"expired_through,omitempty"`
+}
+
+// HeadsRequest is the body of POST /v1/heads.
+type HeadsRequest struct {
+	Channels []string `json:"channels"`
+}
+
+// Heads is the answer to POST /v1/heads, in the request's order.
+type Heads struct {
+	Heads []Head `json:"heads"`
+}
+
+// Head is a channel's newest message. An empty channel has seq 0 and no ID.
+type Head struct {
+	Channel string       `json:"channel"`
+	Seq     uint64       `json:"seq"`
+	ID      shardline.ID `json:"id,omitzero"`
+}
+
+// EventsRequest is the body of POST /v1/events.
+type EventsRequest struct {
+	Channels []From `json:"channels"`
+}
+
+// From says where one channel's events start. With none of After, Last and Cursor, that is now.
+type From struct {
+	Channel string `json:"channel"`
+	// After is a message ID, or "start".
+	After  string            `json:"after,omitempty"`
+	Last   *int              `json:"last,omitempty"`
+	Cursor *shardline.Cursor `json:"cursor,omitempty"`
+}
+
+// The kinds of server-sent event.
+const (
+	EventReady    = "ready"
+	EventMessage  = "message"
+	EventCaughtUp = "caught_up"
+	EventProgress = "progress"
+	EventReset    = "reset"
+	EventExpired  = "expired"
+	EventStatus   = "status"
+	EventDenied   = "denied"
+)
+
+// Notice is the data of every event but a message. Each kind sets only some fields.
+type Notice struct {
+	Channel string                      `json:"channel,omitempty"`
+	Cursors map[string]shardline.Cursor `json:"cursors,omitempty"`
+	Cursor  *shardline.Cursor           `json:"cursor,omitempty"`
+	*shardline.Progress
+	State  shardline.State `json:"state,omitempty"`
+	Detail string          `json:"detail,omitempty"`
+}

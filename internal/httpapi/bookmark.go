@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline"
+)
+
+const digestBytes = 4
+
+// bookmark is a stream's place in all its channels. Its text form is an event's id: a digest of the
+// sorted channel names, then for each a varint of twice the seq, plus one if an epoch follows.
+// The names stay out, since a request that resumes gives them again, and nothing in it is
+// particular to one peer.
+type bookmark struct {
+	channels []string
+	cursors  []shardline.Cursor
+	digest   []byte
+	scratch  []byte
+}
+
+func newBookmark(sortedChannels []string) *bookmark {
+	hash := sha256.New()
+	for _, channel := range sortedChannels {
+		hash.Write(append([]byte{byte(len(channel))}, channel...))
+	}
+	return &bookmark{
+		channels: sortedChannels,
+		cursors:  make([]shardline.Cursor, len(sortedChannels)),
+		digest:   hash.Sum(nil)[:digestBytes],
+	}
+}
+
+func (b *bookmark) set(channel string, cursor shardline.Cursor) {
+	if i, found := slices.BinarySearch(b.channels, channel); found {
+		b.cursors[i] = cursor
+	}
+}
+
+func (b *bookmark) appendText(dst []byte) []byte {
+	raw := append(b.scratch[:0], b.digest...)
+	for _, cursor := range b.cursors {
+		if cursor.Epoch == 0 {
+			raw = binary.AppendUvarint(raw, cursor.Seq<<1)
+		} else {
+			raw = binary.AppendUvarint(binary.AppendUvarint(raw, cursor.Seq<<1|1), uint64(cursor.Epoch))
+		}
+	}
+	b.scratch = raw
+	return base64.RawURLEncoding.AppendEncode(dst, raw)
+}
+
+func (b *bookmark) parse(text string) error {
+	wrong := problemf(CodeInvalid, "Last-Event-ID %.40q is not an event's id from a stream of exactly these channels", text)
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	raw, sameChannels := bytes.CutPrefix(raw, b.digest)
+	if err != nil || !sameChannels {
+		return wrong
+	}
+	rest := bytes.NewReader(raw)
+	for i := range b.cursors {
+		var epoch uint64
+		place, err := binary.ReadUvarint(rest)
+		if err == nil && place&1 == 1 {
+			epoch, err = binary.ReadUvarint(rest)
+		}
+		if err != nil || epoch > math.MaxUint32 {
+			return wrong
+		}
+		b.cursors[i] = shardline.Cursor{Seq: place >> 1, Epoch: uint32(epoch)}
+	}
+	if rest.Len() > 0 {
+		return wrong
+	}
+	return nil
+}

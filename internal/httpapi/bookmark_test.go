@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardline/shardline"
+)
+
+func TestABookmarkResumesOnlyItsOwnChannels(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		channels := rapid.SliceOfNDistinct(rapid.StringN(1, -1, 128), 2, 50, rapid.ID).Draw(t, "channels")
+		slices.Sort(channels)
+		written, read := newBookmark(channels), newBookmark(channels)
+		for _, channel := range channels {
+			written.set(channel, shardline.Cursor{Seq: rapid.Uint64Max(1<<40).Draw(t, "seq"), Epoch: rapid.Uint32Max(4095).Draw(t, "epoch")})
+		}
+		text := string(written.appendText(nil))
+		if err := read.parse(text); err != nil || !slices.Equal(read.cursors, written.cursors) {
+			t.Fatalf("%s gives %v, not %v: %v", text, read.cursors, written.cursors, err)
+		}
+		renamed := slices.Clone(channels)
+		renamed[0] += "x"
+		if newBookmark(channels[1:]).parse(text) == nil || newBookmark(renamed).parse(text) == nil || read.parse(text[:len(text)-2]) == nil {
+			t.Fatalf("%s resumes other channels, or does so when it is cut short", text)
+		}
+	})
+}
+
+func FuzzBookmark(f *testing.F) {
+	channels := []string{"a", "b"}
+	f.Add(string(newBookmark(channels).appendText(nil)))
+	f.Fuzz(func(t *testing.T, text string) {
+		first, second := newBookmark(channels), newBookmark(channels)
+		if first.parse(text) != nil {
+			return
+		}
+		if err := second.parse(string(first.appendText(nil))); err != nil || !slices.Equal(first.cursors, second.cursors) {
+			t.Errorf("%q gives %v, and then %v: %v", text, first.cursors, second.cursors, err)
+		}
+	})
+}
+
+func FuzzHistoryQuery(f *testing.F) {
+	f.Add("channel=a&after=start&before=01ARZ3NDEKTSV4RRFFQ69G5FAV&since=2027-01-05T09:00:00Z&limit=5&order=desc")
+	f.Fuzz(func(t *testing.T, text string) {
+		query, err := parseHistoryQuery(text)
+		if err == nil && query.Limit < 0 || err != nil && problemOf(err).Code != CodeInvalid {
+			t.Errorf("%q gives %+v: %v", text, query, err)
+		}
+	})
+}

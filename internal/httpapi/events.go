@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/shardline/shardline"
+)
+
+func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
+	p := parseParams(r.URL.RawQuery, "channel", "after", "last")
+	from := From{After: p.one("after")}
+	if p.Has("after") && from.After != "start" {
+		p.id("after")
+	}
+	if p.Has("last") {
+		from.Last = new(p.number("last", 0))
+	}
+	if p.err != nil {
+		return p.err
+	}
+	var request EventsRequest
+	for _, from.Channel = range slices.Compact(slices.Sorted(slices.Values(p.Values["channel"]))) {
+		request.Channels = append(request.Channels, from)
+	}
+	return s.events(w, r, request)
+}
+
+func (s *Server) eventsByBody(w http.ResponseWriter, r *http.Request) error {
+	var request EventsRequest
+	if err := readJSON(w, r, &request); err != nil {
+		return err
+	}
+	return s.events(w, r, request)
+}
+
+func (f From) position() (position shardline.Position, err error) {
+	switch {
+	case f.After != "" && (f.Last != nil || f.Cursor != nil), f.Last != nil && f.Cursor != nil:
+		return position, problemf(CodeInvalid, "channel %.40q has more than one of after, last and cursor", f.Channel)
+	case f.Cursor != nil:
+		return shardline.At(*f.Cursor), nil
+	case f.Last != nil && *f.Last < 0:
+		return position, problemf(CodeInvalid, "last is negative")
+	case f.Last != nil:
+		return shardline.Last(*f.Last), nil
+	case f.After == "start":
+		return shardline.Start(), nil
+	case f.After == "":
+		return shardline.Now(), nil
+	}
+	id, err := shardline.ParseID(f.After)
+	if err != nil {
+		return position, problemf(CodeInvalid, "after: %v", err)
+	}
+	return shardline.AfterID(id), nil
+}
+
+// startingPlaces lets Last-Event-ID win, since a client that reconnects repeats its first request.
+func startingPlaces(request EventsRequest, lastEventID string) (map[string]shardline.Position, *bookmark, error) {
+	if len(request.Channels) == 0 {
+		return nil, nil, problemf(CodeInvalid, "name at least one channel")
+	}
+	positions := map[string]shardline.Position{}
+	for _, from := range request.Channels {
+		if _, repeated := positions[from.Channel]; repeated {
+			return nil, nil, problemf(CodeInvalid, "channel %.40q is named twice", from.Channel)
+		}
+		position, err := from.position()
+		if err != nil {
+			return nil, nil, err
+		}
+		positions[from.Channel] = position
+	}
+	mark := newBookmark(slices.Sorted(maps.Keys(positions)))
+	if lastEventID == "" {
+		return positions, mark, nil
+	}
+	if err := mark.parse(lastEventID); err != nil {
+		return nil, nil, err
+	}
+	for i, channel := range mark.channels {
+		positions[channel] = shardline.At(mark.cursors[i])
+	}
+	return positions, mark, nil
+}
+
+func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
+	positions, mark, err := startingPlaces(request, r.Header.Get("Last-Event-ID"))
+	if err != nil {
+		return err
+	}
+	subscription, err := s.peer.Subscribe(r.Context(), positions)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	out := openStream(w, mark)
+	defer out.close()
+	out.ready(subscription.Cursors())
+	open := len(positions)
+	for event, err := range subscription.Events(r.Context()) {
+		if err != nil {
+			break
+		}
+		out.event(event, subscription.Buffered())
+		if event.Kind == shardline.EventDenied {
+			if open--; open == 0 {
+				break
+			}
+		}
+	}
+	return nil //nolint:nilerr // The client or the peer has gone, and the answer has begun.
+}

@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"sync"
+
+	"github.com/shardline/shardline"
+)
+
+// batchBytes is how much of a stream is gathered for one write.
+const batchBytes = 128 << 10
+
+var batches = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
+	p := parseParams(r.URL.RawQuery, "channel")
+	channel := p.one("channel")
+	var options []shardline.SendOption
+	if keys := r.Header.Values("Idempotency-Key"); len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		p.failf("Idempotency-Key must be given once, and not be empty")
+	} else if len(keys) == 1 {
+		options = append(options, shardline.WithKey(keys[0]))
+	}
+	if p.err != nil {
+		return p.err
+	}
+	payload, err := readBody(w, r, shardline.MaxPayloadBytes)
+	if err != nil {
+		return err
+	}
+	pending := s.peer.SendAsync(channel, payload, options...)
+	ack, err := pending.Wait(r.Context())
+	if err != nil {
+		problem := problemOf(err)
+		if problem.RetryAfterMs > 0 {
+			problem.Key = pending.Key()
+		}
+		return problem
+	}
+	writeJSON(w, http.StatusCreated, "application/json", Ack(ack))
+	return nil
+}
+
+func parseHistoryQuery(text string) (shardline.Query, error) {
+	p := parseParams(text, "channel", "after", "before", "since", "until", "limit", "order")
+	if p.one("after") == "start" {
+		p.Del("after")
+	}
+	order := p.one("order")
+	if p.Has("order") && order != "asc" && order != "desc" {
+		p.failf("order: %.40q is neither asc nor desc", order)
+	}
+	query := shardline.Query{
+		Channel: p.one("channel"), After: p.id("after"), Before: p.id("before"),
+		Since: p.time("since"), Until: p.time("until"), Limit: p.number("limit", 1), Descending: order == "desc",
+	}
+	if p.Has("before") && query.Before.IsZero() {
+		// The zero ID would mean no bound. No message sorts before the next one either.
+		query.Before[len(query.Before)-1] = 1
+	}
+	return query, p.err
+}
+
+func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
+	query, err := parseHistoryQuery(r.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	batch, _ := batches.Get().(*bytes.Buffer)
+	batch.Reset()
+	defer batches.Put(batch)
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	history, begun := s.peer.History(r.Context(), query), false
+	for message, err := range history.Messages() {
+		if err != nil && !begun {
+			return err
+		}
+		if err != nil {
+			// The status has gone out. The client gets whole lines, no end line and a broken transfer.
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		}
+		if encodeLine(batch, messageOf(message)); batch.Len() >= batchBytes {
+			// A failed write cancels the request's context, which ends the loop.
+			_, _ = batch.WriteTo(w)
+			begun = true
+		}
+	}
+	end := history.End()
+	encodeLine(batch, End{End: true, More: end.More, CompleteUntil: end.CompleteUntil.UTC(), ExpiredThrough: end.ExpiredThrough})
+	_, _ = batch.WriteTo(w)
+	return nil
+}

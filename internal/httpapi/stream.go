@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline"
+)
+
+// keepAliveTime is the longest that a stream stays silent.
+const keepAliveTime = 15 * time.Second
+
+// stream writes server-sent events. A failed write cancels the request's context, which ends them.
+type stream struct {
+	// mu is shared with the keep-alive timer.
+	mu        sync.Mutex
+	w         http.ResponseWriter
+	batch     *bytes.Buffer
+	mark      *bookmark
+	keepAlive *time.Timer
+}
+
+func openStream(w http.ResponseWriter, mark *bookmark) *stream {
+	w.Header().Set("Content-Type", "text/event-stream")
+	s := &stream{w: w, mark: mark}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keepAlive = time.AfterFunc(keepAliveTime, s.comment)
+	return s
+}
+
+func (s *stream) comment() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.w != nil {
+		s.pending().WriteString(":\n\n")
+		s.flush()
+		s.keepAlive.Reset(keepAliveTime)
+	}
+}
+
+func (s *stream) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keepAlive.Stop()
+	s.flush()
+	s.w = nil
+}
+
+// ready carries an id, so that a client cut off before its first message still misses nothing.
+func (s *stream) ready(cursors map[string]shardline.Cursor) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for channel, cursor := range cursors {
+		s.mark.set(channel, cursor)
+	}
+	s.write(EventReady, true, Notice{Cursors: cursors})
+	s.flush()
+}
+
+// event writes an event, and holds it back for one write if more follow at once.
+func (s *stream) event(event shardline.Event, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch channel := event.Channel; event.Kind {
+	case shardline.EventMessage:
+		s.mark.set(channel, event.Message.Cursor())
+		s.write(EventMessage, true, messageOf(event.Message))
+	case shardline.EventReset:
+		s.mark.set(channel, event.Cursor)
+		s.write(EventReset, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
+	case shardline.EventExpired:
+		s.mark.set(channel, event.Cursor)
+		s.write(EventExpired, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
+	case shardline.EventCaughtUp:
+		s.write(EventCaughtUp, false, Notice{Channel: channel})
+	case shardline.EventProgress:
+		s.write(EventProgress, false, Notice{Progress: new(event.Progress)})
+	case shardline.EventStatus:
+		s.write(EventStatus, false, Notice{State: event.State})
+	case shardline.EventDenied:
+		s.write(EventDenied, false, Notice{Channel: channel, Detail: event.Err.Error()})
+	}
+	if !more || s.pending().Len() >= batchBytes {
+		s.flush()
+	}
+}
+
+func (s *stream) write(kind string, moved bool, data any) {
+	batch := s.pending()
+	head := append(append(batch.AvailableBuffer(), "event: "...), kind...)
+	if moved {
+		head = s.mark.appendText(append(head, "\nid: "...))
+	}
+	batch.Write(append(head, "\ndata: "...))
+	encodeLine(batch, data)
+	batch.WriteByte('\n')
+}
+
+// pending returns the unwritten events. An idle stream holds no buffer.
+func (s *stream) pending() *bytes.Buffer {
+	if s.batch == nil {
+		s.batch, _ = batches.Get().(*bytes.Buffer)
+		s.batch.Reset()
+	}
+	return s.batch
+}
+
+func (s *stream) flush() {
+	_, _ = s.pending().WriteTo(s.w)
+	_ = http.NewResponseController(s.w).Flush()
+	batches.Put(s.batch)
+	s.batch = nil
+}

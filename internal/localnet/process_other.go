@@ -1,0 +1,10 @@
+//go:build !linux
+
+package localnet
+
+import "syscall"
+
+func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// EndWithGoRun does nothing: only Linux tells a process of its parent's death.
+func EndWithGoRun() error { return nil }

@@ -1,0 +1,159 @@
+package operate
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+)
+
+var someKey = identity.Of(identity.Generate()).String()
+
+func TestHostsAsPeopleSaveThem(t *testing.T) {
+	clean := "a a.example:7400 " + someKey + " zone=east web=wss://a.example\nb [::1]:7400 " + someKey + "\n"
+	want, err := ParseHosts(clean)
+	if err != nil || len(want) != 2 || want[0].Zone != "east" || want[0].Web != "wss://a.example" || want[1].Address != "[::1]:7400" {
+		t.Fatal(want, err)
+	}
+	messy := "\ufeff# bridges\r\n\r\n" + strings.NewReplacer("\n", " # note\r\n", " ", " \t").Replace(clean) + "\r\n\r\n"
+	if got, err := ParseHosts(messy); err != nil || !reflect.DeepEqual(got, want) {
+		t.Error(got, err)
+	}
+	for text, cause := range map[string]string{
+		"":                                 "names no host",
+		"\xff\xfea":                        "not UTF-8",
+		"\na a:1":                          "line 2: want NAME",
+		"a a " + someKey:                   "not HOST:PORT",
+		"a a:70000 " + someKey:             "not HOST:PORT",
+		"a a:1 key":                        "not a public key",
+		"a a:1 " + someKey + " east":       "neither zone",
+		"a a:1 " + someKey + " web=http:/": "not a ws://",
+	} {
+		if _, err := ParseHosts(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: want %q, got %v", text, cause, err)
+		}
+	}
+}
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add("a a:1 " + someKey + " zone=z web=ws://a # b\r\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		bridges, err := ParseHosts(text)
+		if err == nil && (len(bridges) == 0 || slices.ContainsFunc(bridges, func(b netmap.Bridge) bool { return b.Name == "" || b.Address == "" })) {
+			t.Errorf("%q gives %v", text, bridges)
+		}
+	})
+}
+
+func draftOf(bridges, zones, shards int) netmap.Map {
+	draft := netmap.Map{Limits: netmap.DefaultLimits()}
+	draft.Limits.ShardPeers = 100
+	for i := range bridges {
+		draft.Bridges = append(draft.Bridges, netmap.Bridge{
+			Name: fmt.Sprint("b", i), Key: identity.Of(identity.Generate()), Address: "127.0.0.1:1", Zone: fmt.Sprint("z", i%zones),
+		})
+	}
+	draft.Shards, _ = netmap.Layout(draft.Bridges, shards)
+	return draft
+}
+
+func TestRebalancingEndsEvenAndKeepsZonesApart(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		founders, added := 3*rapid.IntRange(1, 3).Draw(t, "founders"), 3*rapid.IntRange(1, 3).Draw(t, "added")
+		m := draftOf(founders+added, 3, 0)
+		m.Shards, _ = netmap.Layout(m.Bridges[:founders], rapid.IntRange(1, 24).Draw(t, "shards"))
+		for move, found := NextMove(&m); found; move, found = NextMove(&m) {
+			if err := move.Apply(&m); err != nil || zoneClashes(m.Seated(move.Shard)) > 0 {
+				t.Fatalf("%+v gives %v: %v", move, m.Shards[move.Shard], err)
+			}
+		}
+		var loads []int
+		for _, b := range m.Bridges {
+			loads = append(loads, len(m.ShardsOf(b.Name)))
+		}
+		if slices.Max(loads)-slices.Min(loads) > 1 {
+			t.Fatalf("the loads are %v", loads)
+		}
+	})
+}
+
+func TestASeatMovesOnlyWhileTheOtherTwoAreCleared(t *testing.T) {
+	m := draftOf(5, 5, 0)
+	m.Version, m.Shards = 2, []netmap.Shard{{Seats: [3]string{"b0", "b1", "b2"}}}
+	healthy := func() (survey Survey) {
+		for _, b := range m.Bridges {
+			survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{MapVersion: 2, Shards: make([]bridge.ShardStatus, 1)}})
+			survey[len(survey)-1].Status.Shards[0].Cleared = true
+		}
+		return survey
+	}
+	move := []Move{{From: "b0", To: "b3"}}
+	for cause, spoil := range map[string]func(Survey){
+		"":                       func(s Survey) { s[0].Status = nil },
+		"b1 does not answer":     func(s Survey) { s[1].Status = nil },
+		"b2 is not cleared":      func(s Survey) { s[2].Status.Shards[0].Cleared = false },
+		"b2 holds map version 1": func(s Survey) { s[2].Status.MapVersion = 1 },
+		"b3 does not answer":     func(s Survey) { s[3].Status = nil },
+	} {
+		survey := healthy()
+		spoil(survey)
+		if err := checkMoves(&m, survey, move); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
+			t.Errorf("want %q, got %v", cause, err)
+		}
+	}
+	if err := checkMoves(&m, healthy(), append(move, Move{From: "b1", To: "b4"})); err == nil {
+		t.Error("two seats of one shard may move at once")
+	}
+}
+
+func TestARefusedEditLeavesTheMapAlone(t *testing.T) {
+	network, err := Create(t.TempDir(), draftOf(4, 4, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := network.Map.Signed
+	for cause, edit := range map[string]Edit{
+		"still has seats":    Remove("b0"),
+		"no bridge named":    Replace("b0", "nobody"),
+		"already has a seat": Replace("b0", "b1"),
+		"no shard 9":         Force([]uint32{9}, []string{"b0"}),
+		"no survivor":        Force([]uint32{0, 1, 2, 3}, []string{"b0"}),
+		"with another key":   Add(draftOf(3, 3, 1).Bridges),
+		"must be positive":   func(m *netmap.Map) error { m.Limits.ShardPeers = 0; return nil },
+	} {
+		if err := network.Sign(edit); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("want %q, got %v", cause, err)
+		}
+	}
+	if again, err := Open(network.Dir); err != nil || again.Map.Signed != first || !reflect.DeepEqual(again.Map, network.Map) {
+		t.Errorf("the map has changed: %v", err)
+	}
+	if _, err := Create(network.Dir, draftOf(3, 3, 1)); err == nil {
+		t.Error("a second network has overwritten the first")
+	}
+}
+
+func TestOnlyTheBridgesKeyOrdersABackup(t *testing.T) {
+	key, destination := identity.Generate(), filepath.Join(t.TempDir(), "backup")
+	server := httptest.NewServer(BackupHandler(identity.Of(key), func(dir string) error { return os.Mkdir(dir, 0o700) }))
+	defer server.Close()
+	if err := RequestBackup(t.Context(), server.URL, identity.Generate(), destination); err == nil {
+		t.Error("another key has ordered a backup")
+	}
+	if err := RequestBackup(t.Context(), server.URL, key, destination); err != nil {
+		t.Error(err)
+	}
+	if err := RequestBackup(t.Context(), server.URL, key, destination); err == nil || !strings.Contains(err.Error(), "exists") {
+		t.Errorf("want the bridge's own error, got %v", err)
+	}
+}

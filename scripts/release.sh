@@ -1,0 +1,23 @@
+#!/bin/sh
+# Builds release archives and their checksums into dist/.
+# Usage: scripts/release.sh VERSION [OS/ARCH...]
+set -eu
+version=${1:?usage: scripts/release.sh VERSION [OS/ARCH...]}
+shift
+[ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/arm64
+cd "$(dirname "$0")/.."
+
+for target; do
+	os=${target%/*} arch=${target#*/}
+	name=shardline-$version-$os-$arch
+	rm -rf "dist/$name"
+	mkdir -p "dist/$name"
+	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -o "dist/$name/shardline" \
+		-ldflags "-s -w -X github.com/shardline/shardline/internal/cli.release=$version" ./cmd/shardline
+	cp -R ./*.md docs deploy "dist/$name/"
+	tar -C dist -czf "dist/$name.tar.gz" "$name"
+	rm -r "dist/$name"
+	echo "dist/$name.tar.gz"
+done
+cd dist
+sha256sum "shardline-$version-"*.tar.gz >"shardline-$version.sha256"
