@@ -1,0 +1,48 @@
+// Command shardline-lab plays traces on real nodes and checks Shardline's promises.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/lab/node"
+	"github.com/shardline/shardline/lab/trace"
+)
+
+// nodeArgument makes the program one of a run's child processes.
+const nodeArgument = "node"
+
+func main() {
+	if err := execute(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "shardline-lab:", err)
+		os.Exit(1)
+	}
+}
+
+func execute(args []string) error {
+	// A child skips the signal handler, whose threads would count against it thousands of times.
+	if len(args) == 1 && args[0] == nodeArgument {
+		return node.Main()
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	root := &cobra.Command{
+		Use:           "shardline-lab",
+		Short:         "Play traces on real nodes and check Shardline's promises",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.CompletionOptions.DisableDefaultCmd = true
+	root.AddCommand(trace.Command(), runCommand(), reportCommand())
+	root.SetArgs(args)
+	err := root.ExecuteContext(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/lab/check"
+	"github.com/shardline/shardline/lab/trace"
+)
+
+// asCommand makes the test binary run as shardline-lab. The nodes that it starts inherit that.
+const asCommand = "SHARDLINE_LAB_TEST_AS_COMMAND"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asCommand) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func lab(t *testing.T, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), asCommand+"=1"), t.Output()
+	return cmd
+}
+
+const (
+	testPeers = 12
+	testPosts = 120
+)
+
+// writeTrace writes 12 s of steady posts in which the town square's bridge is killed, and later
+// starts again on an empty disk. Every other op comes in extra, or in the lines here.
+func writeTrace(t *testing.T, extra ...trace.Event) string {
+	from := int64(1000)
+	faults := append(extra,
+		trace.Event{AtMS: 1000, Op: trace.OpJoin, Peer: 2, Channel: "club-1"},
+		trace.Event{AtMS: 1500, Op: trace.OpOffline, Peers: []int{3}},
+		trace.Event{AtMS: 2000, Op: trace.OpKill, BridgeOf: trace.TownSquare},
+		trace.Event{AtMS: 3000, Op: trace.OpOnline, Peers: []int{3, testPeers - 1}},
+		trace.Event{AtMS: 4000, Op: trace.OpHistory, Peer: 5, Channel: trace.TownSquare, FromMS: &from},
+		trace.Event{AtMS: 8000, Op: trace.OpLeave, Peer: 4, Channel: "club-0"},
+		trace.Event{AtMS: 9000, Op: trace.OpStart, LastBridges: true, Disk: trace.DiskEmpty})
+	small := &trace.Trace{
+		Network: trace.Network{Name: "small <b>", Seed: 1, Peers: testPeers, Shards: 2, Bridges: 3, DurationMS: 100 * testPosts},
+		Backlog: []trace.Backlog{{Channel: trace.TownSquare, Messages: 200, Bytes: 1000}},
+	}
+	for peer := range testPeers {
+		small.Peers = append(small.Peers, trace.Peer{Channels: []string{trace.TownSquare, fmt.Sprint("club-", peer%2)},
+			Reachable: peer%3 != 2, Offline: peer == testPeers-1})
+	}
+	for post := range testPosts {
+		at, sender := int64(post)*100, post%(testPeers-1)
+		for _, fault := range faults {
+			if fault.AtMS == at {
+				small.Events = append(small.Events, fault)
+			}
+		}
+		small.Events = append(small.Events, trace.Event{AtMS: at, Op: trace.OpSend, Peer: sender, Bytes: 900, Channel: small.Peers[sender].Channels[post%2]})
+	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "small.jsonl"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if err := trace.Write(file, small); err != nil {
+		t.Fatal(err)
+	}
+	return file.Name()
+}
+
+func expectFaultlessReport(t *testing.T, text []byte, processes int) {
+	t.Helper()
+	var report check.Report
+	if err := json.Unmarshal(text, &report); err != nil {
+		t.Fatal(err)
+	}
+	if !report.Held || report.Sends.Saved != testPosts || report.Sends.Refusals > 0 || report.Processes != processes {
+		t.Errorf("want %d processes, every promise held and every post saved at once:\n%s", processes, text)
+	}
+	// Every peer gets the town square's posts, and the one that was away gets the backlog too.
+	if least := int64(testPeers*testPosts/2 + 200); report.Deliveries < least || report.DeliveryMS.Count < least/2 {
+		t.Errorf("%d deliveries, of which %d were timed", report.Deliveries, report.DeliveryMS.Count)
+	}
+	if report.Cost.CPUUSPerDelivery == 0 || report.Cost.WireBytesPerDelivery < 900 || report.Cost.CopiesPerDelivery < 1 ||
+		report.CatchUpMS.Count < 2 || report.HistoryMS.Count != 1 {
+		t.Errorf("a figure is missing:\n%s", text)
+	}
+}
+
+func TestRunWithABridgeKilled(t *testing.T) {
+	folder := t.TempDir()
+	small := writeTrace(t,
+		trace.Event{AtMS: 500, Op: trace.OpSnapshot, Bridges: []int{1}},
+		trace.Event{AtMS: 5000, Op: trace.OpPause, Peers: []int{6}},
+		trace.Event{AtMS: 6000, Op: trace.OpResume, Peers: []int{6}})
+	if out, err := lab(t, "run", small, "--report", filepath.Join(folder, "r.json"), "--warm-up", "1s").Output(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "r.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectFaultlessReport(t, text, testPeers+3)
+	page, err := os.ReadFile(filepath.Join(folder, "r.html"))
+	if err != nil || !strings.Contains(string(page), "small &lt;b&gt;") || !strings.Contains(string(page), "kill bridge") {
+		t.Errorf("the page lacks the escaped name or the fault (%v):\n%s", err, page)
+	}
+}
+
+func TestThreeMachinesPlayOneTrace(t *testing.T) {
+	folder, start := t.TempDir(), strconv.FormatInt(time.Now().Unix()+12, 10)
+	small := writeTrace(t,
+		trace.Event{AtMS: 6000, Op: trace.OpPartition, Peers: []int{0, 7}},
+		trace.Event{AtMS: 7500, Op: trace.OpHeal})
+	// Addresses of this process's own keep two test runs apart.
+	prefix := fmt.Sprintf("127.%d.%d.", 200+os.Getpid()>>8%50, os.Getpid()%256)
+	var machines []*exec.Cmd
+	for index := range 3 {
+		machine := lab(t, "run", small, "--hosts", prefix+"1,"+prefix+"2,"+prefix+"3", "--index", strconv.Itoa(index),
+			"--start", start, "--records", filepath.Join(folder, strconv.Itoa(index)), "--peers-per-process", "2")
+		if err := machine.Start(); err != nil {
+			t.Fatal(err)
+		}
+		machines = append(machines, machine)
+	}
+	for index, machine := range machines {
+		if err := machine.Wait(); err != nil {
+			t.Errorf("machine %d: %v", index, err)
+		}
+	}
+	text, err := lab(t, "report", folder).Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	expectFaultlessReport(t, text, testPeers/2+3)
+
+	if err := os.RemoveAll(filepath.Join(folder, "1")); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := lab(t, "report", folder).Output(); err == nil || !strings.Contains(string(text), "4 of 12 peers left no record") {
+		t.Errorf("without one machine's record, report gave %v:\n%s", err, text)
+	}
+}
+
+func TestInterruptLeavesNothingBehind(t *testing.T) {
+	data := t.TempDir()
+	cmd := lab(t, "run", writeTrace(t, trace.Event{Op: trace.OpPause, Peers: []int{1}}), "--dir", data, "--warm-up", "0s")
+	cmd.Stderr = nil
+	progress, err := cmd.StderrPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	lines, interrupted := bufio.NewScanner(progress), false
+	// Every node holds this pipe, so it ends only when all of them have, the frozen one included.
+	for lines.Scan() {
+		if t.Log(lines.Text()); strings.Contains(lines.Text(), "pause") {
+			interrupted = cmd.Process.Signal(syscall.SIGINT) == nil
+		}
+	}
+	err = cmd.Wait()
+	if left, _ := os.ReadDir(data); !interrupted || err == nil || len(left) > 0 {
+		t.Errorf("interrupted = %v, the command ended with %v, and it left %v", interrupted, err, left)
+	}
+}

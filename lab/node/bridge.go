@@ -1,0 +1,110 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/lab/site"
+)
+
+// countsInterval is how often a bridge tells its counts. A kill loses at most that much of them.
+const countsInterval = 250 * time.Millisecond
+
+// TimePath is where a bridge's admin address tells its clock, in Unix nanoseconds.
+const TimePath = "/lab/time"
+
+// BridgeCounts are a bridge's totals since its process started.
+type BridgeCounts struct {
+	FeedReceived, FeedDuplicates uint64
+	WireBytes                    int64
+}
+
+func (p *process) runBridge() error {
+	node := site.BridgeNode(p.Bridge)
+	layout, err := netmap.ParseSelfSigned(p.Map)
+	if err != nil {
+		return err
+	}
+	links, err := site.Listen(p.Site.Address(node))
+	if err != nil {
+		return err
+	}
+	admin, err := site.Listen(p.Site.Admin(p.Bridge))
+	if err != nil {
+		return err
+	}
+	disk := &countingFS{FS: vfs.Default}
+	running, err := bridge.Start(bridge.Config{Key: p.Site.Key(node.String()), Map: layout, Dir: p.Dir, Listener: links,
+		Dial: p.network.Dialer(node), FS: disk, Logger: p.logger.With("node", node.String())})
+	if err != nil {
+		return fmt.Errorf("%s: %w", node, err)
+	}
+	routes := http.NewServeMux()
+	routes.Handle("/", running.AdminHandler())
+	routes.HandleFunc(TimePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, time.Now().UnixNano()) })
+	go func() { fatal(http.Serve(admin, routes)) }()
+	go func() {
+		<-running.Done()
+		fatal(fmt.Errorf("%s: %w", node, running.Err()))
+	}()
+	go p.tellCounts(running, disk)
+	return p.serve(func(Order) {})
+}
+
+func (p *process) tellCounts(running *bridge.Bridge, disk *countingFS) {
+	for range time.Tick(countsInterval) {
+		counters := running.Status("").Counters
+		_ = p.replies.Encode(Reply{Counts: &BridgeCounts{counters.FeedReceived, counters.FeedDuplicates,
+			BytesRead(os.Getpid()) - disk.read.Load()}})
+	}
+}
+
+// BytesRead returns what a process has read from sockets and files. The kernel counts that, so
+// connections need no wrapper, which would cost them the product's fast path.
+func BytesRead(pid int) int64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	counts, _ := process.IO()
+	return int64(counts.RChar)
+}
+
+// countingFS counts what is read from files, to take that out of BytesRead.
+type countingFS struct {
+	vfs.FS
+	read atomic.Int64
+}
+
+func (fs *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &countingFile{file, &fs.read}, nil
+}
+
+type countingFile struct {
+	vfs.File
+	read *atomic.Int64
+}
+
+func (f *countingFile) Read(p []byte) (int, error) {
+	count, err := f.File.Read(p)
+	f.read.Add(int64(count))
+	return count, err
+}
+
+func (f *countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(p, offset)
+	f.read.Add(int64(count))
+	return count, err
+}

@@ -1,0 +1,180 @@
+// Package site says where each node of a run lives and which key it holds. Every machine works
+// that out alike, from the same arguments.
+package site
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// With a list of hosts, a machine's nodes listen on ports counted from the first: its bridges,
+// then their admin handlers, then its peers.
+const (
+	maxLocalBridges = 100
+	peerPortsOffset = 2 * maxLocalBridges
+)
+
+// Without one, each node has a loopback address of its own, and all use the same port.
+var (
+	firstBridgeIP = netip.MustParseAddr("127.0.64.1")
+	firstAdminIP  = netip.MustParseAddr("127.0.128.1")
+	firstPeerIP   = netip.MustParseAddr("127.1.0.1")
+)
+
+// Node names a bridge or a peer.
+type Node struct {
+	Bridge bool
+	Number int
+}
+
+// BridgeNode names a bridge by its number in the trace.
+func BridgeNode(number int) Node { return Node{Bridge: true, Number: number} }
+
+// PeerNode names a peer.
+func PeerNode(number int) Node { return Node{Number: number} }
+
+func (n Node) String() string {
+	if n.Bridge {
+		return fmt.Sprint("bridge-", n.Number)
+	}
+	return fmt.Sprint("peer-", n.Number)
+}
+
+// Site is the layout of a run.
+type Site struct {
+	Secret         string
+	Peers, Bridges int
+	// Hosts is empty for a run on one machine.
+	Hosts []netip.Addr
+	// BridgeHosts is how many of the first hosts carry the bridges and no peers. With 0, every
+	// host carries both.
+	BridgeHosts int
+	Port        uint16
+}
+
+// Check reports why the nodes do not fit the hosts.
+func (s *Site) Check() error {
+	switch {
+	case len(s.Hosts) == 0:
+		return nil
+	case s.BridgeHosts < 0 || s.BridgeHosts >= len(s.Hosts):
+		return fmt.Errorf("%d bridge hosts leave none of the %d hosts for peers", s.BridgeHosts, len(s.Hosts))
+	case s.Bridges > maxLocalBridges*s.bridgeMachines():
+		return fmt.Errorf("a host can carry at most %d bridges", maxLocalBridges)
+	case int(s.Port)+peerPortsOffset+s.peersPerMachine() > 1<<16:
+		return fmt.Errorf("%d peers a host do not fit in the ports from %d", s.peersPerMachine(), s.Port)
+	}
+	for i, host := range s.Hosts {
+		if slices.Index(s.Hosts, host) != i {
+			return fmt.Errorf("two hosts have the address %s", host)
+		}
+	}
+	return nil
+}
+
+// Machines returns how many machines play the trace.
+func (s *Site) Machines() int { return max(len(s.Hosts), 1) }
+
+func (s *Site) bridgeMachines() int {
+	if s.BridgeHosts > 0 {
+		return s.BridgeHosts
+	}
+	return s.Machines()
+}
+
+func (s *Site) peersPerMachine() int {
+	machines := s.Machines() - s.BridgeHosts
+	return max((s.Peers+machines-1)/machines, 1)
+}
+
+// MachineOf returns the index of a node's machine. Bridges are dealt out in turn, and peers in
+// blocks of consecutive numbers.
+func (s *Site) MachineOf(node Node) int {
+	if node.Bridge {
+		return node.Number % s.bridgeMachines()
+	}
+	return s.BridgeHosts + node.Number/s.peersPerMachine()
+}
+
+// Address returns where a node accepts links.
+func (s *Site) Address(node Node) netip.AddrPort {
+	switch {
+	case len(s.Hosts) == 0 && node.Bridge:
+		return netip.AddrPortFrom(advance(firstBridgeIP, node.Number), s.Port)
+	case len(s.Hosts) == 0:
+		return netip.AddrPortFrom(advance(firstPeerIP, node.Number), s.Port)
+	case node.Bridge:
+		return netip.AddrPortFrom(s.Hosts[s.MachineOf(node)], s.Port+uint16(node.Number/s.bridgeMachines()))
+	}
+	return netip.AddrPortFrom(s.Hosts[s.MachineOf(node)], s.Port+peerPortsOffset+uint16(node.Number%s.peersPerMachine()))
+}
+
+// Admin returns where a bridge serves its admin handler.
+func (s *Site) Admin(bridge int) netip.AddrPort {
+	if len(s.Hosts) == 0 {
+		return netip.AddrPortFrom(advance(firstAdminIP, bridge), s.Port)
+	}
+	links := s.Address(BridgeNode(bridge))
+	return netip.AddrPortFrom(links.Addr(), links.Port()+maxLocalBridges)
+}
+
+// NodeAt is the inverse of Address.
+func (s *Site) NodeAt(address netip.AddrPort) Node {
+	if len(s.Hosts) == 0 {
+		if address.Addr().Less(firstPeerIP) {
+			return BridgeNode(int(number(address.Addr()) - number(firstBridgeIP)))
+		}
+		return PeerNode(int(number(address.Addr()) - number(firstPeerIP)))
+	}
+	machine, offset := slices.Index(s.Hosts, address.Addr()), int(address.Port()-s.Port)
+	if offset < peerPortsOffset {
+		return BridgeNode(offset*s.bridgeMachines() + machine)
+	}
+	return PeerNode((machine-s.BridgeHosts)*s.peersPerMachine() + offset - peerPortsOffset)
+}
+
+// Range returns the smallest range that holds every node's address.
+func (s *Site) Range() netip.Prefix {
+	if len(s.Hosts) == 0 {
+		return netip.MustParsePrefix("127.0.0.0/8")
+	}
+	covering := netip.PrefixFrom(s.Hosts[0], 32)
+	for _, host := range s.Hosts {
+		for !covering.Contains(host) {
+			covering = netip.PrefixFrom(s.Hosts[0], covering.Bits()-1).Masked()
+		}
+	}
+	return covering
+}
+
+// Key derives a private key from the run's secret.
+func (s *Site) Key(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name + "\x00" + s.Secret))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// NetworkKey signs the map.
+func (s *Site) NetworkKey() ed25519.PrivateKey { return s.Key("network") }
+
+// IssuerKey signs grants.
+func (s *Site) IssuerKey() ed25519.PrivateKey { return s.Key("issuer") }
+
+// Listen listens on exactly a loopback address, and on every interface for any other, since the
+// address by which others know a host need not be one of its own.
+func Listen(address netip.AddrPort) (net.Listener, error) {
+	if !address.Addr().IsLoopback() {
+		address = netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
+	}
+	return net.Listen("tcp4", address.String())
+}
+
+func number(ip netip.Addr) uint32 { return binary.BigEndian.Uint32(ip.AsSlice()) }
+
+func advance(ip netip.Addr, by int) netip.Addr {
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, number(ip)+uint32(by))))
+}
