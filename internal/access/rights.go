@@ -3,6 +3,8 @@ package access
 import (
 	"fmt"
 	"slices"
+
+	"github.com/shardline/shardline/internal/wire"
 )
 
 // MaxGrants bounds the current grants on one link.
@@ -40,9 +42,21 @@ func (r Rights) ReadUntil(channel string) int64 {
 	return r.until(func(g *Grant) bool { return g.Read.Covers(channel) })
 }
 
-// PostUntil returns when the right to post to a channel ends.
-func (r Rights) PostUntil(channel string) int64 {
-	return r.until(func(g *Grant) bool { return g.Post.Covers(channel) })
+// CheckRead returns nil if the channel may be read at the given time.
+func (r Rights) CheckRead(channel string, nowMs int64) *wire.Problem {
+	return check("reading", channel, r.ReadUntil(channel), nowMs)
+}
+
+// CheckPost returns nil if the channel may be posted to at the given time.
+func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
+	return check("posting to", channel, r.until(func(g *Grant) bool { return g.Post.Covers(channel) }), nowMs)
+}
+
+func check(action, channel string, untilMs, nowMs int64) *wire.Problem {
+	if untilMs > nowMs {
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
 }
 
 // OperateUntil returns when the right to inspect bridges ends.

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"sort"
 
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -47,6 +48,9 @@ func NewRun(after uint64, previous Hash, records []byte) (Run, error) {
 	}
 	return run, nil
 }
+
+// At returns the empty run that marks a head.
+func At(seq uint64, hash Hash) Run { return Run{after: seq, previous: hash} }
 
 // ParseRun is NewRun for a run from a frame. It does not look at the seal.
 func ParseRun(frame *wire.Run) (Run, error) {
@@ -128,6 +132,12 @@ func (r Run) Slice(after, through uint64) Run {
 
 // Since returns the part that follows seq.
 func (r Run) Since(seq uint64) Run { return r.Slice(seq, r.Through()) }
+
+// Cut returns the start of the run, up to the record that reaches RunBytes.
+func (r Run) Cut() Run {
+	count := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].end-r.base >= RunBytes })
+	return r.Slice(r.after, r.after+uint64(count)+1)
+}
 
 // Frame returns the run as it is sent.
 func (r Run) Frame(channel string, seal *wire.Seal) *wire.Run {

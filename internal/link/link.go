@@ -160,9 +160,7 @@ func (l *Link) Serve(handle func(*wire.Frame) error) error {
 			err = handle(frame)
 		}
 		if problem, ok := errors.AsType[*wire.Problem](err); ok {
-			l.Goodbye(problem)
-			// Closing with input unread would reset the connection and could lose the goodbye.
-			_, _ = io.Copy(io.Discard, l.stream)
+			l.Refuse(problem)
 		}
 		if err != nil {
 			l.Close()
@@ -175,6 +173,14 @@ func (l *Link) Serve(handle func(*wire.Frame) error) error {
 func (l *Link) Goodbye(problem *wire.Problem) {
 	l.Send(problem)
 	time.AfterFunc(goodbyeTime, l.Close)
+}
+
+// Refuse is Goodbye for the goroutine that reads. It returns when the link has closed.
+func (l *Link) Refuse(problem *wire.Problem) {
+	l.Goodbye(problem)
+	// Closing with input unread would reset the connection and could lose the goodbye.
+	_, _ = io.Copy(io.Discard, l.stream)
+	l.Close()
 }
 
 // Close drops the connection and whatever is queued.

@@ -183,7 +183,7 @@ func (p *Peer) serveNeighbour(l *link.Link) {
 
 func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	if signed, ok := frame.Kind.(*wire.Frame_Map); ok {
-		return p.receiveMap(signed.Map)
+		return p.receiveMap(id, signed.Map)
 	}
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
@@ -205,7 +205,7 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	return nil
 }
 
-func (p *Peer) receiveMap(signed string) error {
+func (p *Peer) receiveMap(from wire.LinkID, signed string) error {
 	m, err := netmap.Parse(signed, p.config.Network)
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
@@ -213,7 +213,9 @@ func (p *Peer) receiveMap(signed string) error {
 		p.setTrouble(err, p.core.Map == nil)
 		return err
 	}
-	p.remember(p.core.SetMap(now, m))
+	if p.remember(p.core.SetMap(now, m)); m.Version < p.core.Map.Version {
+		p.hub.Send(from, wire.SignedMap(p.core.Map.Signed))
+	}
 	return nil
 }
 

@@ -102,7 +102,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 }
 
 func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
-	r := p.reads[frame.GetSpans().GetId()|frame.GetPage().GetId()|frame.GetReadEnd().GetId()]
+	r := p.reads[frame.AnswerTo()]
 	if r == nil || r.link != from {
 		return
 	}

@@ -49,3 +49,8 @@ func (p *Problem) Error() string { return p.GetDetail() }
 func (c Code) Label() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_"))
 }
+
+// AnswerTo returns the id of the Read, Locate or Fetch that a frame answers, or 0.
+func (f *Frame) AnswerTo() uint64 {
+	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId()
+}

@@ -1,0 +1,88 @@
+package shardline_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/testnet"
+)
+
+func seqs(t *testing.T, history *shardline.History) (got []uint64) {
+	t.Helper()
+	for message, err := range history.Messages() {
+		got = append(got, must(message, err)(t).Seq)
+	}
+	return got
+}
+
+func span(first, last uint64) (want []uint64) {
+	for seq := min(first, last); seq <= max(first, last); seq++ {
+		want = append(want, seq)
+	}
+	if first > last {
+		slices.Reverse(want)
+	}
+	return want
+}
+
+func TestHistoryRanges(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 4, Bridges: 4})
+	acks := post(t, network.Peer(t), "club", 1, 700)
+	id := func(seq int) shardline.ID { return acks[seq-1].ID }
+	for name, test := range map[string]struct {
+		query shardline.Query
+		want  []uint64
+		more  bool
+	}{
+		"all":           {shardline.Query{}, span(1, 700), false},
+		"all backwards": {shardline.Query{Descending: true}, span(700, 1), false},
+		"between IDs":   {shardline.Query{After: id(128), Before: id(257)}, span(129, 256), false},
+		"between times": {shardline.Query{Since: id(100).Time(), Until: id(300).Time()}, span(100, 299), false},
+		"tighter bound": {shardline.Query{After: id(5), Since: id(9).Time(), Before: id(20), Until: id(30).Time()}, span(9, 19), false},
+		"oldest":        {shardline.Query{Limit: 3}, span(1, 3), true},
+		"a page back":   {shardline.Query{Before: id(400), Limit: 200, Descending: true}, span(399, 200), true},
+		"exact limit":   {shardline.Query{After: id(690), Limit: 10}, span(691, 700), false},
+		"before 1970":   {shardline.Query{Until: time.Unix(-5, 0)}, nil, false},
+		"crossed":       {shardline.Query{After: id(9), Before: id(3)}, nil, false},
+	} {
+		for shard := range 4 {
+			test.query.Channel = "club"
+			history := network.Peer(t, inShard(shard)).History(t.Context(), test.query)
+			if got := seqs(t, history); !slices.Equal(got, test.want) || history.End().More != test.more {
+				t.Errorf("%s from shard %d: got %v, %+v", name, shard, got, history.End())
+			}
+		}
+	}
+	heads := must(network.Peer(t).Heads(t.Context(), []string{"empty", "club"}))(t)
+	if want := []shardline.Head{{Channel: "empty"}, {Channel: "club", Seq: 700, ID: id(700)}}; !slices.Equal(heads, want) {
+		t.Errorf("heads are %+v", heads)
+	}
+}
+
+func TestHistoryOfLargePayloadsOutlivesItsBridge(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	peer := network.Peer(t)
+	for range 140 {
+		must(peer.Send(t.Context(), "photos", make([]byte, 100<<10)))(t)
+	}
+	for _, descending := range []bool{false, true} {
+		var got []uint64
+		for message, err := range peer.History(t.Context(), shardline.Query{Channel: "photos", Descending: descending}).Messages() {
+			if got = append(got, must(message, err)(t).Seq); len(got) == 20 {
+				serving := network.Map.Named(peer.Status().Bridge)
+				network.Restart(t, slices.Index(network.Map.Bridges, *serving))
+			}
+		}
+		if descending {
+			slices.Reverse(got)
+		}
+		if !slices.Equal(got, span(1, 140)) {
+			t.Fatalf("descending %v: got %v", descending, got)
+		}
+		network.AwaitReady(t)
+	}
+}

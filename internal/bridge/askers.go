@@ -1,0 +1,152 @@
+package bridge
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/feed"
+	"github.com/shardline/shardline/internal/group"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// source is one shard's feeds. It has a lock of its own, since it reads the disk.
+type source struct {
+	sync.Mutex
+	*feed.Source
+}
+
+func (b *Bridge) withSource(shard uint32, use func(*feed.Source)) {
+	if int(shard) < len(b.sources) {
+		s := &b.sources[shard]
+		s.Lock()
+		defer s.Unlock()
+		use(s.Source)
+	}
+}
+
+// seatLog reads through the bridge, because the sources must exist before the host opens.
+type seatLog struct{ *Bridge }
+
+func (l seatLog) Head(channel string) (chain.Run, uint32, *wire.Problem) { return l.host.Head(channel) }
+
+func (l seatLog) Page(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
+	return l.host.Page(channel, epoch, after, through)
+}
+
+func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
+	b.withSource(shard, func(s *feed.Source) {
+		for _, saved := range runs {
+			s.Applied(saved.Channel, epoch, saved.Run)
+		}
+	})
+}
+
+func (b *Bridge) rebuilt(shard uint32) { b.withSource(shard, (*feed.Source).Rebuilt) }
+
+// asker is another bridge's link to this one's seats.
+type asker struct {
+	*Bridge
+	link *link.Link
+	ctx  context.Context
+}
+
+// Send leaves the write to another goroutine, which gathers a batch's frames and keeps system
+// calls out of the seat's loop.
+func (a *asker) Send(message wire.Message) {
+	if a.link.Queue(message) {
+		go a.link.Flush()
+	}
+}
+
+func (b *Bridge) serveAsker(l *link.Link) {
+	ctx, cancel := context.WithCancel(b.hub.Context())
+	defer cancel()
+	l.SetQueueLimit(trunkQueueBytes)
+	a := &asker{Bridge: b, link: l, ctx: ctx}
+	b.hub.Lock()
+	id := b.hub.Add(l)
+	b.askers[id] = l.Remote
+	// The map may have changed since the greeting.
+	if m := b.netmap.Load(); m.WithKey(l.Remote) == nil {
+		l.Close()
+	} else if m != b.config.Map {
+		b.hub.Send(id, wire.SignedMap(m.Signed))
+	}
+	b.hub.Unlock()
+	b.hub.Serve(id, l, a.receive)
+	for shard := range uint32(len(b.sources)) {
+		b.withSource(shard, func(s *feed.Source) { s.Unfollow(a, nil) })
+	}
+}
+
+func (a *asker) receive(_ wire.LinkID, frame *wire.Frame) error {
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Send:
+		a.save(kind.Send)
+	case *wire.Frame_Probe:
+		a.confirm(kind.Probe)
+	case *wire.Frame_Follow:
+		for _, want := range kind.Follow.Wants {
+			a.withSource(kind.Follow.Shard, func(s *feed.Source) { s.Follow(a, kind.Follow.Epoch, want) })
+		}
+	case *wire.Frame_Unfollow:
+		a.withSource(kind.Unfollow.Shard, func(s *feed.Source) { s.Unfollow(a, kind.Unfollow.Channels) })
+	case *wire.Frame_Locate:
+		a.hub.Go(func() { a.locate(kind.Locate) })
+	case *wire.Frame_Fetch:
+		a.hub.Go(func() { a.fetch(kind.Fetch) })
+	case *wire.Frame_Census:
+		if from := a.netmap.Load().WithKey(a.link.Remote); from != nil {
+			now := a.hub.Lock()
+			defer a.hub.Unlock()
+			a.roster.Census(now, from.Name, kind.Census)
+		}
+	case *wire.Frame_Ping:
+		a.Send(&wire.Beat{})
+	case *wire.Frame_Map:
+		return a.receiveMap(a, kind.Map)
+	}
+	return nil
+}
+
+func (a *asker) save(send *wire.Send) {
+	attempt, route, shard := send.Attempt, send.Route, a.netmap.Load().Home(send.Channel)
+	a.host.Save(shard, send, func(ack *wire.Ack) {
+		a.Send(&wire.Ack{
+			Attempt: attempt, Route: route, Shard: shard,
+			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Leader: ack.Leader,
+		})
+	})
+}
+
+func (a *asker) confirm(probe *wire.Probe) {
+	a.host.ReportBacklog(probe.Shard, time.Duration(probe.BacklogMs)*time.Millisecond)
+	a.host.Confirm(probe.Shard, func(c group.Confirmation, problem *wire.Problem) {
+		if problem == nil {
+			a.withSource(probe.Shard, func(s *feed.Source) {
+				s.Confirmed(a, &wire.Fresh{Shard: probe.Shard, Echo: probe.Stamp, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch})
+			})
+		}
+	})
+}
+
+func (a *asker) locate(request *wire.Locate) {
+	ctx, cancel := context.WithTimeout(a.ctx, callTime)
+	defer cancel()
+	if spans, problem := a.host.Locate(ctx, request.Shard, request.Queries); problem != nil {
+		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+	} else {
+		a.link.Send(&wire.Spans{Id: request.Id, Spans: spans})
+	}
+}
+
+func (a *asker) fetch(request *wire.Fetch) {
+	if run, problem := a.host.Page(request.Channel, request.Epoch, request.After, request.Through); problem != nil {
+		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+	} else {
+		a.link.Send(&wire.Page{Id: request.Id, Run: run.Frame(request.Channel, nil)})
+	}
+}

@@ -1,0 +1,167 @@
+// Package bridge runs a bridge: it wires its seats, feeds, roster and history to links, and
+// decides nothing itself.
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/feed"
+	"github.com/shardline/shardline/internal/group"
+	"github.com/shardline/shardline/internal/history"
+	"github.com/shardline/shardline/internal/hub"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/roster"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// handshakesPerCore keeps a storm's handshakes to about a third of the processors.
+	handshakesPerCore = 300
+	maxHandshakes     = 1024
+	maxCallBacks      = 256
+	drainPoll         = 50 * time.Millisecond
+)
+
+// Config is what a bridge starts from.
+type Config struct {
+	// Key says which of the map's bridges this is.
+	Key ed25519.PrivateKey
+	Map *netmap.Map
+	// SaveMap makes a newer map durable before the bridge acts on it.
+	SaveMap func(*netmap.Map) error
+	// Dir holds only what the bridge can recover from the others.
+	Dir string
+	// Listener is closed with the bridge.
+	Listener net.Listener
+
+	// Dial, Clock (the wall clock) and FS are the system's when nil.
+	Dial   link.DialFunc
+	Clock  func() time.Time
+	FS     vfs.FS
+	Logger *slog.Logger
+}
+
+// Bridge is a running bridge.
+type Bridge struct {
+	config    Config
+	name      string
+	netmap    atomic.Pointer[netmap.Map]
+	adopting  sync.Mutex
+	notary    access.Notary
+	endpoint  *link.Endpoint
+	host      *group.Host
+	sources   []source
+	history   *history.Server
+	metrics   *metrics
+	callBacks chan struct{}
+	failed    context.Context
+	fail      context.CancelCauseFunc
+	closeOnce func() error
+
+	// The hub's lock guards what follows it.
+	hub    *hub.Hub
+	roster *roster.Roster
+	feeds  *feed.Reader
+	trunks trunks
+	// askers are the inbound links of other bridges.
+	askers map[wire.LinkID]identity.Key
+}
+
+// Start opens the bridge's store and begins to serve. It does not wait for the other bridges.
+func Start(config Config) (*Bridge, error) {
+	self := config.Map.WithKey(identity.Of(config.Key))
+	if self == nil {
+		return nil, fmt.Errorf("the key %s is no bridge's in map version %d", identity.Of(config.Key), config.Map.Version)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	endpoint, err := link.NewEndpoint(config.Key, config.Dial)
+	if err != nil {
+		return nil, err
+	}
+	b := &Bridge{
+		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
+		sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
+		trunks: newTrunks(), askers: map[wire.LinkID]identity.Key{},
+	}
+	b.netmap.Store(config.Map)
+	b.failed, b.fail = context.WithCancelCause(context.Background())
+	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
+	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})
+	b.roster = roster.New(roster.Config{
+		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, config.Map)
+	for shard := range b.sources {
+		b.sources[shard].Source = feed.NewSource(seatLog{b})
+	}
+	b.host, err = group.Open(group.Config{
+		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
+		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.closeOnce = sync.OnceValue(b.close)
+	b.hub.Lock()
+	defer b.hub.Unlock()
+	rate := handshakesPerCore * min(runtime.GOMAXPROCS(0), 16)
+	b.hub.Accept(config.Listener, endpoint, hub.Door{PerSecond: rate, Burst: rate / 8, Handshakes: maxHandshakes}, b.greet)
+	return b, nil
+}
+
+// Done is closed when the bridge can no longer work, or has been closed.
+func (b *Bridge) Done() <-chan struct{} { return b.failed.Done() }
+
+// Err returns why the bridge can no longer work, or nil.
+func (b *Bridge) Err() error {
+	if err := context.Cause(b.failed); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Drain moves leadership and peers to the other bridges, so that Close then delays nothing.
+func (b *Bridge) Drain(ctx context.Context) error {
+	b.hub.Lock()
+	b.roster.Drain()
+	b.hub.Unlock()
+	err := b.host.HandOver(ctx)
+	for ctx.Err() == nil {
+		b.hub.Lock()
+		left := b.roster.Links()
+		b.hub.Unlock()
+		// The last goodbyes need this pause too.
+		if time.Sleep(drainPoll); left == 0 {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// Backup writes a consistent copy of the store to a new folder, which can serve as a bridge's Dir.
+func (b *Bridge) Backup(dir string) error { return b.host.Backup(dir) }
+
+// Close stops the bridge at once.
+func (b *Bridge) Close() error { return b.closeOnce() }
+
+func (b *Bridge) close() error {
+	b.fail(nil)
+	b.hub.Shutdown()
+	return b.host.Close()
+}

@@ -1,0 +1,62 @@
+package bridge
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/hub"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// driver is the bridge as the hub sees it.
+type driver struct{ *Bridge }
+
+func (d driver) Deadline() time.Duration { return min(d.roster.Deadline(), d.feeds.Deadline()) }
+
+func (d driver) Tick(now time.Duration) {
+	d.trunks.now = now
+	if now >= d.feeds.Deadline() {
+		d.watchTrunks(now)
+	}
+	d.feeds.Tick(now)
+	d.roster.Tick(now)
+}
+
+func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
+	d.roster.LinkDown(id)
+	delete(d.askers, id)
+	if t := d.trunks.byLink[id]; t != nil {
+		d.endTrunk(now, t, err)
+	}
+}
+
+// effects is the bridge as the cores see it.
+type effects struct {
+	*hub.Hub
+	bridge *Bridge
+}
+
+func (e effects) Tell(bridge string, message wire.Message) {
+	e.Send(e.bridge.trunkTo(bridge, wire.Role_ROLE_FEED), message)
+}
+
+func (e effects) Deliver(now time.Duration, channel string, run chain.Run) {
+	e.bridge.roster.Deliver(now, channel, run)
+}
+
+func (e effects) Backlog() time.Duration { return e.bridge.roster.Backlog() }
+
+func (e effects) CallBack(id wire.LinkID, address string, key identity.Key) {
+	b := e.bridge
+	e.Go(func() {
+		b.callBacks <- struct{}{}
+		l, err := b.endpoint.Dial(e.Context(), address, key)
+		if <-b.callBacks; err == nil {
+			l.Close()
+		}
+		now := e.Lock()
+		defer e.Unlock()
+		b.roster.CalledBack(now, id, err == nil)
+	})
+}

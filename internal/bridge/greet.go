@@ -1,0 +1,119 @@
+package bridge
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// guestTime bounds a link that needs no grant.
+const guestTime = 30 * time.Second
+
+// WebHandler takes browsers' WebSocket links.
+func (b *Bridge) WebHandler() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if l, err := link.AcceptWebSocket(b.hub.Context(), w, r, identity.Of(b.config.Key)); err == nil {
+			b.greet(l)
+		}
+	})
+}
+
+// greet reads a link's Hello, and serves it in the role that it names.
+func (b *Bridge) greet(l *link.Link) {
+	frame, err := l.ReadWithin(link.HandshakeTime)
+	hello, m := frame.GetHello(), b.netmap.Load()
+	problem, _ := errors.AsType[*wire.Problem](err)
+	switch {
+	case problem != nil:
+	case err != nil:
+		l.Close()
+		return
+	case hello == nil:
+		problem = wire.Problemf(wire.Code_CODE_INVALID, "a link must begin with Hello")
+	case hello.Version != wire.Version:
+		problem = wire.Problemf(wire.Code_CODE_INCOMPATIBLE, "%s speaks protocol version %d, not %d", b.name, wire.Version, hello.Version)
+	case !bytes.Equal(hello.Network, m.Network[:]):
+		problem = wire.Problemf(wire.Code_CODE_INCOMPATIBLE, "wrong network key: %s belongs to network %s", b.name, m.Network)
+	}
+	if problem != nil {
+		l.Refuse(problem)
+		return
+	}
+	isBridge := m.WithKey(l.Remote) != nil
+	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
+		b.host.Accept(l, hello)
+		return
+	}
+	if hello.MapVersion != m.Version {
+		l.Send(wire.SignedMap(m.Signed))
+	}
+	switch role := hello.Role; {
+	case role == wire.Role_ROLE_PRIMARY || role == wire.Role_ROLE_STANDBY:
+		b.servePeer(l, hello)
+	case isBridge && (role == wire.Role_ROLE_FEED || role == wire.Role_ROLE_PAGES):
+		b.serveAsker(l)
+	default:
+		// That includes a bridge that only a newer map names. It passes the map on, and dials again.
+		b.serveGuest(l, hello)
+	}
+}
+
+// networkTime returns the time that grants are judged by, once a home has told it.
+func (b *Bridge) networkTime() (time.Time, bool) {
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
+}
+
+// rightsOf checks a Hello's grants. One good grant is enough.
+func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time) (rights access.Rights, problem *wire.Problem) {
+	problem = wire.Problemf(wire.Code_CODE_DENIED, "the network is closed, and no grant was shown")
+	for _, token := range tokens[max(len(tokens)-access.MaxGrants, 0):] {
+		grant, err := access.ParseGrant(token, b.netmap.Load(), holder, now)
+		if err == nil {
+			rights, err = rights.With(grant, now.UnixMilli())
+		}
+		if err != nil {
+			problem = wire.Problemf(wire.Code_CODE_DENIED, "%v", err)
+		}
+	}
+	if rights.User == "" {
+		return rights, problem
+	}
+	return rights, nil
+}
+
+func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
+	now, known := b.networkTime()
+	if !known {
+		// An operator must be able to look at a bridge that reaches no quorum.
+		now = time.Now()
+	}
+	rights, _ := b.rightsOf(l.Remote, hello.Grants, now)
+	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
+	defer time.AfterFunc(guestTime, l.Close).Stop()
+	_ = l.Serve(func(frame *wire.Frame) error {
+		switch kind := frame.Kind.(type) {
+		case *wire.Frame_Map:
+			if err := b.receiveMap(l, kind.Map); err != nil || hello.Role == wire.Role_ROLE_GUEST {
+				return err
+			}
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "dial again")
+		case *wire.Frame_Inspect:
+			if rights.OperateUntil() <= now.UnixMilli() {
+				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
+			}
+			report, err := json.Marshal(b.Status(kind.Inspect.Channel))
+			l.Send(wire.Report(report))
+			return err
+		}
+		return nil
+	})
+}

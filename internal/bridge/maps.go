@@ -1,0 +1,73 @@
+package bridge
+
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// receiveMap adopts a newer map, and answers an older one with the bridge's own.
+func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string) error {
+	if signed == b.netmap.Load().Signed {
+		return nil
+	}
+	m, err := netmap.Parse(signed, b.notary.Network)
+	if err == nil {
+		err = b.adopt(m)
+	}
+	if err != nil {
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if current := b.netmap.Load(); current.Version > m.Version {
+		from.Send(wire.SignedMap(current.Signed))
+	}
+	return nil
+}
+
+func (b *Bridge) adopt(m *netmap.Map) error {
+	b.adopting.Lock()
+	defer b.adopting.Unlock()
+	current := b.netmap.Load()
+	if m.Version <= current.Version {
+		return nil
+	}
+	if err := current.CheckSuccessor(m); err != nil {
+		return err
+	}
+	if b.config.SaveMap != nil {
+		if err := b.config.SaveMap(m); err != nil {
+			return fmt.Errorf("%s cannot store the map: %w", b.name, err)
+		}
+	}
+	b.config.Logger.Info("adopted a map", "version", m.Version)
+	b.netmap.Store(m)
+	b.host.SetMap(m)
+	b.spread(m, current)
+	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
+		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))
+	}
+	return nil
+}
+
+// spread hands a map to every link, ends those of retired keys, and then has the cores act on it.
+func (b *Bridge) spread(m, old *netmap.Map) {
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	for id, key := range b.askers {
+		b.hub.Send(id, wire.SignedMap(m.Signed))
+		if m.WithKey(key) == nil {
+			b.hub.Close(id, wire.Problemf(wire.Code_CODE_DENIED, "map version %d has retired this key", m.Version))
+			delete(b.askers, id)
+		}
+	}
+	for id, t := range b.trunks.byLink {
+		b.hub.Send(id, wire.SignedMap(m.Signed))
+		if was, is := old.Named(t.bridge), m.Named(t.bridge); is == nil || was == nil || is.Key != was.Key || is.Address != was.Address {
+			b.endTrunk(now, t, fmt.Errorf("map version %d has changed the bridge", m.Version))
+		}
+	}
+	b.feeds.SetMap(m)
+	b.roster.SetMap(m)
+}

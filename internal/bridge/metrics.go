@@ -1,0 +1,68 @@
+package bridge
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// metrics publishes a bridge's Status to Prometheus.
+type metrics struct {
+	bridge   *Bridge
+	registry *prometheus.Registry
+	// answers counts the answers to attempts, by code. The hub's lock guards it.
+	answers map[wire.Code]uint64
+}
+
+func newMetrics(b *Bridge) *metrics {
+	m := &metrics{bridge: b, registry: prometheus.NewRegistry(), answers: map[wire.Code]uint64{}}
+	m.registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *metrics) countSend(problem *wire.Problem) { m.answers[problem.GetCode()]++ }
+
+func (m *metrics) sendCounts() (saved, refused uint64, problems map[string]uint64) {
+	problems = map[string]uint64{}
+	for code, count := range m.answers {
+		if code != wire.Code_CODE_UNSPECIFIED {
+			problems[code.Label()] = count
+		}
+	}
+	return m.answers[wire.Code_CODE_UNSPECIFIED], m.answers[wire.Code_CODE_OVERLOADED] + m.answers[wire.Code_CODE_DISK_FULL], problems
+}
+
+// Describe names nothing, which makes this an unchecked collector.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("shardline_"+name, help, nil, labels), kind, value)
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	shard := func(shard uint32) prometheus.Labels { return prometheus.Labels{"shard": strconv.Itoa(int(shard))} }
+	status := m.bridge.Status("")
+	emit(gauge, "ready", "Whether the bridge is cleared in all its shards.", map[bool]float64{true: 1}[status.Ready], nil)
+	emit(gauge, "map_version", "The version of the bridge's map.", float64(status.MapVersion), nil)
+	emit(gauge, "peer_links", "Links of peers, standbys included.", float64(status.Links), nil)
+	emit(gauge, "catch_ups", "Large reads in progress.", float64(status.CatchUps), nil)
+	for _, seat := range status.Shards {
+		emit(gauge, "members", "Peers whose primary is this bridge.", float64(seat.Members), shard(seat.Shard))
+	}
+	for _, feed := range status.Feeds {
+		emit(gauge, "feed_lag_seconds", "Time since the bridge last had all that a home had saved.", float64(feed.LagMs)/1000, shard(feed.Shard))
+	}
+	c := status.Counters
+	c.Problems["saved"] = c.Saved
+	for outcome, count := range c.Problems {
+		emit(counter, "attempts_total", "Answers to the send attempts of this bridge's peers.", float64(count), prometheus.Labels{"outcome": outcome})
+	}
+	emit(counter, "feed_received_total", "Payloads received over feeds.", float64(c.FeedReceived), nil)
+	emit(counter, "feed_duplicates_total", "Payloads received over feeds that were not new.", float64(c.FeedDuplicates), nil)
+	emit(counter, "pushed_total", "Payloads pushed to peers.", float64(c.Pushed), nil)
+	emit(counter, "pulled_total", "Payloads sent to peers as repairs.", float64(c.Pulled), nil)
+	emit(counter, "pages_fetched_total", "Pages loaded into the history cache.", float64(c.PagesFetched), nil)
+}

@@ -1,0 +1,203 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/history"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/roster"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const startingWait = 200 * time.Millisecond
+
+// session is a peer's link.
+type session struct {
+	*Bridge
+	link *link.Link
+	ctx  context.Context
+
+	mu    sync.Mutex
+	reads map[uint64]reading
+}
+
+type reading struct {
+	credit *history.Credit
+	cancel context.CancelFunc
+}
+
+func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
+	arrival, problem := b.checkArrival(l, hello)
+	if problem != nil {
+		l.Refuse(problem)
+		return
+	}
+	ctx, cancel := context.WithCancel(b.hub.Context())
+	defer cancel()
+	now := b.hub.Lock()
+	id := b.hub.Add(l)
+	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
+	b.hub.Unlock()
+	b.hub.Serve(id, l, (&session{Bridge: b, link: l, ctx: ctx}).receive)
+}
+
+func (b *Bridge) checkArrival(l *link.Link, hello *wire.Hello) (arrival roster.Arrival, problem *wire.Problem) {
+	now, known := b.networkTime()
+	if !known {
+		return arrival, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)
+	}
+	arrival.Key, arrival.Shard = l.Remote, hello.Shard
+	arrival.Rights, problem = b.rightsOf(l.Remote, hello.Grants, now)
+	arrival.Returning = problem == nil && access.Checker{}.Ticket(b.netmap.Load(), "", hello.Shard, l.Remote, hello.Pass)
+	if from, err := netip.ParseAddrPort(l.RemoteAddr().String()); err == nil {
+		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
+	}
+	return arrival, problem
+}
+
+func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Send:
+		s.takeSend(id, kind.Send)
+	case *wire.Frame_Read:
+		s.startRead(id, kind.Read)
+	case *wire.Frame_Credit:
+		s.withRead(kind.Credit.Id, func(r reading) { r.credit.Add(kind.Credit.Bytes) })
+	case *wire.Frame_ReadEnd:
+		s.endRead(kind.ReadEnd.Id)
+	case *wire.Frame_Map:
+		return s.receiveMap(s.link, kind.Map)
+	case *wire.Frame_Grant:
+		s.takeGrant(id, kind.Grant)
+	default:
+		now := s.hub.Lock()
+		defer s.hub.Unlock()
+		s.roster.Receive(now, id, frame)
+	}
+	return nil
+}
+
+// takeGrant leaves the link as it is if the grant is bad, since the earlier ones still hold.
+func (s *session) takeGrant(id wire.LinkID, token string) {
+	at, _ := s.networkTime()
+	grant, err := access.ParseGrant(token, s.netmap.Load(), s.link.Remote, at)
+	if err == nil {
+		now := s.hub.Lock()
+		err = s.roster.Grant(now, id, grant)
+		s.hub.Unlock()
+	}
+	if err != nil {
+		s.config.Logger.Debug("ignored a grant", "peer", s.link.Remote, "error", err)
+	}
+}
+
+func (s *session) checkSend(send *wire.Send) *wire.Problem {
+	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
+	if behind := send.Behind; err == nil && behind != nil {
+		err = chain.CheckName("send key", behind.Key)
+	}
+	switch {
+	case err != nil:
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	case len(send.Payload) > chain.MaxPayloadBytes:
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
+	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
+	case !s.link.Remote.Verify(chain.SendStatement(s.notary.Network, send), send.Signature):
+		return wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
+	}
+	return nil
+}
+
+// takeSend passes an attempt to the home's leader. The bridge keeps nothing of it: the route
+// comes back in the ack, and the peer repeats what gets lost.
+func (s *session) takeSend(id wire.LinkID, send *wire.Send) {
+	problem, shard := s.checkSend(send), s.netmap.Load().Home(send.Channel)
+	leader := s.host.Leader(shard)
+	now := s.hub.Lock()
+	defer s.hub.Unlock()
+	rights, attached := s.roster.Rights(id)
+	if !attached {
+		return
+	}
+	if problem = cmp.Or(problem, rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))); problem == nil {
+		if via := s.trunkTo(cmp.Or(leader, s.feeds.Leader(shard)), wire.Role_ROLE_FEED); via != 0 {
+			s.hub.Send(via, &wire.Send{
+				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
+				ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
+			})
+			return
+		}
+		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
+	}
+	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
+}
+
+func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
+	b.metrics.countSend(ack.Problem)
+	b.hub.Send(peer, ack)
+}
+
+func (s *session) startRead(id wire.LinkID, read *wire.Read) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	r := reading{history.NewCredit(read.Window), cancel}
+	if problem := s.addRead(read, r); problem != nil {
+		cancel()
+		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		return
+	}
+	request := history.Request{Read: read, To: s.link, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+		if err := chain.CheckChannel(channel); err != nil {
+			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+		}
+		now := s.hub.Lock()
+		defer s.hub.Unlock()
+		rights, attached := s.roster.Rights(id)
+		if !attached {
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+		}
+		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
+	}}
+	go func() {
+		problem := s.history.Serve(ctx, request)
+		s.endRead(read.Id)
+		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+	}()
+}
+
+func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, taken := s.reads[read.Id]
+	switch {
+	case taken || len(read.Queries) > wire.MaxChannels:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own, and at most %d queries", wire.MaxChannels)
+	case len(s.reads) >= wire.MaxReads:
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
+	case s.reads == nil:
+		s.reads = map[uint64]reading{}
+	}
+	s.reads[read.Id] = r
+	return nil
+}
+
+func (s *session) withRead(id uint64, use func(reading)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r, ok := s.reads[id]; ok {
+		use(r)
+	}
+}
+
+func (s *session) endRead(id uint64) {
+	s.withRead(id, func(r reading) {
+		r.cancel()
+		delete(s.reads, id)
+	})
+}

@@ -1,0 +1,131 @@
+package bridge
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/shardline/shardline/internal/group"
+)
+
+// Status is a bridge at one moment.
+type Status struct {
+	Name       string `json:"name"`
+	MapVersion uint64 `json:"map_version"`
+	// Ready is whether it is cleared in all its shards, and takes peers.
+	Ready  bool          `json:"ready"`
+	Shards []ShardStatus `json:"shards"`
+	// Feeds has an entry for every shard of the network.
+	Feeds []FeedStatus `json:"feeds"`
+	// Links counts the peers' links, standbys included, and CatchUps the large reads in progress.
+	Links    int            `json:"links"`
+	CatchUps int            `json:"catch_ups"`
+	Counters Counters       `json:"counters"`
+	Channel  *ChannelStatus `json:"channel,omitempty"`
+}
+
+// ShardStatus is one of the bridge's seats.
+type ShardStatus struct {
+	group.Status
+	// Members counts the shard's peers whose primary is this bridge.
+	Members int `json:"members"`
+}
+
+// FeedStatus is the bridge's feed from one home.
+type FeedStatus struct {
+	Shard  uint32 `json:"shard"`
+	Source string `json:"source"`
+	Leader string `json:"leader"`
+	// LagMs is the time since the bridge last provably had all that the home had saved.
+	LagMs int64 `json:"lag_ms"`
+	Stale bool  `json:"stale"`
+}
+
+// ChannelStatus is one channel as the bridge sees it.
+type ChannelStatus struct {
+	Channel string `json:"channel"`
+	Home    uint32 `json:"home"`
+	Leader  string `json:"leader"`
+	// Head is known to the home's seats alone.
+	Head        uint64 `json:"head"`
+	FeedLagMs   int64  `json:"feed_lag_ms"`
+	Subscribers int    `json:"subscribers"`
+}
+
+// Counters count since the bridge started.
+type Counters struct {
+	// Saved and Refused count the answers to attempts that this bridge's peers made.
+	Saved   uint64 `json:"saved"`
+	Refused uint64 `json:"refused"`
+	// Problems counts every answer but saved, by code.
+	Problems map[string]uint64 `json:"problems"`
+	// The rest count payloads, apart from PagesFetched.
+	FeedReceived   uint64 `json:"feed_received"`
+	FeedDuplicates uint64 `json:"feed_duplicates"`
+	Pushed         uint64 `json:"pushed"`
+	Pulled         uint64 `json:"pulled"`
+	PagesFetched   uint64 `json:"pages_fetched"`
+}
+
+// Status reports on the bridge, and on a channel if one is named.
+func (b *Bridge) Status(channel string) Status {
+	m, seats := b.netmap.Load(), b.host.Status()
+	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}}
+	if channel != "" {
+		head, _, _ := b.host.Head(channel)
+		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}
+	}
+	status.CatchUps, status.Counters.PagesFetched = b.history.Load()
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	status.Ready = b.feeds.KnowsTime() && len(seats) == len(m.ShardsOf(b.name)) && b.failed.Err() == nil
+	for _, seat := range seats {
+		members, _ := b.roster.Members(now, seat.Shard)
+		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members}), status.Ready && seat.Cleared
+	}
+	stale := b.feeds.Stale(now)
+	for shard := range uint32(len(m.Shards)) {
+		status.Feeds = append(status.Feeds, FeedStatus{
+			Shard: shard, Source: b.feeds.Source(shard), Leader: b.feeds.Leader(shard),
+			LagMs: b.feeds.Lag(now, shard).Milliseconds(), Stale: slices.Contains(stale, shard),
+		})
+	}
+	if c := status.Channel; c != nil {
+		c.Leader, c.FeedLagMs, c.Subscribers = status.Feeds[c.Home].Leader, status.Feeds[c.Home].LagMs, b.roster.Subscribers(channel)
+	}
+	status.Links = b.roster.Links()
+	c := &status.Counters
+	c.Saved, c.Refused, c.Problems = b.metrics.sendCounts()
+	c.FeedReceived, c.FeedDuplicates = b.feeds.Counters.Received, b.feeds.Counters.Duplicates
+	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
+	return status
+}
+
+// AdminHandler serves /livez, /readyz, /metrics and /status. It asks for no credentials, so it
+// belongs on a private address.
+func (b *Bridge) AdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(b.metrics.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		status := b.Status("")
+		if status.Ready {
+			fmt.Fprintln(w, "ok")
+			return
+		}
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+		for _, seat := range status.Shards {
+			if !seat.Cleared {
+				fmt.Fprintf(w, "shard %d: %s\n", seat.Shard, seat.Waiting)
+			}
+		}
+	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(b.Status(r.URL.Query().Get("channel")))
+	})
+	return mux
+}

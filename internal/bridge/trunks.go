@@ -1,0 +1,157 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	trunkQueueBytes = 64 << 20
+	trunkPing       = time.Second
+	// trunkSilence ends a link whose other end is frozen or cut off. A new one finds a healed path
+	// sooner than TCP's own retries.
+	trunkSilence = 3 * time.Second
+	redialWait   = 100 * time.Millisecond
+)
+
+// trunks are the links over which this bridge asks other bridges, and itself. They are dialled
+// when first needed.
+type trunks struct {
+	byName map[trunkName]*trunk
+	byLink map[wire.LinkID]*trunk
+	// now is the time of the last tick, which is exact enough for dialling.
+	now      time.Duration
+	lastCall uint64
+}
+
+type trunkName struct {
+	bridge string
+	role   wire.Role
+}
+
+type trunk struct {
+	trunkName
+	link                    wire.LinkID
+	heard, pinged, redialAt time.Duration
+	// up is whether it has ever carried a frame in.
+	up bool
+	// calls are the requests that wait for their one answer.
+	calls map[uint64]chan *wire.Frame
+}
+
+func newTrunks() trunks {
+	return trunks{byName: map[trunkName]*trunk{}, byLink: map[wire.LinkID]*trunk{}}
+}
+
+// trunkTo returns a link to a bridge, or zero if there is no such bridge or it has just failed.
+func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
+	name, now := trunkName{bridge, role}, b.trunks.now
+	if t := b.trunks.byName[name]; t != nil && (t.link != 0 || now < t.redialAt) {
+		return t.link
+	}
+	m := b.netmap.Load()
+	to := m.Named(bridge)
+	if to == nil {
+		return 0
+	}
+	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}}
+	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
+		if bridge == b.name {
+			l = b.dialSelf()
+		} else if l, err = b.endpoint.Dial(ctx, to.Address, to.Key); err != nil {
+			return nil, err
+		}
+		l.SetQueueLimit(trunkQueueBytes)
+		return l, nil
+	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
+	b.trunks.byName[name], b.trunks.byLink[t.link] = t, t
+	b.hub.Send(t.link, &wire.Hello{Version: wire.Version, Network: m.Network[:], Role: role, MapVersion: m.Version})
+	return t.link
+}
+
+func (b *Bridge) dialSelf() *link.Link {
+	near, far := link.Pipe(identity.Of(b.config.Key))
+	b.hub.Go(func() { b.greet(far) })
+	return near
+}
+
+func (b *Bridge) watchTrunks(now time.Duration) {
+	for id, t := range b.trunks.byLink {
+		switch silence := now - t.heard; {
+		case silence > trunkSilence && (t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing):
+			b.endTrunk(now, t, errors.New("it fell silent"))
+		case silence > trunkPing && t.pinged <= t.heard:
+			t.pinged = now
+			b.hub.Send(id, &wire.Ping{})
+		}
+	}
+}
+
+func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
+	if t.up {
+		b.config.Logger.Warn("lost the link to a bridge", "bridge", t.bridge, "role", t.role, "error", cause)
+	}
+	b.hub.Close(t.link, nil)
+	delete(b.trunks.byLink, t.link)
+	t.link, t.redialAt = 0, now+redialWait
+	for _, answer := range t.calls {
+		close(answer)
+	}
+	clear(t.calls)
+	if t.role == wire.Role_ROLE_FEED {
+		b.feeds.LinkDown(now, t.bridge)
+	}
+}
+
+func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
+	var run chain.Run
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Map:
+		return b.receiveMap(trunkSender{b, t}, kind.Map)
+	case *wire.Frame_Goodbye:
+		return errors.New(kind.Goodbye.Detail)
+	case *wire.Frame_Run:
+		if run, err = chain.ParseRun(kind.Run); err != nil {
+			return err
+		}
+	}
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	if t.heard, t.up = now, true; t.link == 0 {
+		return nil
+	}
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Run:
+		b.feeds.Run(now, t.bridge, kind.Run.Channel, kind.Run.Seal.GetEpoch(), run)
+	case *wire.Frame_Fresh:
+		b.feeds.Fresh(now, t.bridge, kind.Fresh)
+	case *wire.Frame_Ack:
+		ack, peer := kind.Ack, wire.LinkID(kind.Ack.Route)
+		b.feeds.NoteLeader(ack.Shard, ack.Leader)
+		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
+		b.answerSend(peer, ack)
+	default:
+		if id := frame.AnswerTo(); t.calls[id] != nil {
+			t.calls[id] <- frame
+			delete(t.calls, id)
+		}
+	}
+	return nil
+}
+
+type trunkSender struct {
+	bridge *Bridge
+	trunk  *trunk
+}
+
+func (s trunkSender) Send(message wire.Message) {
+	s.bridge.hub.Lock()
+	defer s.bridge.hub.Unlock()
+	s.bridge.hub.Send(s.trunk.link, message)
+}

@@ -1,0 +1,143 @@
+// Package history serves ranges of channels to peers, from aligned pages that a bridge fetches
+// from the home once, however many wait for them.
+package history
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// pageMessages aligns pages, so that readers with different cursors share them.
+	pageMessages = 128
+	cacheBytes   = 512 << 20
+	// pageOverhead stands for a cached page's memory besides its records.
+	pageOverhead = 512 + 40*pageMessages
+	maxLoads     = 64
+)
+
+// Home is the way to a channel's home.
+type Home interface {
+	// Locate resolves queries on a quorum's word. A query that fails gets a span with a problem.
+	Locate(ctx context.Context, queries []*wire.Query) []*wire.Span
+	// Fetch returns the records after a seq, up to through or to chain.RunBytes.
+	Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem)
+	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+}
+
+// piece is a part of a range that lies within one aligned page.
+type piece struct {
+	channel        string
+	epoch          uint32
+	after, through uint64
+	// head is how far the channel is known to reach.
+	head uint64
+}
+
+type pageKey struct {
+	channel string
+	epoch   uint32
+	after   uint64
+}
+
+// page is cached from the moment that it is asked for, so that later askers wait for the same load.
+type page struct {
+	follow.Sealed
+	problem *wire.Problem
+	// through is as far as it was asked to reach.
+	through uint64
+	loaded  chan struct{}
+	bytes   int
+}
+
+type cache struct {
+	home  Home
+	loads chan struct{}
+
+	mu    sync.Mutex
+	pages *simplelru.LRU[pageKey, *page]
+	bytes int
+	// fetched counts the loads.
+	fetched uint64
+}
+
+func newCache(home Home) *cache {
+	c := &cache{home: home, loads: make(chan struct{}, maxLoads)}
+	// The size is positive, so there is no error.
+	c.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, evicted *page) { c.bytes -= evicted.bytes })
+	return c
+}
+
+// request returns the page that begins after start, and loads it unless it reaches far enough.
+func (c *cache) request(want piece, start uint64) *page {
+	key := pageKey{want.channel, want.epoch, start}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cached, ok := c.pages.Get(key); ok && cached.through >= want.through {
+		return cached
+	}
+	c.pages.Remove(key)
+	key.channel = strings.Clone(key.channel)
+	p := &page{through: min(pageStart(start)+pageMessages, max(want.head, want.through)), loaded: make(chan struct{})}
+	c.pages.Add(key, p)
+	c.fetched++
+	go c.load(key, p)
+	return p
+}
+
+func pageStart(after uint64) uint64 { return after - after%pageMessages }
+
+func (c *cache) load(key pageKey, p *page) {
+	defer close(p.loaded)
+	c.loads <- struct{}{}
+	if p.Run, p.problem = c.home.Fetch(key.channel, key.epoch, key.after, p.through); p.problem == nil {
+		p.Seal = c.home.Seal(key.channel, key.epoch, p.Run)
+	}
+	<-c.loads
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cached, _ := c.pages.Peek(key); cached != p {
+		return
+	}
+	p.bytes = p.Bytes() + pageOverhead
+	if c.bytes += p.bytes; p.problem != nil {
+		c.pages.Remove(key)
+	}
+	for c.bytes > cacheBytes {
+		c.pages.RemoveOldest()
+	}
+}
+
+// get returns the first records of a piece, sealed.
+func (c *cache) get(ctx context.Context, want piece) (follow.Sealed, *wire.Problem) {
+	p, problem := c.request(want, pageStart(want.after)).await(ctx)
+	if problem != nil && want.after != pageStart(want.after) || problem == nil && p.Through() <= want.after {
+		// Large payloads cut the aligned page short, or retention has removed its start.
+		p, problem = c.request(want, want.after).await(ctx)
+	}
+	if problem != nil {
+		return follow.Sealed{}, problem
+	}
+	part := follow.Sealed{Run: p.Slice(want.after, want.through), Seal: p.Seal}
+	if part.Through() != p.Through() {
+		part.Seal = c.home.Seal(want.channel, want.epoch, part.Run)
+	}
+	return part, nil
+}
+
+func (p *page) await(ctx context.Context) (*page, *wire.Problem) {
+	select {
+	case <-p.loaded:
+		return p, p.problem
+	case <-ctx.Done():
+		return nil, errCancelled
+	}
+}

@@ -1,0 +1,176 @@
+package roster
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	censusEvery = 200 * time.Millisecond
+	// censusLag is how far behind the other seats' counts may be, and censusLife when one is void.
+	censusLag  = 3 * censusEvery
+	censusLife = 3 * time.Second
+	// slackPercent is how far seats that admit at the same moment may take a shard past its cap.
+	slackPercent = 5
+	fullWait     = 5 * time.Second
+	standbyWait  = 30 * time.Second
+)
+
+// Arrival is a peer whose Hello the driver has checked.
+type Arrival struct {
+	Key    identity.Key
+	Shard  uint32
+	Rights access.Rights
+	// Address is where its connection came from, with the port that it listens on, or 0.
+	Address netip.AddrPort
+	// Returning is whether it showed a pass for the shard.
+	Returning bool
+}
+
+// headcount is a shard's size as this seat knows it.
+type headcount struct {
+	own    int
+	others [netmap.Seats]report
+	// recent counts the newcomers since recentFrom, of whom the other seats may not have heard.
+	recent     int
+	recentFrom time.Duration
+	told       report
+}
+
+type report struct {
+	members int
+	at      time.Duration
+}
+
+func (r *Roster) count(shard uint32) *headcount {
+	if r.counts[shard] == nil {
+		r.counts[shard] = &headcount{}
+	}
+	return r.counts[shard]
+}
+
+// Members returns how many peers of a shard have this bridge as their primary, and any bridge.
+func (r *Roster) Members(now time.Duration, shard uint32) (own, total int) {
+	count := r.count(shard)
+	total = count.own
+	for _, other := range count.others {
+		if now-other.at < censusLife {
+			total += other.members
+		}
+	}
+	return count.own, total
+}
+
+// Census takes another seat's count.
+func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
+	if !r.netmap.HasSeat(r.Name, census.Shard) {
+		return
+	}
+	for seat, name := range r.netmap.Shards[census.Shard].Seats {
+		if name == bridge {
+			r.count(census.Shard).others[seat] = report{int(census.Members), now}
+		}
+	}
+}
+
+func (r *Roster) tellCounts(now time.Duration) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		count := r.count(shard)
+		if count.own == count.told.members && now-count.told.at < censusLife/3 {
+			continue
+		}
+		count.told = report{count.own, now}
+		for _, name := range r.netmap.Shards[shard].Seats {
+			if name != r.Name {
+				r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.own)})
+			}
+		}
+	}
+}
+
+func (r *Roster) checkSeat(shard uint32) *wire.Problem {
+	if !r.netmap.HasSeat(r.Name, shard) {
+		return wire.Problemf(wire.Code_CODE_WRONG_SHARD, "%s has no seat in shard %d", r.Name, shard)
+	}
+	if r.draining {
+		return wire.Problemf(wire.Code_CODE_DRAINING, "%s is shutting down", r.Name)
+	}
+	return nil
+}
+
+// Admit welcomes a peer, or closes its link with the reason.
+func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, primary bool) {
+	problem := r.checkSeat(arrival.Shard)
+	if older := r.byKey[arrival.Key]; problem == nil && older != nil {
+		r.dismiss(older, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the same identity has connected again").WithRetry(time.Second))
+	}
+	if problem == nil && len(r.members) >= r.netmap.Limits.BridgeLinks {
+		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name).WithRetry(standbyWait)
+		if primary && r.standbys.Len() > 0 {
+			r.dismiss(r.standbys.Values()[0], problem)
+			problem = nil
+		} else if primary {
+			problem.WithRetry(time.Second)
+		}
+	}
+	if problem != nil {
+		r.Effects.Close(link, problem)
+		return
+	}
+	peer := &member{link: link, Arrival: arrival, heard: now, slot: r.Rand.IntN(len(r.slots))}
+	r.members[link], r.byKey[peer.Key] = peer, peer
+	r.standbys.Put(peer, peer)
+	r.slots[peer.slot].Put(peer, peer)
+	if primary {
+		r.promote(now, peer)
+	} else {
+		r.Effects.Send(link, &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User})
+	}
+}
+
+func (r *Roster) promote(now time.Duration, peer *member) {
+	if peer.primary {
+		return
+	}
+	if problem := r.makeRoom(now, peer); problem != nil {
+		r.dismiss(peer, problem)
+		return
+	}
+	peer.primary = true
+	r.standbys.Delete(peer)
+	r.count(peer.Shard).own++
+	r.Effects.Send(peer.link, &wire.Welcome{
+		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
+	})
+	r.callBack(now, peer)
+}
+
+// makeRoom applies the cap. Each seat takes at most a third of the room left, slack included,
+// before the others can have heard of it.
+func (r *Roster) makeRoom(now time.Duration, peer *member) *wire.Problem {
+	if peer.Returning {
+		return nil
+	}
+	count, limit := r.count(peer.Shard), r.netmap.Limits.ShardPeers
+	_, total := r.Members(now, peer.Shard)
+	if now-count.recentFrom > censusLag {
+		count.recent, count.recentFrom = 0, now
+	}
+	switch {
+	case total >= limit:
+		return wire.Problemf(wire.Code_CODE_SHARD_FULL, "shard %d is full, with %d peers", peer.Shard, limit).WithRetry(fullWait)
+	case count.recent > 0 && total+1+(netmap.Seats-1)*(count.recent+1) > limit+limit*slackPercent/100:
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "shard %d is nearly full, and its seats are counting", peer.Shard).
+			WithRetry(count.recentFrom + censusLag - now + time.Duration(r.Rand.Int64N(int64(censusEvery))))
+	}
+	count.recent++
+	return nil
+}
+
+// Drain sends the peers away over the next second, and admits no more.
+func (r *Roster) Drain() { r.draining = true }

@@ -1,0 +1,178 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/ordered"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// meshMembers is the fewest local members that are worth a mesh.
+	meshMembers = 4
+	// rootShare is how many members one root is for. It keeps trees about four deep.
+	rootShare = 160
+	// sampleSize bounds the relays that one introduction looks at.
+	sampleSize = 96
+	spares     = 2
+
+	firstOfferWait = 1500 * time.Millisecond
+	maxOfferShift  = 5
+	ticketLife     = 10 * time.Minute
+	callAgain      = 20 * time.Second
+)
+
+// circle is the members of one channel, in one shard, on this bridge.
+type circle struct {
+	members, roots int
+	relays         ordered.Map[*membership, *membership]
+}
+
+// place is where a member stands in its mesh: as it last said, less the places given away since.
+type place struct {
+	depth, room, leafRoom int
+	// root is whether the bridge means to go on pushing to it.
+	root bool
+	// offers counts the introductions since it last had a parent. The next is due at offerAt.
+	offers  int
+	offerAt time.Duration
+	ticket  *wire.Ticket
+	renewMs int64
+}
+
+func (c *circle) setRoot(m *membership, root bool) {
+	if m.root == root {
+		return
+	}
+	if m.root = root; root {
+		c.roots++
+		m.depth = 1
+	} else {
+		c.roots--
+	}
+}
+
+func (r *Roster) callBack(now time.Duration, peer *member) {
+	address := peer.Address
+	if address.Port() != 0 && !peer.reachable && !peer.calling && now >= peer.callAt && r.netmap.MayDial(address.String()) {
+		peer.calling = true
+		r.Effects.CallBack(peer.link, address.String(), peer.Key)
+	}
+}
+
+// CalledBack says whether a peer could be dialled.
+func (r *Roster) CalledBack(now time.Duration, link wire.LinkID, reachable bool) {
+	peer := r.members[link]
+	if peer == nil {
+		return
+	}
+	peer.calls++
+	peer.calling, peer.reachable, peer.callAt = false, reachable, now+callAgain<<min(peer.calls-1, 8)
+	for m := range peer.joined.All {
+		r.enlist(m)
+		r.introduce(now, m)
+	}
+}
+
+func (r *Roster) enlist(m *membership) {
+	if m.peer.reachable {
+		m.circle.relays.Put(m, m)
+	}
+}
+
+func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.Standing) {
+	if m == nil {
+		return
+	}
+	orphaned := standing.Eager && !m.eager
+	r.setEager(m, standing.Eager)
+	m.has, m.room, m.leafRoom = max(m.has, standing.After), int(standing.Room), int(standing.LeafRoom)
+	if !m.eager || orphaned {
+		m.depth, m.offers = int(standing.Depth), 0
+	}
+	r.enlist(m)
+	if orphaned {
+		m.depth = 0
+		r.Counters.Pushed += r.serve(m, new(answerBytes))
+	}
+	r.introduce(now, m)
+}
+
+// introduce keeps a member's ticket current, and finds a parent for one that the bridge pushes to.
+func (r *Roster) introduce(now time.Duration, m *membership) {
+	if networkMs := r.Feeds.NetworkMs(now); m.ticket != nil && networkMs >= m.renewMs && r.renew(m, networkMs) {
+		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
+	}
+	c, relay := m.circle, m.circle.relays.Get(m) != nil
+	// A relay's place waits for its call back and for its first report.
+	unsettled := m.peer.calling && m.peer.calls == 0 || m.peer.reachable && !relay
+	if !m.eager && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
+		// It came from another bridge with its edges, which need tickets to last.
+		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
+	}
+	if !m.eager || !m.placed || unsettled {
+		return
+	}
+	wanted := 1 + c.members/rootShare
+	if m.root && c.roots > 2*wanted+1 {
+		c.setRoot(m, false)
+	} else if relay && (c.roots < wanted || m.offers >= 2 && c.roots <= 2*wanted) {
+		// A relay that finds no parent shows that the roots are full, or have failed.
+		c.setRoot(m, true)
+	}
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt {
+		r.offer(now, m, relay)
+	}
+}
+
+// renew issues a ticket, unless it would end no later than the present one.
+func (r *Roster) renew(m *membership, networkMs int64) bool {
+	expiresMs := min(m.peer.Rights.ReadUntil(m.topic.name), networkMs+ticketLife.Milliseconds())
+	if expiresMs <= max(m.ticket.GetExpiresMs(), networkMs) {
+		return false
+	}
+	half := (expiresMs - networkMs) / 2
+	m.ticket, m.renewMs = r.Notary.Ticket(m.topic.name, m.peer.Shard, m.peer.Key, expiresMs), networkMs+half-r.Rand.Int64N(half/4+1)
+	return true
+}
+
+// offer names the shallowest relay with room, and some others at random for a lazy edge.
+func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
+	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
+	m.offers++
+	relays := m.circle.relays.Values()
+	var parent *membership
+	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
+		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
+		if other != m && other.canAdopt(now, relay) && (parent == nil || other.depth < parent.depth) {
+			parent = other
+		}
+	}
+	if parent == nil {
+		return
+	}
+	if parent.room--; !relay {
+		parent.leafRoom--
+	}
+	m.depth = parent.depth + 1
+	chosen := []*membership{parent}
+	for range 2 * spares {
+		if other := relays[r.Rand.IntN(len(relays))]; other != m && len(chosen) <= spares && !slices.Contains(chosen, other) {
+			chosen = append(chosen, other)
+		}
+	}
+	if m.ticket == nil {
+		r.renew(m, r.Feeds.NetworkMs(now))
+	}
+	offer := &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket}
+	for _, other := range chosen {
+		offer.Contacts = append(offer.Contacts, &wire.Contact{Identity: other.peer.Key[:], Address: other.peer.Address.String()})
+	}
+	r.Effects.Send(m.peer.link, offer)
+}
+
+func (m *membership) canAdopt(now time.Duration, relay bool) bool {
+	answering := now-m.peer.heard < wire.PingEvery+2*wire.BeatEvery
+	return answering && m.depth > 0 && m.depth < wire.MaxDepth && m.room > 0 && (relay || m.leafRoom > 0)
+}

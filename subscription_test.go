@@ -1,0 +1,152 @@
+package shardline_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/testnet"
+)
+
+func unlimited(l *netmap.Limits) {
+	l.UserMessageBurst, l.ChannelMessageBurst, l.ChannelByteBurst = 1<<20, 1<<20, 1<<30
+}
+
+func TestEveryPositionStartsWhereItSays(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 4, Bridges: 4})
+	sender := network.Peer(t)
+	acks := post(t, sender, "club", 1, 300)
+	starts := map[int]shardline.Position{
+		1: shardline.Start(), 301: shardline.Now(), 251: shardline.Last(50), 130: shardline.AfterID(acks[128].ID),
+		8: shardline.At(shardline.Cursor{Seq: 7}),
+	}
+	subscriptions := map[int]*shardline.Subscription{}
+	for first, from := range starts {
+		subscriptions[first] = subscribe(t, network.Peer(t, inShard(first%4)), "club", from)
+	}
+	post(t, sender, "club", 301, 400)
+	for first, s := range subscriptions {
+		expect(t, s, "club", first, 400)
+		if got := s.Cursors()["club"].Seq; got != 400 {
+			t.Errorf("the cursor is at %d after message 400", got)
+		}
+	}
+}
+
+func TestReaderThatStopsLosesNothing(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	reader, sender := network.Peer(t), network.Peer(t)
+	s := subscribe(t, reader, "busy", shardline.Now())
+	const count = 100
+	for n := range count {
+		must(sender.Send(t.Context(), "busy", make([]byte, shardline.MaxPayloadBytes-n)))(t)
+	}
+	for n := range count {
+		if got := next(t, s, shardline.EventMessage).Message; got.Seq != uint64(n+1) || len(got.Payload) != shardline.MaxPayloadBytes-n {
+			t.Fatalf("message %d came as seq %d with %d bytes", n+1, got.Seq, len(got.Payload))
+		}
+	}
+	if reader.Status().Counters.FromHistory == 0 {
+		t.Error("13 MB fitted the live window, so the fall back to history went untested")
+	}
+}
+
+func TestSmallChannelsFinishBeforeALargeOne(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3, Limits: unlimited})
+	sender, from := network.Peer(t), map[string]shardline.Position{"a-square": shardline.Start()}
+	post(t, sender, "a-square", 1, 3000)
+	for i := range 200 {
+		channel := fmt.Sprint("club-", i)
+		from[channel] = shardline.Start()
+		sender.SendAsync(channel, payload(channel, 1))
+	}
+	for channel := range from {
+		must(sender.Send(t.Context(), channel, nil))(t)
+	}
+	var last shardline.Progress
+	var caughtUp []string
+	for event, err := range must(network.Peer(t).Subscribe(t.Context(), from))(t).Events(testnet.Context(t)) {
+		if must(event, err)(t).Kind == shardline.EventProgress {
+			last = event.Progress
+		} else if event.Kind == shardline.EventCaughtUp {
+			if caughtUp = append(caughtUp, event.Channel); len(caughtUp) == len(from) {
+				break
+			}
+		}
+	}
+	if want := (shardline.Progress{Done: 3401, Total: 3401}); caughtUp[200] != "a-square" || last != want {
+		t.Errorf("the last to catch up was %s, with progress %+v", caughtUp[200], last)
+	}
+}
+
+func TestChannelsComeAndGoWhileItRuns(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3})
+	peer := network.Peer(t)
+	s := subscribe(t, peer, "a", shardline.Now())
+	if err := s.Add(t.Context(), map[string]shardline.Position{"b": shardline.Now(), "a": shardline.Now()}); !errors.Is(err, shardline.ErrInvalid) {
+		t.Fatalf("adding a channel twice: %v", err)
+	}
+	must(0, s.Add(t.Context(), map[string]shardline.Position{"b": shardline.Now()}))(t)
+	post(t, peer, "a", 1, 3)
+	s.Remove("a")
+	post(t, peer, "b", 1, 3)
+	expect(t, s, "b", 1, 3)
+	s.Close()
+	for _, err := range s.Events(t.Context()) {
+		if err != nil && !errors.Is(err, shardline.ErrClosed) {
+			t.Fatal(err)
+		}
+	}
+	if joined := peer.Status().Channels; len(joined) != 0 {
+		t.Errorf("still joined: %+v", joined)
+	}
+}
+
+func TestDeliveryGoesOnThroughEachBridgesRestart(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	sender := network.Peer(t)
+	var subscriptions []*shardline.Subscription
+	for range 20 {
+		subscriptions = append(subscriptions, subscribe(t, network.Peer(t, asRelay(t)), "square", shardline.Now()))
+	}
+	for i, b := range network.Bridges {
+		must(0, b.Close())(t)
+		post(t, sender, "square", 50*i+1, 50*i+50)
+		for _, s := range subscriptions {
+			expect(t, s, "square", 50*i+1, 50*i+50)
+		}
+		network.Restart(t, i)
+		network.AwaitReady(t)
+	}
+}
+
+func TestRenewedGrantsKeepAMeshAlive(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	const lifetime = 8 * time.Second
+	var peers []*shardline.Peer
+	var subscriptions []*shardline.Subscription
+	for range 24 {
+		peer := network.Peer(t, asRelay(t), func(o *shardline.Options) { o.Grant = network.Grant("brief", access.Everything(), lifetime) })
+		peers, subscriptions = append(peers, peer), append(subscriptions, subscribe(t, peer, "square", shardline.Now()))
+	}
+	time.Sleep(lifetime + 2*time.Second)
+	post(t, network.Peer(t), "square", 1, 10)
+	var fromPeers uint64
+	for i, s := range subscriptions {
+		expect(t, s, "square", 1, 10)
+		fromPeers += peers[i].Status().Counters.FromPeers
+	}
+	if fromPeers == 0 {
+		t.Error("no edge outlived its first ticket")
+	}
+}
