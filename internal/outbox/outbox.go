@@ -15,9 +15,9 @@ import (
 const (
 	// Patience is how long a send is attempted before its outcome is unknown.
 	Patience = 12 * time.Second
-	// MaxSends and MaxBytes bound the unsettled sends.
-	MaxSends = 1 << 15
-	MaxBytes = 64 << 20
+	// maxSends and maxBytes bound the unsettled sends.
+	maxSends = 1 << 15
+	maxBytes = 64 << 20
 	// flightBytes keeps the attempts of all channels well inside a link's queue.
 	flightBytes = 2 << 20
 	// sendOverhead stands for a send's fields besides the payload.
@@ -71,7 +71,7 @@ func New(links wire.Links, uplink Uplink) *Outbox {
 
 // Add queues a send behind the channel's earlier ones.
 func (o *Outbox) Add(now time.Duration, send *Send) {
-	if o.sends >= MaxSends || o.bytes+send.bytes() > MaxBytes {
+	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
 		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
 		return
 	}

@@ -115,7 +115,7 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 			r.dismiss(r.standbys.Values()[0], problem)
 			problem = nil
 		} else if primary {
-			problem.WithRetry(time.Second)
+			problem = problem.WithRetry(time.Second)
 		}
 	}
 	if problem != nil {
