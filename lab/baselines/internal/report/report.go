@@ -1,0 +1,43 @@
+// Package report holds the part of the lab's report that a comparison uses. The GossipSub player
+// writes the same shape.
+package report
+
+import (
+	"slices"
+	"time"
+)
+
+// Report is the outcome of playing a trace.
+type Report struct {
+	// StartedUnixMS is the wall time of the trace's zero.
+	StartedUnixMS int64 `json:"started_unix_ms"`
+	Deliveries    int   `json:"deliveries"`
+	// Broken counts each kind of broken promise: lost, duplicated, misordered, late and so on.
+	Broken map[string]int `json:"broken"`
+	Sends  struct {
+		Refusals int `json:"refusals"`
+	} `json:"sends"`
+	DeliveryMS Spread `json:"delivery_ms"`
+	Cost       struct {
+		CopiesPerDelivery float64 `json:"copies_per_delivery"`
+	} `json:"cost"`
+}
+
+// Spread sums up waits, in milliseconds.
+type Spread struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// SpreadOf sorts waits and sums them up.
+func SpreadOf(waits []time.Duration) Spread {
+	if len(waits) == 0 {
+		return Spread{}
+	}
+	slices.Sort(waits)
+	return Spread{P50: MS(waits[len(waits)/2]), P99: MS(waits[len(waits)*99/100]), Max: MS(waits[len(waits)-1])}
+}
+
+// MS converts to milliseconds.
+func MS(wait time.Duration) float64 { return float64(wait) / float64(time.Millisecond) }
