@@ -1,46 +1,44 @@
 import { Deferred } from "../src/deferred.js";
-import { Client, IndexedDbStorage } from "../src/index.js";
+import { type ChannelEvent, Client, IndexedDbStorage } from "../src/index.js";
 
-declare function grant(identity: string): Promise<string>;
-
-export interface Trip {
-  network: string;
-  routes: Record<string, string>;
-  channels: string[];
-  database: string;
-}
-
+const granted = new Deferred<string>();
+/** How far each channel has come with no gap or repeat. */
+const seqs = new Map<string, number>();
 let client: Client;
-let seqs: Map<string, number>;
-let payloadBytes = 0;
 
-/** Subscribes a new phone to every channel, and takes it offline. */
-export async function leave({ network, routes, channels, database }: Trip): Promise<void> {
+/** Starts a new phone, and returns its identity. */
+export async function open(network: string, routes: Record<string, string>, database: string): Promise<string> {
   const Shaped = class extends WebSocket {
     constructor(url: string) {
       super(routes[url] ?? url);
     }
   };
   const storage = await IndexedDbStorage.open(database);
-  const options = { network, bridges: Object.keys(routes), grant, storage, keep: Infinity, WebSocket: Shaped };
-  client = await Client.open(options);
+  const grant = () => granted.promise;
+  client = await Client.open({
+    network,
+    bridges: Object.keys(routes),
+    grant,
+    storage,
+    keep: Infinity,
+    WebSocket: Shaped,
+  });
+  return client.identity;
+}
+
+/** Connects once, and goes offline with a cursor at the start of every channel. */
+export async function leave(grant: string, channels: string[]): Promise<void> {
+  granted.resolve(grant);
   await client.history(channels, { limit: 0 });
   client.disconnect();
-  seqs = new Map(channels.map((channel) => [channel, 0]));
-  payloadBytes = 0;
   for (const channel of channels) {
-    const after = { seq: 0, epoch: 0 };
-    client.subscribe(
-      channel,
-      (event) => {
-        for (const { seq, payload } of event.kind === "messages" ? event.messages : []) {
-          if (seqs.get(channel) === seq - 1) seqs.set(channel, seq);
-          else seqs.set(channel, Number.NaN);
-          payloadBytes += payload.length;
-        }
-      },
-      { after },
-    );
+    seqs.set(channel, 0);
+    const follow = (event: ChannelEvent) => {
+      for (const { seq } of event.kind === "messages" ? event.messages : []) {
+        seqs.set(channel, seqs.get(channel) === seq - 1 ? seq : -1);
+      }
+    };
+    client.subscribe(channel, follow, { after: { seq: 0, epoch: 0 } });
   }
 }
 
@@ -56,5 +54,5 @@ export async function comeBack(whole: boolean) {
   const catchUpMs = performance.now() - start;
   await client.close();
   const inOrder = [...seqs.values()].reduce((sum, seq) => sum + seq, 0);
-  return { screenfulMs, shown: pages.flatMap(({ messages }) => messages).length, catchUpMs, inOrder, payloadBytes };
+  return { screenfulMs, shown: pages.flatMap(({ messages }) => messages).length, catchUpMs, inOrder };
 }

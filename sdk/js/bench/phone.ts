@@ -1,15 +1,13 @@
 // A phone that returns after two days: Chromium slowed four times, with checking and IndexedDB on,
 // behind a shaped link to real bridges.
-import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { randomBytes } from "../src/bytes.js";
-import { launch, pageWith, slowDown } from "../test/support/browser.js";
 import { Network } from "../test/support/network.js";
 import { setup } from "../test/support/program.js";
+import { Sandbox } from "../test/support/sandbox.js";
 import { Shaper } from "../test/support/shaper.js";
 import { numbered, say } from "../test/support/talk.js";
-
-declare const loaded: typeof import("./phone-page.js");
 
 const PAYLOAD_BYTES = 1000;
 /** With the record's other fields, for the user "writer" and a send key of 22 characters. */
@@ -47,25 +45,22 @@ const spread = (samples: number[], digits = 0) => {
 setup();
 const network = await Network.start({ shards: 4, bridges: 4, peers: 0 });
 const shaper = await new Shaper(Number(values.megabits), rttMs).cover(network.urls);
-const browser = await launch(join(network.dir, "profile"));
+const phone = await Sandbox.open<typeof import("./phone-page.js")>("bench/phone-page.ts");
 try {
   await network.liftLimits();
   const total = await fill(network);
   const results = [];
   for (let round = 0; round < SCREENFULS; round++) {
-    const page = await pageWith(browser, "bench/phone-page.ts");
-    await page.exposeFunction("grant", (identity: string) => network.grant("phone", identity));
-    await slowDown(page, Number(values.slowdown));
-    const trip = { network: network.key, routes: shaper.routes, channels, database: `phone ${round}` };
-    await page.evaluate((to) => loaded.leave(to), trip);
-    await page.waitForTimeout(1000);
+    await phone.load(Number(values.slowdown));
+    const identity = await phone.call("open", network.key, shaper.routes, `phone ${round}`);
+    await phone.call("leave", await network.grant("phone", identity), channels);
+    await sleep(1000);
     const whole = round >= SCREENFULS - CATCH_UPS;
-    const result = await page.evaluate((all) => loaded.comeBack(all), whole);
+    const result = await phone.call("comeBack", whole);
     if (result.shown !== 50 * channels.length || (whole && result.inOrder !== total)) {
       throw new Error(`of ${total} messages: ${JSON.stringify(result)}`);
     }
     results.push(result);
-    await page.close();
   }
   const seconds = results.slice(-CATCH_UPS).map(({ catchUpMs }) => catchUpMs / 1000);
   const used = seconds.map((taken) => (100 * total * RECORD_BYTES) / taken / shaper.bytesPerSecond);
@@ -74,7 +69,7 @@ try {
   console.log(`catch-up of ${total} messages of 1 KB, s: ${spread(seconds, 2)}`);
   console.log(`share of the link, from reconnecting to the last write, %: ${spread(used, 1)}`);
 } finally {
-  await browser.close();
+  await phone.close();
   shaper.close();
   await network.stop();
 }

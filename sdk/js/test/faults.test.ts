@@ -94,7 +94,8 @@ test("a shard that is forced back resets the cursor to the last common message",
   const client = await network.client("witness");
   const heard = listen(client, "rewound");
   await heard.ready;
-  const survivor = (await say(client, "rewound", numbered("kept", 3))).at(-1)?.savedBy[0];
+  const kept = await say(client, "rewound", numbered("kept", 3));
+  const survivor = kept.at(-1)?.savedBy[0];
   const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
   await network.kill(survivor);
   await say(client, "rewound", numbered("lost", 2));
@@ -108,9 +109,15 @@ test("a shard that is forced back resets the cursor to the last common message",
   for (const name of others) network.launch(name);
   await forced;
   await say(client, "rewound", numbered("new", 3));
-  await expect.poll(() => heard.texts).toEqual([...numbered("kept", 3), ...numbered("lost", 2), ...numbered("new", 3)]);
+  const final = [...numbered("kept", 3), ...numbered("new", 3)];
+  expect(await network.texts("rewound")).toEqual(final);
+  // A message that the survivor held without knowing it to be committed is saved anew, under another ID.
+  const common = (await client.history("rewound")).messages.filter(({ id }, i) => id === kept[i]?.id).length;
+  await expect
+    .poll(() => heard.texts)
+    .toEqual([...numbered("kept", 3), ...numbered("lost", 2), ...final.slice(common)]);
   expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
-    { kind: "reset", cursor: { seq: 3, epoch: 0 } },
+    { kind: "reset", cursor: { seq: common, epoch: 0 } },
   ]);
 });
 

@@ -1,13 +1,11 @@
 import { mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { afterEach, beforeEach, expect, test } from "vitest";
+import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
-import { launch, pageWith } from "./support/browser.js";
+import { Sandbox } from "./support/sandbox.js";
 import * as contract from "./support/storage-contract.js";
-
-declare const loaded: typeof contract;
 
 let dir: string;
 beforeEach(async () => {
@@ -26,13 +24,10 @@ test("files keep the contract, and their log stays in proportion", async () => {
 });
 
 test("IndexedDB keeps the contract", async () => {
-  const browser = await launch(dir);
-  try {
-    const page = await pageWith(browser, "test/support/storage-contract.ts");
-    expect(await page.evaluate(() => loaded.exercise(() => loaded.IndexedDbStorage.open("contract")))).toBe(200);
-  } finally {
-    await browser.close();
-  }
+  const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+  onTestFinished(() => sandbox.close());
+  await sandbox.load(1);
+  expect(await sandbox.call("exerciseIndexedDb")).toBe(200);
 });
 
 test("a log that is cut anywhere opens with whole batches, and takes more", async () => {

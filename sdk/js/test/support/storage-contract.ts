@@ -1,7 +1,8 @@
+import { IndexedDbStorage } from "../../src/indexeddb.js";
 import { type Change, type Storage, sortable } from "../../src/storage.js";
 import { seeded } from "./talk.js";
 
-export { IndexedDbStorage } from "../../src/indexeddb.js";
+export const exerciseIndexedDb = () => exercise(() => IndexedDbStorage.open("contract"));
 
 /** Runs random writes, reads and reopenings against a plain Map, and returns how many reads agreed. */
 export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Promise<number> {
