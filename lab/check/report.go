@@ -106,6 +106,7 @@ type PeerCost struct {
 	CPUUSPerS     Spread `json:"cpu_us_per_s"`
 	WireBytesPerS Spread `json:"wire_bytes_per_s"`
 	ResidentMB    Spread `json:"resident_mb"`
+	PrivateMB     Spread `json:"private_mb"`
 	IdleCPUUSPerS Spread `json:"idle_cpu_us_per_s"`
 }
 

@@ -72,13 +72,14 @@ func (r *Report) summarizeFaults(records []*record.Record, figures record.Figure
 	}
 	slices.SortStableFunc(r.Faults, func(a, b FaultWindow) int { return cmp.Compare(a.At, b.At) })
 	for i := range r.Faults {
-		from, until := r.Faults[i].At-r.StepMS, r.Faults[i].At+faultWindowMS
-		if next := slices.IndexFunc(r.Faults, func(w FaultWindow) bool { return w.At > r.Faults[i].At }); next >= 0 {
-			until = min(until, r.Faults[next].At)
+		began := r.Faults[i].At
+		until := began + faultWindowMS
+		if next := slices.IndexFunc(r.Faults, func(w FaultWindow) bool { return w.At > began }); next >= 0 {
+			until = max(min(until, r.Faults[next].At-r.StepMS), began+1)
 		}
 		var window record.Histogram
 		for at, step := range figures.ByStep {
-			if at >= from && at < until {
+			if at >= began-r.StepMS && at < until {
 				window.Merge(step)
 			}
 		}
@@ -96,6 +97,7 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 		peers.CPUUSPerS.Merge(machine.Usage.CPUUSPerS)
 		peers.WireBytesPerS.Merge(machine.Usage.WireBytesPerS)
 		peers.ResidentBytes.Merge(machine.Usage.ResidentBytes)
+		peers.PrivateBytes.Merge(machine.Usage.PrivateBytes)
 		peers.IdleCPUUSPerS.Merge(machine.Usage.IdleCPUUSPerS)
 		for _, used := range machine.Bridges {
 			bridges.CPUUS += used.CPUUS
@@ -108,7 +110,7 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 	}
 	slices.SortStableFunc(r.Bridges, func(a, b BridgeCost) int { return cmp.Compare(b.Cores, a.Cores) })
 	r.Peer = PeerCost{spread(peers.CPUUSPerS, 1), spread(peers.WireBytesPerS, 1),
-		spread(peers.ResidentBytes, megabyte), spread(peers.IdleCPUUSPerS, 1)}
+		spread(peers.ResidentBytes, megabyte), spread(peers.PrivateBytes, megabyte), spread(peers.IdleCPUUSPerS, 1)}
 	copies := figures.Copies
 	r.Cost.CPUUSPerDelivery = ratio(peers.CPUUS+bridges.CPUUS, figures.InWindow)
 	r.Cost.WireBytesPerDelivery = ratio(peers.WireBytes+bridges.WireBytes, figures.InWindow)

@@ -8,10 +8,8 @@ import (
 	"io"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/shardline/shardline/lab/check"
-	"github.com/shardline/shardline/lab/record"
 )
 
 //go:embed page.html
@@ -20,7 +18,7 @@ var source string
 // Write renders the report.
 func Write(out io.Writer, report *check.Report) error {
 	page, err := template.New("page").Funcs(template.FuncMap{
-		"count": count, "figure": figure, "fault": describeFault,
+		"count": count, "figure": figure,
 		"seconds": func(ms int64) string { return figure(float64(ms) / 1000) },
 		"percent": func(share float64) string { return figure(100 * share) },
 		"largest": func(smallest int64) int64 { return smallest*10 - 1 },
@@ -69,15 +67,4 @@ func figure(value float64) string {
 		return count(int64(math.Round(value)))
 	}
 	return strconv.FormatFloat(value, 'g', 3, 64)
-}
-
-func describeFault(fault record.Fault) string {
-	var hit []string
-	for _, bridge := range fault.Bridges {
-		hit = append(hit, fmt.Sprint("bridge ", bridge))
-	}
-	if fault.Peers > 0 {
-		hit = append(hit, count(fault.Peers)+" peers")
-	}
-	return strings.TrimSpace(fault.Op + " " + strings.Join(hit, ", "))
 }

@@ -71,6 +71,7 @@ func (m *machine) awaitReady(ctx context.Context) error {
 // measureClock returns how far this machine's clock is behind bridge 0's, by the quickest of
 // several round trips. Machines can differ by more than a delivery takes.
 func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
+	defer adminClient.CloseIdleConnections()
 	quickest := time.Duration(math.MaxInt64)
 	for range clockSamples {
 		var theirs int64

@@ -141,8 +141,8 @@ func (c *child) usage() (used record.Usage) {
 		used.WireBytes = counts.WireBytes
 	}
 	if process, err := procfs.NewProc(c.process.Pid); err == nil {
-		stat, _ := process.Stat()
-		used.ResidentBytes = int64(stat.ResidentMemory())
+		status, _ := process.NewStatus()
+		used.ResidentBytes, used.PrivateBytes = int64(status.VmRSS), int64(status.RssAnon)
 	}
 	return used
 }

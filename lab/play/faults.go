@@ -33,13 +33,15 @@ func (m *machine) directFaults(ctx context.Context) error {
 	d := &director{machine: m, dead: map[int]bool{}, killed: map[int]bool{}}
 	joined := m.stopwatch.Now()
 	for _, event := range m.plan.faults {
+		// A machine that rejoins a run takes only the cuts from its past.
+		if m.rejoined && event.AtMS <= joined && faultKinds[event.Op] != "partition" {
+			continue
+		}
 		bridges, err := d.await(ctx, event)
 		if err != nil {
 			return err
 		}
-		// A machine that rejoins a run takes only the state of the network from its past.
-		missed := m.rejoined && event.AtMS <= joined && faultKinds[event.Op] != "partition"
-		if !missed && !m.isExternal(event.Op) {
+		if !m.isExternal(event.Op) {
 			if err := d.carryOut(event, bridges); err != nil {
 				return err
 			}
@@ -139,7 +141,7 @@ func (d *director) restoreQuorums(ctx context.Context) error {
 }
 
 func (m *machine) noteFault(fault record.Fault) {
-	m.say("%s: bridges %v, %d peers", fault.Op, fault.Bridges, fault.Peers)
+	m.say("%s", fault)
 	m.record.Faults = append(m.record.Faults, fault)
 }
 

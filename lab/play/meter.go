@@ -43,7 +43,7 @@ func (m *machine) meter(ctx context.Context) (peers record.PeerUsage, bridges []
 		idle = m.readAt(ctx, -meterLeadMS-m.Idle.Milliseconds())
 	}
 	first := m.readAt(ctx, -meterLeadMS)
-	for at := int64(progressInterval); at < m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += progressInterval {
+	for at := max(m.stopwatch.Now(), 0)/progressInterval*progressInterval + progressInterval; at < m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += progressInterval {
 		m.say("%d%% played", 100*at/m.plan.endMS)
 	}
 	last := m.readAt(ctx, m.plan.endMS)
@@ -55,6 +55,7 @@ func (m *machine) meter(ctx context.Context) (peers record.PeerUsage, bridges []
 		peers.CPUUSPerS.Add(perSecond(cpu, first, last)/count, count)
 		peers.WireBytesPerS.Add(perSecond(wire, first, last)/count, count)
 		peers.ResidentBytes.Add(after.ResidentBytes/count, count)
+		peers.PrivateBytes.Add(after.PrivateBytes/count, count)
 		if m.Idle > 0 {
 			peers.IdleCPUUSPerS.Add(perSecond(before.CPUUS-idle.peers[i].CPUUS, idle, first)/count, count)
 		}

@@ -84,8 +84,8 @@ func (o *observer) awaitOthers(ctx context.Context, stage string) error {
 	}
 	defer subscription.Close()
 	arrived := map[string]bool{}
-	for event := range subscription.Events(ctx) {
-		if event.Kind == shardline.EventMessage {
+	for event, err := range subscription.Events(ctx) {
+		if err == nil && event.Kind == shardline.EventMessage {
 			if arrived[string(event.Message.Payload)] = true; len(arrived) == o.machine.site.Machines() {
 				return nil
 			}

@@ -4,7 +4,11 @@
 // Every time is in milliseconds on the trace's clock, unless its name or type says otherwise.
 package record
 
-import "math"
+import (
+	"fmt"
+	"math"
+	"strings"
+)
 
 // PromiseMS is the longest that a delivery to a connected subscriber may take.
 const PromiseMS = 5_000
@@ -136,12 +140,24 @@ type Fault struct {
 	Peers   int    `json:"peers,omitempty"`
 }
 
+func (f Fault) String() string {
+	var hit []string
+	for _, bridge := range f.Bridges {
+		hit = append(hit, fmt.Sprint("bridge ", bridge))
+	}
+	if f.Peers > 0 {
+		hit = append(hit, fmt.Sprint(f.Peers, " peers"))
+	}
+	return strings.TrimSpace(f.Op + " " + strings.Join(hit, ", "))
+}
+
 // Usage is what a process used while the trace's clock ran.
 type Usage struct {
 	CPUUS int64
 	// WireBytes counts what it read from sockets.
-	WireBytes     int64
-	ResidentBytes int64
+	WireBytes int64
+	// PrivateBytes is the part of ResidentBytes that is not the program's file, which processes share.
+	ResidentBytes, PrivateBytes int64
 }
 
 // BridgeUsage sums all the lives of one bridge.
@@ -154,6 +170,6 @@ type BridgeUsage struct {
 // PeerUsage describes a machine's peer processes. The histograms hold one value for each peer: its
 // process's figure, divided by the peers in that process.
 type PeerUsage struct {
-	CPUUS, WireBytes                                       int64
-	CPUUSPerS, WireBytesPerS, ResidentBytes, IdleCPUUSPerS Histogram
+	CPUUS, WireBytes                                                     int64
+	CPUUSPerS, WireBytesPerS, ResidentBytes, PrivateBytes, IdleCPUUSPerS Histogram
 }
