@@ -1,9 +1,7 @@
 package bridge
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
 
@@ -27,25 +25,11 @@ func (b *Bridge) WebHandler() http.Handler {
 
 // greet reads a link's Hello, and serves it in the role that it names.
 func (b *Bridge) greet(l *link.Link) {
-	frame, err := l.ReadWithin(link.HandshakeTime)
-	hello, m := frame.GetHello(), b.netmap.Load()
-	problem, _ := errors.AsType[*wire.Problem](err)
-	switch {
-	case problem != nil:
-	case err != nil:
-		l.Close()
-		return
-	case hello == nil:
-		problem = wire.Problemf(wire.Code_CODE_INVALID, "a link must begin with Hello")
-	case hello.Version != wire.Version:
-		problem = wire.Problemf(wire.Code_CODE_INCOMPATIBLE, "%s speaks protocol version %d, not %d", b.name, wire.Version, hello.Version)
-	case !bytes.Equal(hello.Network, m.Network[:]):
-		problem = wire.Problemf(wire.Code_CODE_INCOMPATIBLE, "wrong network key: %s belongs to network %s", b.name, m.Network)
-	}
-	if problem != nil {
-		l.Refuse(problem)
+	hello := l.ReadHello(b.notary.Network)
+	if hello == nil {
 		return
 	}
+	m := b.netmap.Load()
 	isBridge := m.WithKey(l.Remote) != nil
 	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
 		b.host.Accept(l, hello)

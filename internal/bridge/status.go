@@ -117,6 +117,9 @@ func (b *Bridge) AdminHandler() http.Handler {
 			return
 		}
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
+		if _, known := b.networkTime(); !known {
+			fmt.Fprintln(w, "no shard with a quorum has answered yet")
+		}
 		for _, seat := range status.Shards {
 			if !seat.Cleared {
 				fmt.Fprintf(w, "shard %d: %s\n", seat.Shard, seat.Waiting)

@@ -163,17 +163,17 @@ func (p *Peer) Inspect(look func(core *peercore.Core, state uplink.State, links 
 }
 
 func (p *Peer) serveNeighbour(l *link.Link) {
-	address, err := netip.ParseAddrPort(l.RemoteAddr().String())
 	// A bridge's call back ends here, having seen the key.
-	frame, _ := l.ReadWithin(link.HandshakeTime)
-	if err != nil || frame.GetHello() == nil {
+	hello := l.ReadHello(p.config.Network)
+	address, err := netip.ParseAddrPort(l.RemoteAddr().String())
+	if hello == nil || err != nil {
 		l.Close()
 		return
 	}
 	now := p.hub.Lock()
 	id := p.hub.Add(l)
 	if p.core.Mesh.Accept(now, id, l.Remote, address.Addr().Unmap()) {
-		p.core.Receive(now, id, frame)
+		p.core.Receive(now, id, wire.Wrap(hello))
 	} else {
 		p.hub.Close(id, nil)
 	}

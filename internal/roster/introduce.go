@@ -10,7 +10,7 @@ import (
 
 const (
 	// meshMembers is the fewest local members that are worth a mesh.
-	meshMembers = 4
+	meshMembers = 2
 	// rootShare is how many members one root is for. It keeps trees about four deep.
 	rootShare = 160
 	// sampleSize bounds the relays that one introduction looks at.
