@@ -155,7 +155,8 @@ func (h *Host) startAfresh(damage error) error {
 	h.config.Logger.Error("set damaged data aside; refilling from the other bridges", "moved_to", aside, "error", damage)
 	h.metrics.damage.Inc()
 	select {
-	case <-h.failure:
+	case again := <-h.failure:
+		h.config.Logger.Debug("a seat met the damage too", "error", again)
 	default:
 	}
 	return h.openStore()

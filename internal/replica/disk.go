@@ -59,8 +59,8 @@ func (r *Replica) Written(progress *savepb.Progress) {
 	}
 	r.log.append(w.Entries)
 	// The write stays listed while these run, so that what they add keeps its place in line.
-	for i := 0; i < len(w.then); i++ {
-		w.then[i]()
+	for ; len(w.then) > 0; w.then = w.then[1:] {
+		w.then[0]()
 	}
 	r.writing[0], r.writing = nil, r.writing[1:]
 	r.checkFloor()

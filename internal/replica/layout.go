@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica/savepb"
 )
 
 // Layout is what the map says of one shard.
@@ -39,15 +40,18 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 // SetLayout follows a newer map, in which this bridge has kept its seat.
 func (r *Replica) SetLayout(layout Layout) {
 	keys := slices.Concat(layout.Keys[0][:], layout.Keys[1][:], layout.Keys[2][:])
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(slices.Clone(keys), layout.Epoch))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(keys, layout.Epoch))
 	before, fresh := r.layout, r.roll.boot == 0 || r.layout.Epoch != layout.Epoch
 	r.layout, r.assignment = layout, binary.BigEndian.Uint64(sum[:])
-	r.dormant = r.hard.Epoch > layout.Epoch || r.hard.Version > layout.Version && !bytes.Equal(r.hard.Keys, keys)
+	sameHolders := slices.EqualFunc(r.hard.Seats, layout.Keys[:], func(tenure *savepb.Tenure, key identity.Key) bool {
+		return bytes.Equal(tenure.Holder, key[:])
+	})
+	r.dormant = r.hard.Epoch > layout.Epoch || r.hard.Version > layout.Version && !sameHolders
 	if r.dormant {
 		r.node, r.roll = nil, rollCall{waiting: "a newer map: the data folder has seen one"}
 		return
 	}
-	r.noteHolders(keys)
+	r.noteHolders()
 	if fresh || r.node == nil && before.Keys != layout.Keys {
 		r.beginRollCall()
 		return
@@ -67,21 +71,42 @@ func (r *Replica) SetLayout(layout Layout) {
 
 // noteHolders records who has left which seat. Answers wait for this write, so whoever has taken
 // part in a seat is on record with both of the others.
-func (r *Replica) noteHolders(keys []byte) {
+func (r *Replica) noteHolders() {
 	if r.hard.Version >= r.layout.Version {
 		return
 	}
-	if len(r.hard.Displaced) != netmap.Seats {
-		r.hard.Displaced = make([]uint64, netmap.Seats)
-	}
-	for seat, key := range slices.Collect(slices.Chunk(r.hard.Keys, len(identity.Key{}))) {
-		if !bytes.Equal(key, r.layout.Keys[seat][:]) {
-			r.hard.Displaced[seat] = r.hard.Version
+	for seat, key := range r.layout.Keys {
+		if seat == len(r.hard.Seats) {
+			r.hard.Seats = append(r.hard.Seats, &savepb.Tenure{Holder: key[:]})
+		}
+		if tenure := r.hard.Seats[seat]; !bytes.Equal(tenure.Holder, key[:]) {
+			tenure.Holder, tenure.Displaced = key[:], r.hard.Version
 			if seat == r.config.Seat {
 				r.hard.ClearedAt, r.hard.Founding = 0, false
 			}
 		}
 	}
-	r.hard.Version, r.hard.Keys = r.layout.Version, keys
+	r.hard.Version = r.layout.Version
 	r.write(&Write{Hard: r.hard, Sync: true})
+}
+
+// noteActive marks a seat's holder as taking part in Raft, and reports whether that is news. A
+// holder that never does leaves its predecessor's disk as good as it was.
+func (r *Replica) noteActive(seat int) bool {
+	tenure := r.hard.Seats[seat]
+	if isActive(tenure) {
+		return false
+	}
+	tenure.Active, tenure.ActiveSince, tenure.Superseded = tenure.Holder, r.hard.Version, tenure.ActiveSince
+	return true
+}
+
+func isActive(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Active, tenure.Holder) }
+
+// lastRival returns a map version under which someone other than the holder took part in the seat.
+func lastRival(tenure *savepb.Tenure) uint64 {
+	if isActive(tenure) {
+		return tenure.Superseded
+	}
+	return tenure.ActiveSince
 }

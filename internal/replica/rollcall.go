@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/replica/savepb"
@@ -14,6 +15,8 @@ const (
 	// recallTicks is how long a seat stays below its floor with no leader before it asks again.
 	// A floor can come from an uncommitted tail that has since gone.
 	recallTicks = 30
+
+	waitingForAnswers = "an answer from both other seats"
 
 	// MaxBatchBytes is where a proposal is cut. With one more send it still fits a frame.
 	MaxBatchBytes    = 512 << 10
@@ -28,9 +31,11 @@ const (
 type rollCall struct {
 	boot    uint64
 	calling bool
-	echoes  [netmap.Seats]uint64
-	answers [netmap.Seats]*savepb.Answer
-	waiting string
+	// claiming is set for the second round, which a seat's new holder needs.
+	claiming bool
+	echoes   [netmap.Seats]uint64
+	answers  [netmap.Seats]*savepb.Answer
+	waiting  string
 
 	// version is the older of the maps under which the two answered.
 	version uint64
@@ -41,7 +46,7 @@ type rollCall struct {
 
 func (r *Replica) beginRollCall() {
 	r.drain()
-	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: "an answer from both other seats"}
+	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: waitingForAnswers}
 	r.reads.forget()
 	for seat := range r.peers {
 		r.peers[seat] = peer{nonce: r.nonce()}
@@ -74,14 +79,14 @@ func (r *Replica) tickRollCall() {
 func (r *Replica) call(seat int) {
 	if r.roll.calling && r.roll.answers[seat] == nil {
 		own := r.ownAnswer()
-		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: r.roll.echoes[seat]}
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: r.roll.echoes[seat], Claim: r.roll.claiming}
 		r.send(seat, 0, &savepb.Envelope{Kind: &savepb.Envelope_Call{Call: call}})
 	}
 }
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (r *Replica) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: r.hard.Version, Displaced: slices.Clone(r.hard.Displaced)}
+	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats}
 	if r.hard.Epoch != r.layout.Epoch {
 		answer.Outdated = r.tail.Index > 0
 		return answer
@@ -106,6 +111,9 @@ func (r *Replica) answerCall(from int, boot uint64, call *savepb.Call) {
 		}
 		r.Disconnected(from)
 	}
+	if call.Claim && r.noteActive(from) {
+		r.write(&Write{Hard: r.hard, Sync: true})
+	}
 	r.drain()
 	answer, assignment := r.ownAnswer(), r.assignment
 	r.thenInThisBoot(func() {
@@ -129,7 +137,7 @@ func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 
 func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	p := &r.peers[from]
-	if !r.roll.calling || p.boot != 0 && p.boot != boot || len(answer.Displaced) != netmap.Seats {
+	if !r.roll.calling || p.boot != 0 && p.boot != boot || len(answer.Seats) != netmap.Seats {
 		return
 	}
 	p.boot, r.roll.answers[from] = boot, answer
@@ -138,9 +146,15 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	}
 	r.roll.answers[r.config.Seat] = r.ownAnswer()
 	tally := r.tally()
-	if obstacle := r.obstacle(tally); obstacle != "" {
-		r.roll.waiting, r.roll.answers = obstacle, [netmap.Seats]*savepb.Answer{}
+	if obstacle := r.obstacle(tally); obstacle != "" || !tally.onRecord {
+		r.roll.claiming, r.roll.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
+		r.roll.waiting = cmp.Or(obstacle, waitingForAnswers)
 		return
+	}
+	for seat, established := range tally.established {
+		if established {
+			r.noteActive(seat)
+		}
 	}
 	r.roll.calling, r.roll.version, r.roll.floor = false, tally.version, tally.floor
 	r.roll.waiting = "its log to catch up with the other seats'"

@@ -13,32 +13,40 @@ type tally struct {
 	floor   Position
 	version uint64
 	// blank is set if no seat has a log of this epoch.
-	blank     bool
-	founding  bool
-	outdated  bool
-	displaced [netmap.Seats]uint64
-	// newcomers have not been cleared since their seat last had another holder, or their disk was lost.
-	newcomers int
+	blank    bool
+	founding bool
+	outdated bool
+	// displaced is the last map that gave this seat to another.
+	displaced uint64
+	// onRecord is set if both others have this seat's holder down as active.
+	onRecord bool
+	// A newcomer has not been cleared since another took part in its seat, or its disk was lost.
+	// The rest are established.
+	established [netmap.Seats]bool
+	newcomers   int
 }
 
 func (r *Replica) tally() tally {
-	t := tally{version: math.MaxUint64, blank: true}
+	t := tally{version: math.MaxUint64, blank: true, onRecord: true}
+	var rivals [netmap.Seats]uint64
 	for seat, answer := range r.roll.answers {
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
 		t.blank = t.blank && answer.LastIndex == 0
-		for i, version := range answer.Displaced {
-			t.displaced[i] = max(t.displaced[i], version)
+		t.displaced = max(t.displaced, answer.Seats[r.config.Seat].Displaced)
+		for i, tenure := range answer.Seats {
+			rivals[i] = max(rivals[i], lastRival(tenure))
 		}
 		if seat == r.config.Seat {
 			continue
 		}
+		t.onRecord = t.onRecord && isActive(answer.Seats[r.config.Seat])
 		t.version, t.outdated = min(t.version, answer.Version), t.outdated || answer.Outdated
 		if last := (Position{answer.LastTerm, answer.LastIndex}); last.compare(t.floor) > 0 {
 			t.floor = last
 		}
 	}
 	for seat, answer := range r.roll.answers {
-		if answer.ClearedAt <= t.displaced[seat] {
+		if t.established[seat] = answer.ClearedAt > rivals[seat]; !t.established[seat] {
 			t.newcomers++
 		}
 	}
@@ -49,14 +57,14 @@ func (r *Replica) tally() tally {
 func (r *Replica) obstacle(t tally) string {
 	unfounded := t.blank && r.layout.Epoch > 0
 	switch {
-	case t.version <= t.displaced[r.config.Seat]:
+	case t.version <= t.displaced:
 		return "the other seats to get the current map"
 	case unfounded && r.layout.Survivor != r.config.Seat:
 		return "the survivor to begin the epoch"
 	case unfounded && r.tail.Index == 0 && t.outdated:
 		return "another survivor: this one holds nothing, and another seat does"
 	case !t.blank && !t.founding && t.newcomers > 1:
-		return "an operator: two seats are new or have lost their data, so saved messages may be missing"
+		return "an operator: two seats are new or empty, so give one back to its last holder, or force the shard"
 	}
 	return ""
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
-	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Displaced[to]
+	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
 	e.BacklogMs = uint32(r.ownBacklog().Milliseconds())
@@ -46,7 +46,14 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 
 // Receive takes an envelope from the holder of a seat.
 func (r *Replica) Receive(from int, e *savepb.Envelope) {
-	if r.dormant || e.Assignment != r.assignment || e.ToBoot != r.roll.boot && e.GetCall() == nil {
+	if r.dormant || e.Assignment != r.assignment {
+		return
+	}
+	if e.GetRaft() != nil && r.node != nil && r.peers[from].boot == 0 {
+		// The sender may have slept through another's tenure of its seat. A bare envelope tells it.
+		r.send(from, e.Boot, &savepb.Envelope{})
+	}
+	if e.ToBoot != r.roll.boot && e.GetCall() == nil {
 		return
 	}
 	if r.roll.version != 0 && r.roll.version <= e.Displaced {
@@ -64,11 +71,6 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 		}
 	case *savepb.Envelope_Answer:
 		r.takeAnswer(from, e.Boot, kind.Answer)
-	case *savepb.Envelope_Raft:
-		if r.node != nil && r.peers[from].boot == 0 {
-			// The bare envelope tells it that it has been displaced.
-			r.send(from, e.Boot, &savepb.Envelope{})
-		}
 	}
 	if e.Boot != r.peers[from].boot {
 		return

@@ -267,15 +267,13 @@ type Hard struct {
 	// The entry before the log's first.
 	BaseIndex uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	BaseTerm  uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	// The newest map seen, and its three seats' keys end to end.
-	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Keys    []byte `protobuf:"bytes,7,opt,name=keys,proto3" json:"keys,omitempty"`
-	// For each seat, the last map version in which it was seen with another holder.
-	Displaced []uint64 `protobuf:"varint,8,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
+	// The newest map seen, and what is known of each of the three seats.
+	Version uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Seats   []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The map version of the roll call that last cleared this seat.
-	ClearedAt uint64 `protobuf:"varint,9,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
+	ClearedAt uint64 `protobuf:"varint,8,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
 	// This seat began the epoch, and has not yet seen another cleared.
-	Founding      bool `protobuf:"varint,10,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding      bool `protobuf:"varint,9,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,16 +350,9 @@ func (x *Hard) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Hard) GetKeys() []byte {
+func (x *Hard) GetSeats() []*Tenure {
 	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *Hard) GetDisplaced() []uint64 {
-	if x != nil {
-		return x.Displaced
+		return x.Seats
 	}
 	return nil
 }
@@ -378,6 +369,86 @@ func (x *Hard) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+// Who holds a seat, and who has. The numbers are map versions.
+type Tenure struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder []byte                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The last map that was seen to name another holder.
+	Displaced uint64 `protobuf:"varint,2,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The last holder that may have taken part in Raft, and since when.
+	Active      []byte `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
+	ActiveSince uint64 `protobuf:"varint,4,opt,name=active_since,json=activeSince,proto3" json:"active_since,omitempty"`
+	// The active_since of the one before that.
+	Superseded    uint64 `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_replica_savepb_save_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_savepb_save_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tenure) GetHolder() []byte {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *Tenure) GetDisplaced() uint64 {
+	if x != nil {
+		return x.Displaced
+	}
+	return 0
+}
+
+func (x *Tenure) GetActive() []byte {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *Tenure) GetActiveSince() uint64 {
+	if x != nil {
+		return x.ActiveSince
+	}
+	return 0
+}
+
+func (x *Tenure) GetSuperseded() uint64 {
+	if x != nil {
+		return x.Superseded
+	}
+	return 0
 }
 
 type Packet struct {
@@ -397,7 +468,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_replica_savepb_save_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +480,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_replica_savepb_save_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +493,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{3}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -527,7 +598,7 @@ type Envelope struct {
 	Assignment uint64 `protobuf:"fixed64,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	Boot       uint64 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	ToBoot     uint64 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
-	// Hard.displaced for the receiver's seat.
+	// Tenure.displaced for the receiver's seat.
 	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	Wall      uint64 `protobuf:"fixed64,5,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Group time, from the leader.
@@ -550,7 +621,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_replica_savepb_save_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_replica_savepb_save_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{4}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -737,17 +808,19 @@ func (*Envelope_Answer) isEnvelope_Kind() {}
 func (*Envelope_WantTimeMs) isEnvelope_Kind() {}
 
 type Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Echo          uint64                 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastTerm  uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Echo      uint64                 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	// Nothing stands in the caller's way, and it asks to be recorded as active.
+	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_replica_savepb_save_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +832,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_replica_savepb_save_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +845,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -796,16 +869,23 @@ func (x *Call) GetEcho() uint64 {
 	return 0
 }
 
+func (x *Call) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what belongs to the current epoch counts in these.
-	Term      uint64   `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64   `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64   `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	ClearedAt uint64   `protobuf:"varint,4,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
-	Founding  bool     `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
-	Version   uint64   `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Displaced []uint64 `protobuf:"varint,7,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
+	Term      uint64    `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64    `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64    `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	ClearedAt uint64    `protobuf:"varint,4,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
+	Founding  bool      `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Version   uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Seats     []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It still holds a log of an earlier epoch.
 	Outdated      bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -814,7 +894,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +906,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +919,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -884,9 +964,9 @@ func (x *Answer) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Answer) GetDisplaced() []uint64 {
+func (x *Answer) GetSeats() []*Tenure {
 	if x != nil {
-		return x.Displaced
+		return x.Seats
 	}
 	return nil
 }
@@ -910,7 +990,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1002,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1015,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mark) GetChannel() string {
@@ -968,7 +1048,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1060,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1073,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1014,7 +1094,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1106,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1119,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1069,7 +1149,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x16\n" +
-	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\"\x87\x02\n" +
+	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\"\x86\x02\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1077,13 +1157,19 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"base_index\x18\x04 \x01(\x04R\tbaseIndex\x12\x1b\n" +
 	"\tbase_term\x18\x05 \x01(\x04R\bbaseTerm\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04keys\x18\a \x01(\fR\x04keys\x12\x1c\n" +
-	"\tdisplaced\x18\b \x03(\x04R\tdisplaced\x12\x1d\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
+	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1d\n" +
 	"\n" +
-	"cleared_at\x18\t \x01(\x04R\tclearedAt\x12\x1a\n" +
-	"\bfounding\x18\n" +
-	" \x01(\bR\bfounding\"\x8d\x02\n" +
+	"cleared_at\x18\b \x01(\x04R\tclearedAt\x12\x1a\n" +
+	"\bfounding\x18\t \x01(\bR\bfounding\"\x99\x01\n" +
+	"\x06Tenure\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
+	"\tdisplaced\x18\x02 \x01(\x04R\tdisplaced\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\fR\x06active\x12!\n" +
+	"\factive_since\x18\x04 \x01(\x04R\vactiveSince\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x05 \x01(\x04R\n" +
+	"superseded\"\x8d\x02\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -1113,12 +1199,13 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x06answer\x18\x0e \x01(\v2\x19.shardline.save.v1.AnswerH\x00R\x06answer\x12\"\n" +
 	"\fwant_time_ms\x18\x0f \x01(\x03H\x00R\n" +
 	"wantTimeMsB\x06\n" +
-	"\x04kind\"V\n" +
+	"\x04kind\"l\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\x06R\x04echo\"\xe7\x01\n" +
+	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xfa\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1127,8 +1214,8 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"cleared_at\x18\x04 \x01(\x04R\tclearedAt\x12\x1a\n" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1c\n" +
-	"\tdisplaced\x18\a \x03(\x04R\tdisplaced\x12\x1a\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
+	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\"H\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
@@ -1161,38 +1248,41 @@ func file_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),     // 0: shardline.save.v1.Fitness
 	(Space)(0),       // 1: shardline.save.v1.Space
 	(*Batch)(nil),    // 2: shardline.save.v1.Batch
 	(*Progress)(nil), // 3: shardline.save.v1.Progress
 	(*Hard)(nil),     // 4: shardline.save.v1.Hard
-	(*Packet)(nil),   // 5: shardline.save.v1.Packet
-	(*Envelope)(nil), // 6: shardline.save.v1.Envelope
-	(*Call)(nil),     // 7: shardline.save.v1.Call
-	(*Answer)(nil),   // 8: shardline.save.v1.Answer
-	(*Mark)(nil),     // 9: shardline.save.v1.Mark
-	(*Marks)(nil),    // 10: shardline.save.v1.Marks
-	(*Manifest)(nil), // 11: shardline.save.v1.Manifest
+	(*Tenure)(nil),   // 5: shardline.save.v1.Tenure
+	(*Packet)(nil),   // 6: shardline.save.v1.Packet
+	(*Envelope)(nil), // 7: shardline.save.v1.Envelope
+	(*Call)(nil),     // 8: shardline.save.v1.Call
+	(*Answer)(nil),   // 9: shardline.save.v1.Answer
+	(*Mark)(nil),     // 10: shardline.save.v1.Mark
+	(*Marks)(nil),    // 11: shardline.save.v1.Marks
+	(*Manifest)(nil), // 12: shardline.save.v1.Manifest
 }
 var file_replica_savepb_save_proto_depIdxs = []int32{
-	6,  // 0: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	6,  // 1: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	10, // 2: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	3,  // 3: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	0,  // 4: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 5: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	7,  // 6: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	8,  // 7: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	9,  // 8: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 9: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	9,  // 10: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
+	7,  // 1: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	7,  // 2: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	11, // 3: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	3,  // 4: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	0,  // 5: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 6: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	8,  // 7: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	9,  // 8: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	5,  // 9: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	10, // 10: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 11: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	10, // 12: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_replica_savepb_save_proto_init() }
@@ -1200,14 +1290,14 @@ func file_replica_savepb_save_proto_init() {
 	if File_replica_savepb_save_proto != nil {
 		return
 	}
-	file_replica_savepb_save_proto_msgTypes[3].OneofWrappers = []any{
+	file_replica_savepb_save_proto_msgTypes[4].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
 		(*Packet_Run)(nil),
 		(*Packet_End)(nil),
 	}
-	file_replica_savepb_save_proto_msgTypes[4].OneofWrappers = []any{
+	file_replica_savepb_save_proto_msgTypes[5].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -1220,7 +1310,7 @@ func file_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_savepb_save_proto_rawDesc), len(file_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
