@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,24 +158,11 @@ func TestARelayServesOnlyAgainstATicket(t *testing.T) {
 	}
 }
 
-type countingListener struct {
-	net.Listener
-	accepted *atomic.Int64
-}
-
-func (l countingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		l.accepted.Add(1)
-	}
-	return conn, err
-}
-
 func TestNoNodeDialsOutsideTheMapsRanges(t *testing.T) {
 	const size = 12
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	c.Operate("network", "set", "--dial-range", "127.0.0.1/32")
-	accepted := map[string]*atomic.Int64{"127.0.0.1": {}, "127.0.0.2": {}}
+	cables := make([]cable, 2*size)
 	var members []*member
 	var dials []*dialRecord
 	for i := range 2 * size {
@@ -188,7 +174,8 @@ func TestNoNodeDialsOutsideTheMapsRanges(t *testing.T) {
 		}
 		dials = append(dials, &dialRecord{Dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}})
 		options := c.Options(fmt.Sprint("user-", i))
-		options.Listener, options.Dial = countingListener{listener, accepted[host]}, dials[i].dial
+		cables[i].Listener = listener
+		options.Listener, options.Dial = &cables[i], dials[i].dial
 		members = append(members, join(t, c, options, "talk"))
 	}
 	crier := &speaker{Peer: members[0].Peer, channel: "talk"}
@@ -199,8 +186,10 @@ func TestNoNodeDialsOutsideTheMapsRanges(t *testing.T) {
 		return nil
 	})
 	crier.awaitHeard(t, members)
-	if inside, outside := accepted["127.0.0.1"].Load(), accepted["127.0.0.2"].Load(); inside == 0 || outside > 0 {
-		t.Errorf("nodes made %d connections inside the range, and %d outside", inside, outside)
+	for i := range cables {
+		if accepted, inside := cables[i].accepted.Load(), i >= size; inside != (accepted > 0) {
+			t.Errorf("%s took %d connections", cables[i].Addr(), accepted)
+		}
 	}
 	for _, record := range dials {
 		for _, address := range record.addresses() {

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/url"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,16 +16,25 @@ func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
 	ledger, clubs := cluster.NewLedger(t), c.Channels("club")
 	// Everyone is in the square. Each club has two or three members in every shard.
 	joined := map[*cluster.Node][]string{}
-	var readers []*cluster.Reader
 	for i, peer := range c.Peers {
 		joined[peer] = []string{"square", clubs[i/4%4]}
-		readers = append(readers, ledger.Subscribe(peer, joined[peer]...))
+		ledger.Subscribe(peer, joined[peer]...)
 	}
+	// The square talks alone at first, so that the counters are its own.
 	stop := ledger.Load(c.Peers[:4], []string{"square"}, 5*pace)
-	stopClubs := ledger.Load(c.Peers[4:8], clubs, 20*pace)
-	ledger.AwaitPosts(400)
+	ledger.AwaitPosts(160)
 	stop()
-	stopClubs()
+	ledger.Check(c.Peers[0])
+	fromPeers, deliveries := 0, len(ledger.Posts())*len(c.Peers)
+	for _, peer := range c.Peers {
+		fromPeers += int(statusOf(t, peer).Counters.FromPeers)
+	}
+	if t.Logf("%d of the square's %d deliveries came from peers", fromPeers, deliveries); fromPeers*2 <= deliveries {
+		t.Error("most deliveries in a large channel must come from peers")
+	}
+	stop = ledger.Load(c.Peers[4:8], append(clubs, "square"), 5*pace)
+	ledger.AwaitPosts(300)
+	stop()
 	t.Log("slowest delivery:", ledger.Check(c.Peers[:4]...))
 
 	shardOf := map[shardline.Identity]int{}
@@ -36,13 +44,8 @@ func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
 			t.Errorf("%s is in shard %d, and nodes.json says %v", peer.Name, status.Shard, peer.Shards)
 		}
 	}
-	var fromPeers, inSquare, links uint64
-	for i, peer := range c.Peers {
+	for _, peer := range c.Peers {
 		status := statusOf(t, peer)
-		// Every club delivery is counted against the square, so that the share is a lower bound.
-		inClub := uint64(len(slices.DeleteFunc(slices.Clone(readers[i].Deliveries()), func(d cluster.Delivery) bool { return d.Channel == "square" })))
-		fromPeers += max(status.Counters.FromPeers, inClub) - inClub
-		inSquare += uint64(len(readers[i].Deliveries())) - inClub
 		if status.Counters.Unjoined > 0 || len(status.Channels) != len(joined[peer]) {
 			t.Errorf("%s carries %v, and got %d payloads of channels that it had not joined", peer.Name, status.Channels, status.Counters.Unjoined)
 		}
@@ -50,12 +53,7 @@ func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
 			if shard, known := shardOf[neighbour.Identity]; !known || shard != status.Shard {
 				t.Errorf("%s in shard %d has a link to %s in shard %d", peer.Name, status.Shard, neighbour.Identity, shard)
 			}
-			links++
 		}
-	}
-	t.Logf("at least %d of the square's %d deliveries came from peers, over %d links", fromPeers, inSquare, links/2)
-	if fromPeers*2 <= inSquare {
-		t.Error("most deliveries in a large channel must come from peers")
 	}
 }
 

@@ -34,6 +34,39 @@ func (d *dialRecord) addresses() []string {
 	return slices.Clone(d.dialled)
 }
 
+// cable is an in-process peer's way to the network. Once it is pulled, nothing more leaves the peer
+// and no connection closes, as when a machine vanishes.
+type cable struct {
+	net.Listener
+	pulled   atomic.Bool
+	accepted atomic.Int64
+}
+
+type cabledConn struct {
+	net.Conn
+	cable *cable
+}
+
+func (c *cable) Accept() (net.Conn, error) {
+	conn, err := c.Listener.Accept()
+	if err == nil {
+		c.accepted.Add(1)
+	}
+	return cabledConn{conn, c}, err
+}
+
+func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return cabledConn{conn, c}, err
+}
+
+func (c cabledConn) Write(p []byte) (int, error) {
+	if c.cable.pulled.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
 // member is a peer in the test's process that checks each message of one channel as it comes.
 type member struct {
 	*shardline.Peer
@@ -113,15 +146,38 @@ func totalsOf(members []*member) (sum totals) {
 	return sum
 }
 
+// killRelays ends a third of the relays. Half of those crash, and half vanish, so that their
+// children lose messages without a sign.
+func killRelays(members []*member, cables []cable) (survivors []*member) {
+	relays := 0
+	for i, m := range members {
+		relay := m.Status().Channels[0].Children > 0
+		if relay {
+			relays++
+		}
+		switch {
+		case relay && relays%6 == 0:
+			_ = m.Close()
+		case relay && relays%6 == 3:
+			cables[i].pulled.Store(true)
+		default:
+			survivors = append(survivors, m)
+		}
+	}
+	return survivors
+}
+
 func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 	const size, posts, maxChildren, maxLinks = 300, 30, 16, 64
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	crier := &speaker{Peer: c.Open(c.Options("crier")), channel: "square"}
 	var members []*member
+	cables := make([]cable, size)
 	for i := range size {
 		options := c.Options(fmt.Sprint("user-", i))
 		if i%5 < 2 {
-			options.Listener = cluster.Listen()
+			cables[i].Listener = cluster.Listen()
+			options.Listener, options.Dial = &cables[i], cables[i].dial
 		}
 		members = append(members, join(t, c, options, crier.channel))
 	}
@@ -140,30 +196,14 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 		t.Error("want at most 1.1 copies, 80% from peers, a depth of 3, few roots and a bounded fan-out")
 	}
 
-	// A third of the relays die, and the next posts leave before their children have found new parents.
-	var survivors, dying []*member
-	relays := 0
-	for _, m := range members {
-		if m.Status().Channels[0].Children > 0 {
-			if relays++; relays%3 == 0 {
-				dying = append(dying, m)
-				continue
-			}
-		}
-		survivors = append(survivors, m)
-	}
+	survivors := killRelays(members, cables)
 	before = totalsOf(survivors)
-	var deaths sync.WaitGroup
-	for _, m := range dying {
-		deaths.Go(func() { _ = m.Close() })
-	}
 	crier.post(t, posts)
-	deaths.Wait()
 	crier.awaitHeard(t, survivors)
 	healed := totalsOf(survivors)
 	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
-	t.Logf("after %d relays died: %.0f%% from peers, %+v", len(dying), 100*share, healed)
-	if len(dying) < 3 || share < 0.8 || healed.roots > size/10 {
+	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
+	if size-len(survivors) < 4 || share < 0.8 || healed.roots > size/10 {
 		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
 }

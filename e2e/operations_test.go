@@ -103,7 +103,7 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 	backup, key := filepath.Join(t.TempDir(), "backup"), filepath.Join(c.Dir, "config", survivor.Name+".pem")
 	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "issuer.pem"), backup), "not signed with this bridge's key")
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", key, backup)
-	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", key, backup), "exists")
+	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", key, backup), "is not empty")
 	for i := range 5 {
 		cluster.Must(writer.Client.Send(patient(t), "talk", fmt.Sprint("lost-", i), nil))
 	}

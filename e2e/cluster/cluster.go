@@ -189,7 +189,11 @@ func (c *Cluster) AddBridge(name string) *Node {
 		Argv: []string{Binary(c.t), "bridge", "--dir", dir, "--key", config + ".pem", "--map", config + ".map", "--listen", address, "--admin", admin},
 	})
 	c.CopyMapTo(node)
-	node.Start()
+	node.Launch()
+	Eventually(c.t, func() error {
+		_, err := node.Get("/livez")
+		return err
+	})
 	return node
 }
 

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/localnet"
 )
@@ -77,7 +77,7 @@ func (n *Node) Start() {
 	n.AwaitReady()
 }
 
-// AwaitReady waits until a bridge is cleared in all its shards, or a peer can read.
+// AwaitReady waits until a bridge is cleared in all its shards, or a peer has a bridge.
 func (n *Node) AwaitReady() {
 	n.t.Helper()
 	Eventually(n.t, func() error {
@@ -86,7 +86,15 @@ func (n *Node) AwaitReady() {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), Patience)
 		defer cancel()
-		return n.Probe(ctx, []string{"probe"})
+		if n.Role == localnet.RoleBridge {
+			_, err := n.Get("/readyz")
+			return err
+		}
+		status, err := n.Client.Status(ctx)
+		if err == nil && status.State == shardline.StateConnecting {
+			return fmt.Errorf("%s has no bridge", n.Name)
+		}
+		return err
 	})
 }
 
@@ -99,7 +107,7 @@ func (n *Node) Get(path string) (string, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
-		err = errors.New(response.Status)
+		err = fmt.Errorf("%s %s: %s %s", n.Name, path, response.Status, body)
 	}
 	return string(body), err
 }

@@ -14,7 +14,7 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup --key FILE DESTINATION",
 		Short: "Have a running bridge write a backup",
-		Long: "Have the bridge on this host write a consistent copy of its folder to DESTINATION, which must not exist.\n" +
+		Long: "Have the bridge on this host write a consistent copy of its folder to DESTINATION, which must be new or empty.\n" +
 			"To restore it, make it the bridge's folder and run `shardline network force`.",
 		Args: arguments(1, 1),
 	}

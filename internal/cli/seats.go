@@ -118,7 +118,11 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		return network.Impose(cmd.Context(), edit, say)
+		if err := network.Impose(cmd.Context(), edit, say); err != nil {
+			return err
+		}
+		say("each forced shard goes on once all three of its bridges run with this map")
+		return nil
 	})
 }
 

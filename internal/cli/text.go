@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,9 +13,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/term"
-
-	"github.com/shardline/shardline/internal/httpapi"
 )
 
 // steers reports whether a character could drive a terminal, start a line or reorder one.
@@ -24,24 +22,29 @@ func steers(r rune) bool {
 	if r < utf8.RuneSelf {
 		return r < ' ' || r == '\x7f'
 	}
-	return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+	return unicode.IsControl(r) || r == '\u2028' || r == '\u2029' || unicode.Is(unicode.Bidi_Control, r)
 }
 
 // printable spells such characters out, as Go does.
-func printable(text string) string {
-	text = strings.ToValidUTF8(text, "\ufffd")
-	if !strings.ContainsFunc(text, steers) {
-		return text
-	}
-	var safe strings.Builder
-	for _, r := range text {
-		if steers(r) {
-			safe.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+func printable(text string) string { return string(appendPrintable(nil, text)) }
+
+func appendPrintable(dst []byte, text string) []byte {
+	for text != "" {
+		plain := 0
+		for plain < len(text) && text[plain]-' ' <= '~'-' ' {
+			plain++
+		}
+		if dst, text = append(dst, text[:plain]...), text[plain:]; text == "" {
+			break
+		}
+		r, size := utf8.DecodeRuneInString(text)
+		if text = text[size:]; steers(r) {
+			dst = append(dst, strings.Trim(strconv.QuoteRuneToASCII(r), "'")...)
 		} else {
-			safe.WriteRune(r)
+			dst = utf8.AppendRune(dst, r)
 		}
 	}
-	return safe.String()
+	return dst
 }
 
 func printableLines(text string) string {
@@ -83,17 +86,31 @@ func (p printer) message(line []byte) error {
 		_, _ = p.Write(line)
 		return p.WriteByte('\n')
 	}
-	var m httpapi.Message
-	if err := json.Unmarshal(line, &m); err != nil {
-		return err
+	// encoding/json would take ten times as long as fetching the message did.
+	var saved time.Time
+	var channel, seq, user, text string
+	gjson.ParseBytes(line).ForEach(func(name, value gjson.Result) bool {
+		switch name.Str {
+		case "time":
+			saved = value.Time()
+		case "channel":
+			channel = value.Str
+		case "seq":
+			seq = value.Raw
+		case "user":
+			user = value.Str
+		case "text":
+			text = value.Str
+		case "base64":
+			text = "[base64] " + value.Str
+		}
+		return true
+	})
+	out := saved.Local().AppendFormat(p.AvailableBuffer(), time.DateTime)
+	for _, part := range [...]string{" ", channel, " #", seq, " <", user, "> ", text} {
+		out = appendPrintable(out, part)
 	}
-	var text string
-	if m.Text != nil {
-		text = printable(*m.Text)
-	} else {
-		text = "[base64] " + base64.StdEncoding.EncodeToString(m.Base64)
-	}
-	_, err := fmt.Fprintf(p, "%s %s #%d <%s> %s\n", m.Time.Local().Format(time.DateTime), printable(m.Channel), m.Seq, printable(m.User), text)
+	_, err := p.Write(append(out, '\n'))
 	return err
 }
 

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"time"
-	"unicode/utf8"
 
 	"github.com/shardline/shardline"
 )
@@ -35,16 +34,6 @@ func (m Message) Payload() []byte {
 		return []byte(*m.Text)
 	}
 	return m.Base64
-}
-
-func messageOf(m shardline.Message) Message {
-	message := Message{ID: m.ID, Channel: m.Channel, Seq: m.Seq, Time: m.Time, Sender: m.Sender, User: m.User, Key: m.Key}
-	if utf8.Valid(m.Payload) {
-		message.Text = new(string(m.Payload))
-	} else {
-		message.Base64 = m.Payload
-	}
-	return message
 }
 
 // End is the last line of a history that is whole.

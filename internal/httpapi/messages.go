@@ -81,7 +81,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			_ = http.NewResponseController(w).Flush()
 			panic(http.ErrAbortHandler)
 		}
-		if encodeLine(batch, messageOf(message)); batch.Len() >= batchBytes {
+		if batch.Write(appendMessage(batch.AvailableBuffer(), message)); batch.Len() >= batchBytes {
 			// A failed write cancels the request's context, which ends the loop.
 			_, _ = batch.WriteTo(w)
 			begun = true

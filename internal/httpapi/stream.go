@@ -67,7 +67,7 @@ func (s *stream) event(event shardline.Event, more bool) {
 	switch channel := event.Channel; event.Kind {
 	case shardline.EventMessage:
 		s.mark.set(channel, event.Message.Cursor())
-		s.write(EventMessage, true, messageOf(event.Message))
+		s.pending().Write(append(appendMessage(s.head(EventMessage, true), event.Message), '\n'))
 	case shardline.EventReset:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventReset, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
@@ -88,14 +88,19 @@ func (s *stream) event(event shardline.Event, more bool) {
 	}
 }
 
-func (s *stream) write(kind string, moved bool, data any) {
-	batch := s.pending()
-	head := append(append(batch.AvailableBuffer(), "event: "...), kind...)
+// head returns an event up to its data, in the batch's spare room.
+func (s *stream) head(kind string, moved bool) []byte {
+	head := append(append(s.pending().AvailableBuffer(), "event: "...), kind...)
 	if moved {
 		head = s.mark.appendText(append(head, "\nid: "...))
 	}
-	batch.Write(append(head, "\ndata: "...))
-	encodeLine(batch, data)
+	return append(head, "\ndata: "...)
+}
+
+func (s *stream) write(kind string, moved bool, notice Notice) {
+	batch := s.pending()
+	batch.Write(s.head(kind, moved))
+	encodeLine(batch, notice)
 	batch.WriteByte('\n')
 }
 

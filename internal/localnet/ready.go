@@ -58,7 +58,7 @@ func (n Node) await(ctx context.Context, channels []string) error {
 	limited, cancel := context.WithTimeout(ctx, readyTime)
 	defer cancel()
 	for {
-		err := n.Probe(limited, channels)
+		err := n.probe(limited, channels)
 		switch {
 		case err == nil:
 			return nil
@@ -71,8 +71,8 @@ func (n Node) await(ctx context.Context, channels []string) error {
 	}
 }
 
-// Probe returns nil if a bridge is cleared in all its shards, or a peer can read the channels' heads.
-func (n Node) Probe(ctx context.Context, channels []string) error {
+// probe returns nil if a bridge is cleared in all its shards, or a peer can read the channels' heads.
+func (n Node) probe(ctx context.Context, channels []string) error {
 	if n.Role == RolePeer {
 		_, err := n.Client().Heads(ctx, channels...)
 		return err
