@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// Command returns the command that runs one simulation and prints its report.
+func Command() *cobra.Command {
+	var config Config
+	var timeline bool
+	var names []string
+	for _, scenario := range Scenarios {
+		names = append(names, scenario.Name)
+	}
+	command := &cobra.Command{
+		Use:     "simulate",
+		Short:   "Run the delivery cores in a simulated network, and check the promises",
+		Long:    "Run the delivery cores in a simulated network, and check the promises.\n\nScenarios:\n  " + strings.Join(names, "\n  "),
+		Example: "  shardline-lab simulate --scenario bridge-frozen --peers 2000 --seed 7 --timeline",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			report, err := Run(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			if timeline {
+				fmt.Fprintln(command.OutOrStdout(), report.Timeline())
+			}
+			if fmt.Fprint(command.OutOrStdout(), report); len(report.Violations) > 0 {
+				return errors.New("the run broke a promise or missed a target")
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Scenario, "scenario", "steady", "what happens, from the list above")
+	flags.Int64Var(&config.Seed, "seed", 1, "fixes every random choice")
+	flags.IntVar(&config.Peers, "peers", 2000, "number of peers")
+	flags.IntVar(&config.Shards, "shards", 0, "number of shards (default: by the number of peers)")
+	flags.IntVar(&config.Bridges, "bridges", 0, "number of bridges (default: by the number of peers)")
+	flags.DurationVar(&config.RoundTrip, "round-trip", 2*time.Millisecond, "round trip between any two nodes")
+	flags.DurationVar(&config.Warmup, "warmup", 20*time.Second, "time from the cold start to the first post")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the posting lasts")
+	flags.IntVar(&config.Regions, "regions", 1, "goroutines that share the nodes; a replay needs the same number")
+	flags.BoolVar(&timeline, "timeline", false, "also print a row for each second")
+	return command
+}

@@ -1,0 +1,103 @@
+package sim
+
+import "time"
+
+// The longest waits that are allowed. The promise holds at any round trip; the rest are targets
+// for a fast network.
+const (
+	promise       = 5 * time.Second
+	calmTarget    = time.Second
+	killedTarget  = 1500 * time.Millisecond
+	silentTarget  = 2500 * time.Millisecond
+	relaysTarget  = 3 * time.Second
+	stormTarget   = 2 * time.Second
+	fastRoundTrip = 10 * time.Millisecond
+)
+
+// Scenario is what happens to the network while Commonhall's traffic plays.
+type Scenario struct {
+	Name string
+	// target bounds the slowest live delivery. Zero leaves only safety and eventual delivery.
+	target time.Duration
+	script func(*world)
+	// calm is whether nothing fails, so that nothing should be repaired or fail over.
+	calm bool
+
+	trace        string
+	churn        bool
+	returnSpread time.Duration
+	// fault is set if the script is this one fault.
+	fault fault
+}
+
+// Scenarios are all that Run can play.
+var Scenarios = withChaos([]Scenario{
+	{Name: "calm", target: calmTarget, calm: true, script: func(*world) {}},
+	{Name: "steady", target: calmTarget, churn: true, script: func(*world) {}},
+	{Name: "churn", target: relaysTarget, script: heavyChurn},
+	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
+	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
+
+	single("bridge-killed", killedTarget, killBridge),
+	single("bridge-drained", killedTarget, drainBridge),
+	single("bridge-frozen", silentTarget, freezeBridge),
+	single("bridge-power-cut", silentTarget, powerCut),
+	single("bridge-cut-off", silentTarget, cutBridge(true, true, everyone)),
+	single("bridge-mute", silentTarget, cutBridge(true, false, everyone)),
+	single("bridge-deaf", silentTarget, cutBridge(false, true, everyone)),
+	single("bridge-cut-from-bridges", silentTarget, cutBridge(true, true, otherBridges)),
+	single("bridge-cut-from-some", silentTarget, cutBridge(true, true, someBridges)),
+	single("bridge-cut-from-peers", silentTarget, cutBridge(true, true, onlyPeers)),
+	single("bridge-deaf-to-peers", promise, cutBridge(false, true, onlyPeers)),
+	single("bridge-slow-disk", silentTarget, slowDisk),
+	single("bridge-replaced", silentTarget, replaceBridge),
+	single("elections", killedTarget, elections),
+	single("epoch-forced", promise, forceEpoch),
+	single("overload", calmTarget, overload),
+
+	single("relays-killed", relaysTarget, upon(0.3, true, killPeer)),
+	single("relays-frozen", relaysTarget, upon(0.3, true, freezePeer)),
+	single("relays-hidden", calmTarget, upon(0.3, true, hidePeer)),
+	single("relays-withhold", relaysTarget, upon(0.3, true, corrupt(withhold))),
+	single("relays-boast", relaysTarget, upon(0.3, true, corrupt(boast))),
+	single("relays-lie", relaysTarget, upon(0.3, true, corrupt(lies...))),
+	single("partition", relaysTarget, partition),
+	single("mesh-split", relaysTarget, splitMesh),
+	single("lossy-links", promise, lossyLinks),
+	single("broken-links", promise, breakLinks),
+})
+
+// single begins a fault a tenth of the way through the posting, and ends it by two fifths.
+func single(name string, target time.Duration, begin fault) Scenario {
+	return Scenario{Name: name, target: target, fault: begin, script: func(w *world) {
+		w.inflict(begin, w.Warmup+w.Duration/10+w.between(0, time.Second), w.between(w.Duration/20, 3*w.Duration/10))
+	}}
+}
+
+func (w *world) inflict(begin fault, at, lasting time.Duration) {
+	w.at(at, func() { w.at(w.now+lasting, begin(w)) })
+}
+
+// withChaos adds the scenario in which any of the single faults overlap, from the cold start on.
+func withChaos(scenarios []Scenario) []Scenario {
+	var faults []fault
+	for _, s := range scenarios {
+		if s.fault != nil {
+			faults = append(faults, s.fault)
+		}
+	}
+	return append(scenarios, Scenario{Name: "chaos", churn: true, script: func(w *world) {
+		last := w.Warmup + w.Duration/2
+		for at := time.Duration(0); at < last; at += w.between(0, 3*time.Second) {
+			w.inflict(faults[w.random.IntN(len(faults))], at, w.between(2*time.Second, max(last-at, 2*time.Second)))
+		}
+	}})
+}
+
+// heavyChurn takes 1% of the peers away each second for a few seconds, half of them silently.
+func heavyChurn(w *world) {
+	for at := w.Warmup; at < w.Warmup+w.Duration; at += time.Second / 4 {
+		w.inflict(upon(0.00125, false, killPeer), at, w.between(time.Second, 5*time.Second))
+		w.inflict(upon(0.00125, false, freezePeer), at, w.between(time.Second, 5*time.Second))
+	}
+}

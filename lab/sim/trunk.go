@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/ordered"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// The timers of package bridge's links to other bridges.
+const (
+	trunkPing    = time.Second
+	trunkSilence = 3 * time.Second
+	redialWait   = 100 * time.Millisecond
+)
+
+type trunks struct{ byName ordered.Map[string, *trunk] }
+
+type trunk struct {
+	name                    string
+	end                     *end
+	heard, pinged, redialAt time.Duration
+}
+
+// trunkTo returns a link to a bridge, or nil if there is no such bridge or it has just failed.
+func (b *bridge) trunkTo(name string) *end {
+	if t := b.trunks.byName.Get(name); t != nil && (t.end != nil || b.clock() < t.redialAt) {
+		return t.end
+	}
+	to := b.netmap.Named(name)
+	if to == nil {
+		return nil
+	}
+	t := &trunk{name: name, end: b.dial(to.Address), heard: b.clock()}
+	b.trunks.byName.Put(name, t)
+	t.end.Send(&wire.Hello{Role: wire.Role_ROLE_FEED, MapVersion: b.netmap.Version})
+	return t.end
+}
+
+// Tell is part of both the roster's effects and the feeds'.
+func (b *bridge) Tell(name string, message wire.Message) {
+	if via := b.trunkTo(name); via != nil {
+		via.Send(message)
+	}
+}
+
+func (b *bridge) watchTrunks() {
+	now := b.clock()
+	for t := range b.trunks.byName.All {
+		switch silence := now - t.heard; {
+		case t.end == nil:
+		case silence > trunkSilence && t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing:
+			t.end.reset()
+		case silence > trunkPing && t.pinged <= t.heard:
+			t.pinged = now
+			t.end.Send(&wire.Ping{})
+		}
+	}
+}
+
+func (b *bridge) endTrunk(t *trunk) {
+	t.end, t.redialAt = nil, b.clock()+redialWait
+	b.feeds.LinkDown(b.clock(), t.name)
+}
+
+func (b *bridge) hearTrunk(from *end, message wire.Message) {
+	now, name := b.clock(), from.far.host.name
+	switch m := message.(type) {
+	case *wire.Run:
+		before, count := b.feeds.Counters, b.region.count()
+		b.feeds.Run(now, name, m.Channel, m.Seal.GetEpoch(), must(chain.ParseRun(m)))
+		count.FeedIntake += b.feeds.Counters.Received - before.Received
+		count.FeedDuplicates += b.feeds.Counters.Duplicates - before.Duplicates
+	case *wire.Fresh:
+		source := b.feeds.Source(m.Shard)
+		if b.feeds.Fresh(now, name, m); source != "" && source != b.feeds.Source(m.Shard) {
+			b.region.count().FeedMoves++
+		}
+	case *wire.Ack:
+		b.feeds.NoteLeader(m.Shard, m.Leader)
+		b.Send(wire.LinkID(m.Route), m)
+	}
+}
