@@ -51,14 +51,15 @@ func (m *machine) awaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, m.setUpTime())
 	defer cancel()
 	for number := range m.site.Bridges {
-		local := m.bridges[number]
-		for local != nil || number == 0 {
+		for m.bridges[number] != nil || number == 0 {
 			err := m.get(ctx, number, "/readyz", nil)
 			if err == nil {
 				break
 			}
-			if local != nil && !local.child.running() {
-				return local.child.failure
+			for _, local := range m.bridges {
+				if !local.child.running() {
+					return local.child.failure
+				}
 			}
 			if node.Sleep(ctx, readyPoll) != nil {
 				return fmt.Errorf("bridge %d did not become ready: %w", number, err)

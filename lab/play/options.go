@@ -16,6 +16,10 @@ import (
 	"github.com/shardline/shardline/lab/trace"
 )
 
+// A run on one machine takes the first free port of these. They lie below the ephemeral ones, any of
+// which an earlier run's closed connection may still hold on a node's address.
+const firstLocalPort, lastLocalPort = 15_000, 15_999
+
 // Options are what the lab adds to a trace. docs/lab.md describes each as a flag.
 type Options struct {
 	// NodeCommand starts a process that calls node.Main.
@@ -83,12 +87,14 @@ func (o *Options) layOut(ctx context.Context, network trace.Network) (layout *si
 	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, BridgeHosts: o.BridgeHosts, Port: o.Port,
 		Secret: fmt.Sprint(o.Secret, " ", network.Seed, " ", o.Start.UnixMilli())}
 	if len(o.Hosts) == 0 {
-		holder, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			return nil, nil, err
+		layout.Secret = rand.Text()
+		for layout.Port = firstLocalPort; layout.Port <= lastLocalPort; layout.Port++ {
+			var holder net.Listener
+			if holder, err = net.Listen("tcp4", fmt.Sprint("127.0.0.1:", layout.Port)); err == nil {
+				return layout, holder.Close, nil
+			}
 		}
-		layout.Secret, layout.Port = rand.Text(), uint16(holder.Addr().(*net.TCPAddr).Port)
-		return layout, holder.Close, nil
+		return nil, nil, err
 	}
 	for _, host := range o.Hosts {
 		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", strings.TrimSpace(host))
