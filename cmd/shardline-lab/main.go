@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/lab/node"
+	"github.com/shardline/shardline/lab/sim"
 	"github.com/shardline/shardline/lab/trace"
 )
 
@@ -38,7 +39,7 @@ func execute(args []string) error {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(trace.Command(), runCommand(), reportCommand())
+	root.AddCommand(trace.Command(), runCommand(), reportCommand(), sim.Command())
 	root.SetArgs(args)
 	err := root.ExecuteContext(ctx)
 	if err != nil && ctx.Err() != nil {
