@@ -5,10 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
-	"testing"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -20,6 +20,16 @@ import (
 
 // Patience bounds every wait. It is long because tests check answers, not speed.
 const Patience = 60 * time.Second
+
+// T is the part of testing.TB that a network needs, which an example can supply too.
+type T interface {
+	Helper()
+	Fatal(args ...any)
+	Cleanup(func())
+	TempDir() string
+	Output() io.Writer
+	Context() context.Context
+}
 
 // Config sizes a network.
 type Config struct {
@@ -38,7 +48,7 @@ type Network struct {
 	peers   int
 }
 
-func check(t testing.TB, err error) {
+func check(t T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -46,7 +56,7 @@ func check(t testing.TB, err error) {
 }
 
 // Listen opens a loopback port.
-func Listen(t testing.TB) net.Listener {
+func Listen(t T) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -54,7 +64,7 @@ func Listen(t testing.TB) net.Listener {
 }
 
 // Start starts the bridges, and waits until all are ready.
-func Start(t testing.TB, config Config) *Network {
+func Start(t T, config Config) *Network {
 	t.Helper()
 	n := &Network{Key: identity.Generate(), Issuer: identity.Generate(), Bridges: make([]*bridge.Bridge, config.Bridges)}
 	draft := netmap.Map{
@@ -82,7 +92,7 @@ func Start(t testing.TB, config Config) *Network {
 	return n
 }
 
-func (n *Network) start(t testing.TB, i int) {
+func (n *Network) start(t T, i int) {
 	t.Helper()
 	n.configs[i].Map = n.Map
 	started, err := bridge.Start(n.configs[i])
@@ -92,7 +102,7 @@ func (n *Network) start(t testing.TB, i int) {
 }
 
 // Restart closes a bridge, unless the test has, and starts it on the same address and disk.
-func (n *Network) Restart(t testing.TB, i int) {
+func (n *Network) Restart(t T, i int) {
 	t.Helper()
 	check(t, n.Bridges[i].Close())
 	Eventually(t, "the bridge's port is free", func() bool {
@@ -104,7 +114,7 @@ func (n *Network) Restart(t testing.TB, i int) {
 }
 
 // AwaitReady waits until every bridge is cleared.
-func (n *Network) AwaitReady(t testing.TB) {
+func (n *Network) AwaitReady(t T) {
 	t.Helper()
 	for _, b := range n.Bridges {
 		Eventually(t, "the bridges are ready", func() bool { return b.Status("").Ready })
@@ -133,7 +143,7 @@ func (n *Network) Options() shardline.Options {
 }
 
 // Peer opens a peer with Options, as changed by the given functions.
-func (n *Network) Peer(t testing.TB, changes ...func(*shardline.Options)) *shardline.Peer {
+func (n *Network) Peer(t T, changes ...func(*shardline.Options)) *shardline.Peer {
 	t.Helper()
 	options := n.Options()
 	for _, change := range changes {
@@ -146,18 +156,18 @@ func (n *Network) Peer(t testing.TB, changes ...func(*shardline.Options)) *shard
 }
 
 // Context ends with the test, or after Patience.
-func Context(t testing.TB) context.Context {
+func Context(t T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 // Eventually waits for a condition.
-func Eventually(t testing.TB, what string, holds func() bool) {
+func Eventually(t T, what string, holds func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(Patience); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
+			t.Fatal("gave up waiting until", what)
 		}
 	}
 }

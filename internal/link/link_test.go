@@ -1,0 +1,89 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// pair connects two links over loopback. The dialler expects want, or else the acceptor's own key.
+func pair(t *testing.T, want *identity.Key) (dialled, accepted *Link, err error) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	key := identity.Generate()
+	if want == nil {
+		want = new(identity.Of(key))
+	}
+	server, _ := NewEndpoint(key, nil)
+	client, _ := NewEndpoint(identity.Generate(), nil)
+	done := make(chan *Link)
+	go func() {
+		conn, _ := listener.Accept()
+		l, _ := server.Accept(t.Context(), conn)
+		done <- l
+	}()
+	dialled, err = client.Dial(t.Context(), listener.Addr().String(), *want)
+	accepted = <-done
+	for _, l := range []*Link{dialled, accepted} {
+		if l != nil {
+			t.Cleanup(l.Close)
+		}
+	}
+	return dialled, accepted, err
+}
+
+func TestAnotherKeyAtTheAddressIsRefused(t *testing.T) {
+	if _, _, err := pair(t, &identity.Key{1}); err == nil || !strings.Contains(err.Error(), "has key") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFramesKeepTheirOrderThroughABacklog(t *testing.T) {
+	sender, receiver, _ := pair(t, nil)
+	sender.SetQueueLimit(64 << 20)
+	const frames = 300
+	for i := range uint64(frames) {
+		sender.Send(&wire.Run{After: i, Records: make([]byte, 100<<10)})
+	}
+	if sender.socket.backlog() == 0 {
+		t.Error("the kernel took 30 MB, so the backlog went untested")
+	}
+	for i := range uint64(frames) {
+		if frame, err := receiver.Read(); err != nil || frame.GetRun().After != i {
+			t.Fatalf("frame %d: %v", i, err)
+		}
+	}
+	if err := sender.Drained(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReaderThatStopsIsCutOff(t *testing.T) {
+	sender, _, _ := pair(t, nil)
+	for range 100 {
+		sender.Send(&wire.Run{Records: make([]byte, 1<<20)})
+	}
+	if _, err := sender.Read(); !errors.Is(err, ErrTooSlow) || sender.socket.backlog() > DefaultQueueBytes {
+		t.Errorf("got %v, with %d bytes held", err, sender.socket.backlog())
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 4, 0x1a, 2, 8, 1})
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, err := newLink(bytes.NewBuffer(data), &socket{}).Read()
+		if (frame == nil) == (err == nil) {
+			t.Fatalf("got frame %v and error %v", frame, err)
+		}
+	})
+}
