@@ -150,7 +150,8 @@ type Step struct {
 func newReport(run record.Run) *Report {
 	return &Report{Name: run.Name, Seed: run.Seed, Conditions: run.Conditions,
 		StartedUnixMS: run.StartUnixMS, DurationMS: run.DurationMS,
-		Machines: run.Machines, Peers: run.Peers, Shards: run.Shards}
+		Machines: run.Machines, Peers: run.Peers, Shards: run.Shards,
+		Returns: []Return{}, BySize: []SizeClass{}, Faults: []FaultWindow{}, Timeline: []Step{}}
 }
 
 // spread summarizes a histogram in units of the given size.

@@ -142,7 +142,7 @@ func (c *child) usage() (used record.Usage) {
 	}
 	if process, err := procfs.NewProc(c.process.Pid); err == nil {
 		status, _ := process.NewStatus()
-		used.ResidentBytes, used.PrivateBytes = int64(status.VmRSS), int64(status.RssAnon)
+		used.ResidentBytes, used.PrivateBytes = int64(status.VmHWM), int64(status.RssAnon)
 	}
 	return used
 }

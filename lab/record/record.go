@@ -156,7 +156,7 @@ type Usage struct {
 	CPUUS int64
 	// WireBytes counts what it read from sockets.
 	WireBytes int64
-	// PrivateBytes is the part of ResidentBytes that is not the program's file, which processes share.
+	// ResidentBytes is its peak. PrivateBytes is at the end, without the program's file, which processes share.
 	ResidentBytes, PrivateBytes int64
 }
 
