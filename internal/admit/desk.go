@@ -121,7 +121,8 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		if len(f.requests) == maxCopies {
 			d.fail(request, wire.Code_CODE_UNKNOWN, "the send is still being saved")
 		} else {
-			f.requests, d.bytes = append(f.requests, request), d.bytes+request.Bytes()
+			request.Send = f.requests[0].Send
+			f.requests = append(f.requests, request)
 		}
 		return nil, nil
 	}
@@ -213,8 +214,8 @@ func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
 	if d.flights[f.key] == f {
 		delete(d.flights, f.key)
 	}
+	d.bytes -= f.requests[0].Bytes()
 	for _, request := range f.requests {
-		d.bytes -= request.Bytes()
 		d.reply(request, outcome, holders)
 	}
 }

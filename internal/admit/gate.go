@@ -28,6 +28,9 @@ const (
 	maxDelay      = 2 * time.Second
 	maxQueueBytes = 32 << 20
 	adjustEvery   = 100 * time.Millisecond
+	// ordinaryBytes holds a burst of 1,000 posts. A shorter queue that waits is waiting for a
+	// stall to pass, which refusing would not hasten.
+	ordinaryBytes = 2 << 20
 
 	maxHint  = 10 * time.Second
 	diskHint = 10 * time.Second
@@ -96,6 +99,9 @@ func NewGate(limits netmap.Limits) *Gate {
 func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Problem {
 	if strain.DiskFull {
 		return wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
+	}
+	if strain.Bytes < ordinaryBytes {
+		strain.Delay = 0
 	}
 	g.adjust(now, strain)
 	if strain.Delay > maxDelay || strain.Bytes > maxQueueBytes {

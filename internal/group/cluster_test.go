@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,12 +62,12 @@ func generousLimits() netmap.Limits {
 	return limits
 }
 
-// newCluster starts nothing. Each node has a file system in memory that forgets unsynced writes.
+// newCluster starts nothing. Each node has a file system in memory.
 func newCluster(t testing.TB, nodes, shards int) *cluster {
 	c := &cluster{t: t, network: identity.Generate()}
 	draft := netmap.Map{Issuers: []identity.Key{identity.Of(c.network)}, Limits: generousLimits()}
 	for i := range nodes {
-		n := &node{name: fmt.Sprint("bridge-", i), key: identity.Generate(), fs: vfs.NewCrashableMem(), dir: "/data", fatal: make(chan error, 1)}
+		n := &node{name: fmt.Sprint("bridge-", i), key: identity.Generate(), fs: vfs.NewMem(), dir: "/data", fatal: make(chan error, 1)}
 		n.listener = must(net.Listen("tcp", "127.0.0.1:0"))
 		n.endpoint = must(link.NewEndpoint(n.key, func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -91,6 +92,29 @@ func newCluster(t testing.TB, nodes, shards int) *cluster {
 func startCluster(t testing.TB, nodes, shards int) *cluster {
 	c := newCluster(t, nodes, shards)
 	c.start(c.nodes[:3]...)
+	c.awaitCleared(c.nodes[:3]...)
+	return c
+}
+
+// startCrashable gives the nodes disks that know what has been synced, and are slow with large files.
+func startCrashable(t testing.TB) *cluster {
+	c := newCluster(t, 3, 1)
+	for _, n := range c.nodes {
+		n.fs = vfs.NewCrashableMem()
+	}
+	c.start(c.nodes...)
+	c.awaitCleared(c.nodes...)
+	return c
+}
+
+// startOnDisk is for tests with much data.
+func startOnDisk(t testing.TB, nodes int) *cluster {
+	root := t.TempDir()
+	c := newCluster(t, nodes, 1)
+	for _, n := range c.nodes {
+		n.fs, n.dir = vfs.Default, filepath.Join(root, n.name)
+	}
+	c.start(c.nodes...)
 	c.awaitCleared(c.nodes[:3]...)
 	return c
 }

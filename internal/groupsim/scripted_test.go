@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/replica/savepb"
 )
@@ -191,6 +194,75 @@ func TestABridgeThatSleptThroughItsReplacementCallsTheRoll(t *testing.T) {
 		if c.status().Cleared {
 			broken("c is cleared without a message that its seat acknowledged")
 		}
+	})
+}
+
+func TestAnAnswerFromBeforeAnothersTenureDoesNotCount(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		d := w.bridges[3]
+		var stale *savepb.Envelope
+		w.intercept = func(from, to *bridge, e *savepb.Envelope) bool {
+			if from == a && to == c && e.GetAnswer() != nil && stale == nil {
+				stale = e
+			}
+			return false
+		}
+		w.separate(b, c)
+		c.crash()
+		c.start()
+		w.run(time.Second)
+		w.isolate(c)
+		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
+		for _, other := range []*bridge{a, b, d} {
+			other.learn(w.layout)
+		}
+		w.confirm(d)
+		w.isolate(b)
+		w.save()
+		w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
+		b.learn(w.layout)
+		w.reconnect()
+		w.isolate(a)
+		w.never(5*time.Second, "c was cleared by a's answer under the first map", func() bool {
+			c.receive(a, stale)
+			return c.status().Cleared
+		})
+	})
+}
+
+func TestAFollowerKnowsWhoElseHasHeldASeat(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		// Only a and d save a message, and both then lose their seats: d to c's old disk.
+		d, e := w.bridges[3], w.bridges[4]
+		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
+		w.spreadMap()
+		w.confirm(d)
+		w.isolate(b)
+		w.save()
+		w.publish(func(l *replica.Layout) { l.Keys[0], l.Keys[2] = e.key, c.key })
+		w.spreadMap()
+		w.reconnect()
+		w.never(20*time.Second, "the group went on without the message", func() bool { return w.leader() != nil })
+		w.publish(func(l *replica.Layout) { l.Keys[0] = a.key })
+	})
+}
+
+func TestBelowItsFloorASeatRefusesTheLead(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		forgetLastSave(w, a, b, c)
+		// All that a says to b in Raft becomes an order to stand.
+		w.intercept = func(from, _ *bridge, e *savepb.Envelope) bool {
+			if from == a && e.GetRaft() != nil {
+				handOver, err := proto.Marshal(&raftpb.Message{
+					Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(b.status().Term),
+				})
+				check(err)
+				e.Kind = &savepb.Envelope_Raft{Raft: handOver}
+			}
+			return false
+		}
+		b.start()
+		w.never(10*time.Second, "b leads without a saved message", b.process.core.Leads)
 	})
 }
 

@@ -16,8 +16,6 @@ type tally struct {
 	blank    bool
 	founding bool
 	outdated bool
-	// displaced is the last map that gave this seat to another.
-	displaced uint64
 	// onRecord is set if both others have this seat's holder down as active.
 	onRecord bool
 	// A newcomer has not been cleared since another took part in its seat, or its disk was lost.
@@ -32,7 +30,6 @@ func (r *Replica) tally() tally {
 	for seat, answer := range r.roll.answers {
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
 		t.blank = t.blank && answer.LastIndex == 0
-		t.displaced = max(t.displaced, answer.Seats[r.config.Seat].Displaced)
 		for i, tenure := range answer.Seats {
 			rivals[i] = max(rivals[i], lastRival(tenure))
 		}
@@ -57,8 +54,6 @@ func (r *Replica) tally() tally {
 func (r *Replica) obstacle(t tally) string {
 	unfounded := t.blank && r.layout.Epoch > 0
 	switch {
-	case t.version <= t.displaced:
-		return "the other seats to get the current map"
 	case unfounded && r.layout.Survivor != r.config.Seat:
 		return "the survivor to begin the epoch"
 	case unfounded && r.tail.Index == 0 && t.outdated:

@@ -224,7 +224,7 @@ type events struct {
 
 // check reports err if it is a sign of damage, and returns it.
 func (e *events) check(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
 		err = damaged("%w", err)
 	}
 	if errors.Is(err, ErrDamaged) {

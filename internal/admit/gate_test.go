@@ -1,0 +1,123 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+var kilobyte = make([]byte, 1024)
+
+func post(user, channel string) *wire.Send {
+	return &wire.Send{User: user, Channel: channel, Payload: kilobyte}
+}
+
+func TestOrdinaryUseIsNeverRefused(t *testing.T) {
+	g, now := NewGate(netmap.DefaultLimits()), time.Duration(0)
+	for ; now < 10*time.Minute; now += 50 * time.Millisecond {
+		if problem := g.Admit(now, post("ada", "club"), Strain{}); problem != nil {
+			t.Fatalf("at 20 a second: %v", problem)
+		}
+	}
+	for i := range 1000 {
+		// The burst meets a disk that has stalled.
+		strain := Strain{Delay: 3 * time.Second, Bytes: i * Request{Send: post("", "")}.Bytes()}
+		if problem := g.Admit(now+time.Duration(i)*time.Millisecond, post("ada", "club"), strain); problem != nil {
+			t.Fatalf("post %d of a burst: %v", i, problem)
+		}
+	}
+}
+
+func TestWhoeverFollowsAHintGetsIn(t *testing.T) {
+	limits := netmap.DefaultLimits()
+	limits.ChannelMessageRate, limits.ChannelMessageBurst = 100, 10
+	g := NewGate(limits)
+	var hints []time.Duration
+	for i := range 510 {
+		if problem := g.Admit(0, post(fmt.Sprint(i), "club"), Strain{}); problem != nil {
+			hints = append(hints, problem.Retry())
+		}
+	}
+	if len(hints) != 500 || hints[499] > 5*time.Second {
+		t.Fatalf("%d refusals, the last for %v", len(hints), hints[len(hints)-1])
+	}
+	for i, hint := range hints {
+		if problem := g.Admit(hint+time.Millisecond, post(fmt.Sprint(i), "club"), Strain{}); problem != nil {
+			t.Fatalf("back after %v: %v", hint, problem)
+		}
+	}
+}
+
+// flood offers 2,000 posts a second for 20 s beside two quiet senders, one in the flooded channel,
+// and returns the flood's rate over the last half.
+func flood(t *testing.T, g *Gate, strain Strain, next func(i int) *wire.Send) float64 {
+	admitted := 0
+	for i := range 40_000 {
+		now := time.Duration(i) * time.Second / 2000
+		if problem := g.Admit(now, next(i), strain); problem == nil && i >= 20_000 {
+			admitted++
+		} else if problem != nil && (problem.Code != wire.Code_CODE_OVERLOADED || problem.RetryMs == 0) {
+			t.Fatalf("the flood got %v", problem)
+		}
+		for _, quiet := range []*wire.Send{post("bob", "square"), post("eve", "club")} {
+			if i%1000 == 999 {
+				if problem := g.Admit(now, quiet, strain); problem != nil {
+					t.Fatalf("%s was refused at %v: %v", quiet.User, now, problem)
+				}
+			}
+		}
+	}
+	return float64(admitted) / 10
+}
+
+func TestAFloodIsRefusedBeforeItsNeighbours(t *testing.T) {
+	one := func(int) *wire.Send { return post("mallory", "square") }
+	ten := func(i int) *wire.Send { return post(fmt.Sprint(i%10), "square") }
+	for name, test := range map[string]struct {
+		strain   Strain
+		next     func(int) *wire.Send
+		from, to float64
+	}{
+		"one user":    {Strain{}, one, 199, 201},
+		"one channel": {Strain{}, ten, 990, 1000},
+		"backlog":     {Strain{Backlog: 2 * time.Second}, one, 5, 20},
+		"queue delay": {Strain{Delay: 1500 * time.Millisecond, Bytes: 4 << 20}, one, 5, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := NewGate(netmap.DefaultLimits())
+			if rate := flood(t, g, test.strain, test.next); rate < test.from || rate > test.to {
+				t.Errorf("the flood got %v a second", rate)
+			}
+			for range 1000 {
+				if problem := g.Admit(time.Minute, post("mallory", "square"), Strain{}); problem != nil {
+					t.Fatalf("long after the flood: %v", problem)
+				}
+			}
+		})
+	}
+}
+
+func TestPastItsBoundsTheShardRefusesEveryone(t *testing.T) {
+	for strain, code := range map[Strain]wire.Code{
+		{Bytes: maxQueueBytes + 1}:                  wire.Code_CODE_OVERLOADED,
+		{Delay: maxDelay + 1, Bytes: ordinaryBytes}: wire.Code_CODE_OVERLOADED,
+		{DiskFull: true}:                            wire.Code_CODE_DISK_FULL,
+	} {
+		if problem := NewGate(netmap.DefaultLimits()).Admit(0, post("ada", "club"), strain); problem.GetCode() != code || problem.RetryMs == 0 {
+			t.Errorf("%+v: %v", strain, problem)
+		}
+	}
+}
+
+func TestAccountsAreBounded(t *testing.T) {
+	g := NewGate(netmap.DefaultLimits())
+	for i := range 2 * maxAccounts {
+		g.Admit(0, post(fmt.Sprint(i), fmt.Sprint(i)), Strain{})
+	}
+	if users, channels := g.users.Len(), g.channels.Len(); max(users, channels) > maxAccounts {
+		t.Errorf("%d users and %d channels are remembered", users, channels)
+	}
+}
