@@ -38,6 +38,7 @@ func wantDenied(t *testing.T, what string, err error) {
 }
 
 func TestAGrantAllowsOnlyWhatItNames(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	owner, guest, ctx := c.Peers[0], c.Peers[1], patient(t)
 	guest.Kill()
@@ -80,6 +81,7 @@ func TestAGrantAllowsOnlyWhatItNames(t *testing.T) {
 }
 
 func TestAnExpiredGrantEndsASubscriptionAndARenewedOneDoesNot(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 3})
 	const lifetime = 8 * time.Second
 	lapsing, renewing := c.Peers[1], c.Peers[2]
@@ -131,6 +133,7 @@ func askRelay(t *testing.T, c *cluster.Cluster, relay *cluster.Node, key ed25519
 }
 
 func TestARelayServesOnlyAgainstATicket(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	relay, ledger := c.Peers[0], cluster.NewLedger(t)
 	reader := ledger.Subscribe(relay, "secret")
@@ -159,6 +162,7 @@ func TestARelayServesOnlyAgainstATicket(t *testing.T) {
 }
 
 func TestNoNodeDialsOutsideTheMapsRanges(t *testing.T) {
+	t.Parallel()
 	const size = 12
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	c.Operate("network", "set", "--dial-range", "127.0.0.1/32")

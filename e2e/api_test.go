@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestTheHTTPAPIKeepsToItsOpenAPIFile(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	payloads := []string{"", "plain", "\"<a>\\\n\x00\u2028\u00e9", "\xff\xfe", strings.Repeat("\x01", 128<<10)}
 	var acks []httpapi.Ack
@@ -127,6 +129,7 @@ func checkErrors(api contract, saved httpapi.Ack) {
 }
 
 func TestRefusedAndUnsettledRequestsCarryHints(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	api, ledger := newContract(t, c.Peers[0]), cluster.NewLedger(t)
 	c.Operate("network", "set", "--channel-message-rate", "1", "--channel-message-burst", "1")
@@ -150,7 +153,8 @@ func TestRefusedAndUnsettledRequestsCarryHints(t *testing.T) {
 		flood.Go(func() {
 			began, response := time.Now(), api.open(line, "")
 			defer response.Body.Close()
-			if response.StatusCode != 429 && response.StatusCode != 503 || time.Since(began) > 15*time.Second {
+			hinted := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
+			if !hinted || time.Since(began) > 15*time.Second {
 				t.Errorf("without a quorum, %s got %s after %v", line, response.Status, time.Since(began))
 				return
 			}

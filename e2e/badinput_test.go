@@ -21,6 +21,7 @@ import (
 )
 
 func TestBadInputNamesItsCauseAndHarmsNothing(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	ledger := cluster.NewLedger(t)
 	subscribeAll(ledger, c.Peers, "talk")

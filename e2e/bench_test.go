@@ -77,7 +77,8 @@ func BenchmarkHistory(b *testing.B) {
 		{"http", func(channel string, limit int) {
 			request := cluster.Must(http.NewRequest(http.MethodGet, fmt.Sprintf("%s/v1/messages?channel=%s&limit=%d", peer.API, channel, limit), nil))
 			request.Header.Set("Authorization", "Bearer "+peer.Token)
-			response := cluster.Must(http.DefaultClient.Do(request))
+			response, err := http.DefaultClient.Do(request)
+			must(err)
 			defer response.Body.Close()
 			if size := cluster.Must(io.Copy(io.Discard, response.Body)); size < int64(limit)*payloadBytes {
 				b.Fatalf("%s with %d bytes", response.Status, size)
@@ -117,9 +118,21 @@ func cpuMicroseconds(nodes []*cluster.Node) (sum float64) {
 
 // BenchmarkPeerProcess measures peers in 5 channels that each stream 20 messages a second over HTTP.
 func BenchmarkPeerProcess(b *testing.B) {
+	for _, command := range []string{"shardline", "shardline-peer"} {
+		b.Run(command, func(b *testing.B) { measurePeers(b, command) })
+	}
+}
+
+func measurePeers(b *testing.B, command string) {
 	const period = 10 * time.Second
 	c, ledger := cluster.Up(b, cluster.Size{Shards: 1, Bridges: 3, Peers: 21}), cluster.NewLedger(b)
 	channels, peers := []string{"a", "b", "c", "d", "e"}, c.Peers[1:]
+	program := cluster.Build(b, "../cmd/"+command)
+	for _, peer := range peers {
+		peer.Kill()
+		peer.Argv[0] = program
+		peer.Start()
+	}
 	subscribeAll(ledger, peers, channels...)
 	stop := ledger.Load(c.Peers[:1], channels, time.Second/4)
 	time.Sleep(period / 2)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAMessageSurvivesEitherBridgeInItsAck(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 8})
 	ledger, channels := cluster.NewLedger(t), c.Channels("room")
 	subscribeAll(ledger, c.Peers, channels...)
@@ -36,6 +37,7 @@ func TestAMessageSurvivesEitherBridgeInItsAck(t *testing.T) {
 }
 
 func TestHistoryIsWholeAfterEverythingStops(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 4})
 	ledger, channels := cluster.NewLedger(t), c.Channels("room")
 	reader := ledger.Subscribe(c.Peers[0], channels...)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 40})
 	ledger, clubs := cluster.NewLedger(t), c.Channels("club")
 	// Everyone is in the square. Each club has two or three members in every shard.
@@ -58,6 +59,7 @@ func TestPostsFromEveryShardReachEverySubscriberOnce(t *testing.T) {
 }
 
 func TestOneClientSendsSteadilyAndThenInABurst(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	const steady, burst = 100, 1000
 	reader := cluster.NewReader(t, c.Peers[1], url.Values{"channel": {"talk"}})
@@ -101,6 +103,7 @@ func TestOneClientSendsSteadilyAndThenInABurst(t *testing.T) {
 }
 
 func TestAPeerThatWasAwayGetsExactlyWhatItMissed(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 4})
 	ledger, channels := cluster.NewLedger(t), c.Channels("room")
 	phone, other := c.Peers[3], c.Peers[2]

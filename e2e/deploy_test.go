@@ -20,6 +20,7 @@ import (
 
 // TestFromBareHostsToAFirstMessage follows docs/operations.md, with a folder for each host.
 func TestFromBareHostsToAFirstMessage(t *testing.T) {
+	t.Parallel()
 	root, binary := t.TempDir(), cluster.Binary(t)
 	in := func(parts ...string) string { return filepath.Join(append([]string{root}, parts...)...) }
 	launch := func(name string, argv ...string) {
@@ -58,11 +59,8 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 	}
 
 	// The grant comes from the example backend, which has only a stock JWT library.
-	if built := cluster.TryProgram(t, "", "go", "build", "-o", in("grant-server"), "../examples/grant-server"); built.Err != nil {
-		t.Fatal(built.Stderr)
-	}
 	backend, holder := cluster.FreeAddress(t), strings.TrimSpace(cluster.Run(t, "key", in("ada", "identity.pem")))
-	launch("backend", in("grant-server"), "-issuer", in("net", "issuer.pem"), "-password", "secret", "-listen", backend)
+	launch("backend", cluster.Build(t, "../examples/grant-server"), "-issuer", in("net", "issuer.pem"), "-password", "secret", "-listen", backend)
 	cluster.Eventually(t, func() error {
 		response, err := http.Get("http://ada:secret@" + backend + "/grant?identity=" + holder)
 		if err == nil {
@@ -71,7 +69,7 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 		}
 		return err
 	})
-	launch("ada", binary, "peer", "--network", networkKey, "--bridge", addresses["b1"], "--dir", in("ada"), "--grant", in("ada", "grant.jwt"))
+	launch("ada", cluster.Build(t, "../cmd/shardline-peer"), "peer", "--network", networkKey, "--bridge", addresses["b1"], "--dir", in("ada"), "--grant", in("ada", "grant.jwt"))
 	cluster.Eventually(t, succeeds("status", "--peer", in("ada")))
 	cluster.Run(t, "send", "--peer", in("ada"), "general", "Hello, Commonhall")
 	wantText(t, cluster.Run(t, "history", "--peer", in("ada"), "general"), "#1 <ada> Hello, Commonhall")

@@ -33,11 +33,10 @@ func statusOf(t *testing.T, peer *cluster.Node) shardline.Status {
 	return status
 }
 
-func subscribeAll(ledger *cluster.Ledger, peers []*cluster.Node, channels ...string) (readers []*cluster.Reader) {
+func subscribeAll(ledger *cluster.Ledger, peers []*cluster.Node, channels ...string) {
 	for _, peer := range peers {
-		readers = append(readers, ledger.Subscribe(peer, channels...))
+		ledger.Subscribe(peer, channels...)
 	}
-	return readers
 }
 
 func awaitDeliveries(t *testing.T, reader *cluster.Reader, count int) {

@@ -85,8 +85,8 @@ func join(t *testing.T, c *cluster.Cluster, options shardline.Options, channel s
 	var reading sync.WaitGroup
 	t.Cleanup(reading.Wait)
 	reading.Go(func() {
-		for event := range subscription.Events(t.Context()) {
-			if event.Kind != shardline.EventMessage || event.Message.Seq == 0 {
+		for event, err := range subscription.Events(t.Context()) {
+			if err != nil || event.Kind != shardline.EventMessage {
 				continue
 			}
 			if want := m.seq.Add(1); event.Message.Seq != want || string(event.Message.Payload) != fmt.Sprint(want) {
@@ -209,6 +209,7 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 }
 
 func TestAFullShardRefersNewcomersOn(t *testing.T) {
+	t.Parallel()
 	const room, comers = 4, 7
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3})
 	c.Operate("network", "set", "--shard-peers", fmt.Sprint(room))

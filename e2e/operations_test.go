@@ -23,6 +23,7 @@ func busyCluster(t testing.TB, size cluster.Size) (c *cluster.Cluster, ledger *c
 }
 
 func TestADeadBridgeIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 4})
 	dead := c.Leader(0)
 	dead.Kill()
@@ -43,6 +44,7 @@ func TestADeadBridgeIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestSeatsMoveToAddedBridgesUnderLoad(t *testing.T) {
+	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 4, Bridges: 3, Peers: 4})
 	founders := c.Bridges
 	for i := range 3 {
@@ -81,6 +83,7 @@ func restartEachBridge(c *cluster.Cluster, ledger *cluster.Ledger) {
 }
 
 func TestARollingRestartRefusesAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 8})
 	restartEachBridge(c, ledger)
 	stop()
@@ -93,6 +96,7 @@ func TestARollingRestartRefusesAndLosesNothing(t *testing.T) {
 }
 
 func TestARestoredBackupStartsANewEpoch(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2})
 	kept := cluster.NewLedger(t)
 	writer, survivor := c.Peers[0], c.Leader(0)
@@ -137,6 +141,7 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 }
 
 func TestAStalledShardIsForcedBackFromItsLastBridge(t *testing.T) {
+	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2}), cluster.NewLedger(t)
 	subscribeAll(ledger, c.Peers, "talk")
 	for range 20 {
@@ -159,6 +164,7 @@ func TestAStalledShardIsForcedBackFromItsLastBridge(t *testing.T) {
 }
 
 func TestRetentionSaysWhereHistoryBegins(t *testing.T) {
+	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	wantText(t, strings.Join(strings.Fields(c.Operate("network", "show")), " "), "retention off")
 	for range 10 {
@@ -185,6 +191,7 @@ func TestRetentionSaysWhereHistoryBegins(t *testing.T) {
 }
 
 func TestStatusAndAlertsDescribeARunningNetwork(t *testing.T) {
+	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	stop()
 	ledger.Check(c.Peers[0])

@@ -19,6 +19,7 @@ import (
 )
 
 func TestUpPrintsCommandsThatWorkAndReportsDeaths(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	if info := cluster.Must(os.Stat(filepath.Join(c.Dir, localnet.NodesFile))); info.Mode().Perm() != 0o600 {
 		t.Errorf("nodes.json has mode %v", info.Mode())
@@ -32,7 +33,8 @@ func TestUpPrintsCommandsThatWorkAndReportsDeaths(t *testing.T) {
 		}
 	}
 	wantText(t, transcript, "saved general #1", "<peer-0> Hello, Commonhall", "bridge-2")
-	page := cluster.Must(http.Get(regexp.MustCompile(`http://\S+`).FindString(c.Output())))
+	page, err := http.Get(regexp.MustCompile(`http://\S+`).FindString(c.Output()))
+	must(err)
 	defer page.Body.Close()
 	wantText(t, strings.ToLower(string(cluster.Must(io.ReadAll(page.Body)))), "<html")
 
@@ -65,6 +67,7 @@ func containing(text, part string) error {
 }
 
 func TestNodesEndWithGoRun(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells a process of its parent's death")
 	}
@@ -88,6 +91,7 @@ func TestNodesEndWithGoRun(t *testing.T) {
 }
 
 func TestSendHistoryAndTail(t *testing.T) {
+	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
 	const channel = "caf\u00e9 & friends/\x1b[2J"
 	writer, reader := c.Peers[0], c.Peers[1]

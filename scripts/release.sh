@@ -12,8 +12,8 @@ for target; do
 	name=shardline-$version-$os-$arch
 	rm -rf "dist/$name"
 	mkdir -p "dist/$name"
-	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -o "dist/$name/shardline" \
-		-ldflags "-s -w -X github.com/shardline/shardline/internal/cli.release=$version" ./cmd/shardline
+	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -o "dist/$name/" \
+		-ldflags "-s -w -X github.com/shardline/shardline/internal/cli.release=$version" ./cmd/shardline ./cmd/shardline-peer
 	cp -R ./*.md docs deploy "dist/$name/"
 	tar -C dist -czf "dist/$name.tar.gz" "$name"
 	rm -r "dist/$name"

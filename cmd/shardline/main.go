@@ -2,9 +2,8 @@
 package main
 
 import (
-	"os"
-
 	"github.com/shardline/shardline/internal/cli"
+	"github.com/shardline/shardline/internal/cli/netcli"
 )
 
-func main() { os.Exit(cli.Run(os.Args[1:])) }
+func main() { cli.Main("shardline", netcli.Commands()) }

@@ -6,6 +6,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,8 @@ var binaryDir string
 
 // Main is the body of TestMain in a package that uses this one.
 func Main(m *testing.M) {
+	// The tests mostly wait, so four at once suit two cores, and more would be hundreds of processes.
+	Must(0, flag.Set("test.parallel", "4"))
 	m.Run()
 	_ = os.RemoveAll(binaryDir)
 }
@@ -53,6 +56,16 @@ func Binary(t testing.TB) string {
 	binary, err := build()
 	if err != nil {
 		t.Fatalf("building shardline: %v", err)
+	}
+	return binary
+}
+
+// Build compiles another program for one test, and returns its path.
+func Build(t testing.TB, pkg string) string {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), filepath.Base(pkg))
+	if output, err := exec.Command("go", "build", "-o", binary, pkg).CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", pkg, err, output)
 	}
 	return binary
 }

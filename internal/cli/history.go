@@ -30,7 +30,7 @@ func historyCommand() *cobra.Command {
 		Use:     "history CHANNEL",
 		Short:   "Print a channel's saved messages",
 		Example: "  shardline history general --since 48h\n  shardline history general --order desc --limit 50",
-		Args:    arguments(1, 1),
+		Args:    Arguments(1, 1),
 	}
 	flags := cmd.Flags()
 	flags.String("after", "", "only messages after this `ID`")

@@ -30,7 +30,7 @@ func peerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "peer --network KEY --bridge HOST:PORT --dir DIR --grant FILE",
 		Short: "Run a peer with an HTTP API",
-		Args:  arguments(0, 0),
+		Args:  Arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.options.Network, "network", "", "the network's public key")
@@ -43,15 +43,15 @@ func peerCommand() *cobra.Command {
 	flags.StringVar(&f.listen, "listen", "", "the address at which to relay to other peers (default: none, a leaf)")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the loopback address of the HTTP API; DIR/api.json names it and the token")
 	flags.StringVar(&f.tokenFile, "token-file", "", "a file that holds the API's token (default: a random one, kept in DIR/api.json)")
-	require(cmd, "network", "bridge", "dir", "grant")
-	logger := logFlags(cmd)
+	Require(cmd, "network", "bridge", "dir", "grant")
+	logger := LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if os.Getenv("GOMAXPROCS") == "" {
 			// Each message is a few microseconds of work, and waking a second thread for it costs more.
 			runtime.GOMAXPROCS(1)
 		}
-		f.options.Shard = ifSet(cmd, "shard", shard)
-		return unlessSignalled(cmd, f.run(cmd.Context(), logger()))
+		f.options.Shard = IfSet(cmd, "shard", shard)
+		return UnlessSignalled(cmd, f.run(cmd.Context(), logger()))
 	}
 	return cmd
 }
@@ -73,7 +73,7 @@ func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.
 			return nil, err
 		}
 	}
-	if options.Listener, err = listen("listen", f.listen); err != nil {
+	if options.Listener, err = Listen("listen", f.listen); err != nil {
 		return nil, err
 	}
 	return shardline.Open(ctx, options)
@@ -88,12 +88,12 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil || !address.IP.IsLoopback() {
 		return errors.Join(fmt.Errorf("--api must be a loopback address such as 127.0.0.1:7410, not %q", f.api), err)
 	}
-	listener, err := listen("api", address.String())
+	listener, err := Listen("api", address.String())
 	if err != nil {
 		return err
 	}
 	api := httpapi.New(token)
-	defer serveHTTP(listener, api, logger)()
+	defer ServeHTTP(listener, api, logger)()
 	peer, err := f.open(ctx, logger)
 	if err != nil {
 		return err

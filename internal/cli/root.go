@@ -1,4 +1,5 @@
-// Package cli is the shardline command.
+// Package cli is the commands that a peer's machine needs, and what all commands share. It imports
+// nothing of a bridge, so that a program of these alone stays small.
 package cli
 
 import (
@@ -17,8 +18,8 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// defaultDir is where `up` keeps its network, and where the other commands look for one.
-const defaultDir = ".shardline"
+// DefaultDir is where `up` keeps its network, and where the other commands look for one.
+const DefaultDir = ".shardline"
 
 // release is set by the linker in release archives.
 var release string
@@ -26,18 +27,21 @@ var release string
 // The causes with which a signal ends a command's context.
 var (
 	errInterrupted = errors.New("interrupted")
-	errTerminated  = errors.New("terminated")
+	ErrTerminated  = errors.New("terminated")
 )
 
-// Run runs the command line and returns the exit status.
-func Run(args []string) int {
-	root := newRoot()
-	root.SetArgs(args)
-	if err := root.ExecuteContext(untilSignal()); err != nil {
-		fmt.Fprintln(os.Stderr, "shardline:", printableLines(err.Error()))
-		return 1
+// Group is a heading in the help, and its commands.
+type Group struct {
+	Title    string
+	Commands []*cobra.Command
+}
+
+// Main runs a program that has a peer's commands and the given ones.
+func Main(name string, groups ...Group) {
+	if err := newRoot(name, groups).ExecuteContext(untilSignal()); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", name, printableLines(err.Error()))
+		os.Exit(1)
 	}
-	return 0
 }
 
 // untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process.
@@ -48,7 +52,7 @@ func untilSignal() context.Context {
 	go func() {
 		cause := errInterrupted
 		if <-signals == syscall.SIGTERM {
-			cause = errTerminated
+			cause = ErrTerminated
 		}
 		signal.Stop(signals)
 		cancel(cause)
@@ -56,38 +60,37 @@ func untilSignal() context.Context {
 	return ctx
 }
 
-func newRoot() *cobra.Command {
+func newRoot(name string, groups []Group) *cobra.Command {
 	root := &cobra.Command{
-		Use:           "shardline",
+		Use:           name,
 		Short:         "A sharded gossip network for community chat",
-		Version:       version(),
+		Version:       Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
 	})
-	group := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
-		for _, command := range commands {
-			command.GroupID = title
+	use := Group{"Run and use a peer", []*cobra.Command{peerCommand(), sendCommand(), tailCommand(), historyCommand(), keyCommand()}}
+	for _, group := range append(groups, use) {
+		root.AddGroup(&cobra.Group{ID: group.Title, Title: group.Title + ":"})
+		for _, command := range group.Commands {
+			command.GroupID = group.Title
 			root.AddCommand(command)
 		}
 	}
-	group("Run nodes", upCommand(), bridgeCommand(), peerCommand())
-	group("Use a peer", sendCommand(), tailCommand(), historyCommand())
-	group("Operate a network", statusCommand(), networkCommand(), keyCommand(), grantCommand(), backupCommand())
 	return root
 }
 
-func version() string {
+// Version names the release, and the formats that it speaks.
+func Version() string {
 	build, _ := debug.ReadBuildInfo()
 	return fmt.Sprintf("%s (protocol %d, map format %d, %s)",
 		cmp.Or(release, build.Main.Version), wire.Version, netmap.Format, build.GoVersion)
 }
 
-// arguments checks their number, and shows the usage line if it is wrong. A negative most is no limit.
-func arguments(least, most int) cobra.PositionalArgs {
+// Arguments checks their number, and shows the usage line if it is wrong. A negative most is no limit.
+func Arguments(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) < least || most >= 0 && len(args) > most {
 			return fmt.Errorf("wrong number of arguments: the form is `%s`", cmd.UseLine())
@@ -96,16 +99,27 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
-func require(cmd *cobra.Command, flags ...string) {
+// Require makes flags mandatory.
+func Require(cmd *cobra.Command, flags ...string) {
 	for _, flag := range flags {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
 }
 
-// ifSet returns a flag's value only if the user gave one.
-func ifSet[T any](cmd *cobra.Command, flag string, value *T) *T {
+// IfSet returns a flag's value only if the user gave one.
+func IfSet[T any](cmd *cobra.Command, flag string, value *T) *T {
 	if cmd.Flags().Changed(flag) {
 		return value
 	}
 	return nil
+}
+
+// UnlessSignalled drops the error of a command that runs until it is told to stop, and has been.
+func UnlessSignalled(cmd *cobra.Command, err error) error {
+	select {
+	case <-cmd.Context().Done():
+		return nil
+	default:
+		return err
+	}
 }

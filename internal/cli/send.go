@@ -21,7 +21,7 @@ import (
 
 // withPeer adds --peer to a command that talks to one.
 func withPeer(cmd *cobra.Command, run func(ctx context.Context, peer apiclient.Client, args []string) error) *cobra.Command {
-	dir := cmd.Flags().String("peer", cmp.Or(os.Getenv("SHARDLINE_PEER"), filepath.Join(defaultDir, "peer-0")),
+	dir := cmd.Flags().String("peer", cmp.Or(os.Getenv("SHARDLINE_PEER"), filepath.Join(DefaultDir, "peer-0")),
 		"the folder of a running peer; $SHARDLINE_PEER sets the default")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		peer, err := apiclient.Load(*dir)
@@ -38,7 +38,7 @@ func sendCommand() *cobra.Command {
 		Use:   "send CHANNEL [TEXT...]",
 		Short: "Post a message, and wait until two bridges have saved it",
 		Long:  "Post TEXT, or without it the bytes of standard input. A send that is refused or unsettled is repeated under one key.",
-		Args:  arguments(1, -1),
+		Args:  Arguments(1, -1),
 	}
 	key := cmd.Flags().String("key", "", "the send key; a repeat with the same one saves nothing twice (default: random)")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
@@ -57,14 +57,15 @@ func sendCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case *asJSON:
-			return printJSON(os.Stdout, ack)
+			return PrintJSON(os.Stdout, ack)
 		}
-		fmt.Println(printable(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", "))))
+		fmt.Println(Printable(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", "))))
 		return nil
 	})
 }
 
-func readInput(ctx context.Context) (payload []byte, err error) {
+// readInput gives up at Ctrl-C, which a read from a terminal would otherwise outlast.
+func readInput(ctx context.Context) ([]byte, error) {
 	done := make(chan error, 1)
 	var input []byte
 	go func() {
@@ -91,7 +92,7 @@ func send(ctx context.Context, peer apiclient.Client, channel, key string, paylo
 		return err
 	})
 	if err != nil && unsettled {
-		return ack, fmt.Errorf("%w; the message may have been saved: repeat the command with --key %s to settle it", err, shellWord(key))
+		return ack, fmt.Errorf("%w; the message may have been saved: repeat the command with --key %s to settle it", err, ShellWord(key))
 	}
 	return ack, err
 }

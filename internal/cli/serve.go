@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"crypto/tls"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// logFlags adds a node's logging flags, and returns what makes its logger once they are parsed.
-func logFlags(cmd *cobra.Command) func() *slog.Logger {
+// LogFlags adds a node's logging flags, and returns what makes its logger once they are parsed.
+func LogFlags(cmd *cobra.Command) func() *slog.Logger {
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
 	asJSON := cmd.Flags().Bool("log-json", false, "log JSON Lines in place of key=value text")
@@ -26,8 +26,8 @@ func logFlags(cmd *cobra.Command) func() *slog.Logger {
 	}
 }
 
-// listen returns nil for an empty address.
-func listen(flag, address string) (listener net.Listener, err error) {
+// Listen returns nil for an empty address.
+func Listen(flag, address string) (listener net.Listener, err error) {
 	if address == "" {
 		return nil, nil
 	}
@@ -37,16 +37,8 @@ func listen(flag, address string) (listener net.Listener, err error) {
 	return listener, nil
 }
 
-func withTLS(listener net.Listener, certFile, keyFile string) (net.Listener, error) {
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
-	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), nil
-}
-
-// serveHTTP serves a listener, if there is one, until stop is called.
-func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
+// ServeHTTP serves a listener, if there is one, until stop is called.
+func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
@@ -54,5 +46,11 @@ func serveHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger)
 	if listener != nil {
 		go func() { _ = server.Serve(listener) }()
 	}
-	return func() { _ = server.Close() }
+	return func() {
+		// Requests that the node's closing has ended get a moment to say so.
+		ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
+		defer cancel()
+		_ = server.Shutdown(ctx)
+		_ = server.Close()
+	}
 }

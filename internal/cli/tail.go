@@ -24,7 +24,7 @@ func tailCommand() *cobra.Command {
 		Use:   "tail CHANNEL...",
 		Short: "Print channels' messages as they arrive",
 		Long:  "Print channels' messages as they arrive. If the peer restarts, tail goes on from where it was.",
-		Args:  arguments(1, -1),
+		Args:  Arguments(1, -1),
 	}
 	flags := cmd.Flags()
 	flags.String("after", "", "first catch up from this message `ID`, or from \"start\"")
@@ -34,7 +34,7 @@ func tailCommand() *cobra.Command {
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
 		t := &tail{query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
 		t.query["channel"] = channels
-		return unlessSignalled(cmd, t.run(ctx, peer, cmd.Flag("peer").Value.String()))
+		return UnlessSignalled(cmd, t.run(ctx, peer, cmd.Flag("peer").Value.String()))
 	})
 }
 
@@ -117,7 +117,7 @@ func (t *tail) show(event apiclient.Event) error {
 
 func (t *tail) note(format string, args ...any) {
 	_ = t.out.Flush()
-	fmt.Fprintln(os.Stderr, printable(fmt.Sprintf(format, args...)))
+	fmt.Fprintln(os.Stderr, Printable(fmt.Sprintf(format, args...)))
 }
 
 func (t *tail) drawProgress(progress shardline.Progress) {

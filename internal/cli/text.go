@@ -25,8 +25,8 @@ func steers(r rune) bool {
 	return unicode.IsControl(r) || r == '\u2028' || r == '\u2029' || unicode.Is(unicode.Bidi_Control, r)
 }
 
-// printable spells such characters out, as Go does.
-func printable(text string) string { return string(appendPrintable(nil, text)) }
+// Printable spells out, as Go does, the characters that could drive a terminal.
+func Printable(text string) string { return string(appendPrintable(nil, text)) }
 
 func appendPrintable(dst []byte, text string) []byte {
 	for text != "" {
@@ -50,7 +50,7 @@ func appendPrintable(dst []byte, text string) []byte {
 func printableLines(text string) string {
 	lines := strings.Split(text, "\n")
 	for i, line := range lines {
-		lines[i] = printable(line)
+		lines[i] = Printable(line)
 	}
 	return strings.Join(lines, "\n")
 }
@@ -116,7 +116,8 @@ func (p printer) message(line []byte) error {
 
 func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
 
-func printJSON(w io.Writer, value any) error {
+// PrintJSON writes a value indented, and safe for a terminal.
+func PrintJSON(w io.Writer, value any) error {
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err == nil {
 		_, err = fmt.Fprintf(w, "%s\n", printableJSON(text))
@@ -124,15 +125,17 @@ func printJSON(w io.Writer, value any) error {
 	return err
 }
 
-// table lines its rows up in columns when it is flushed.
-type table struct{ *tabwriter.Writer }
+// Table lines its rows up in columns when it is flushed.
+type Table struct{ *tabwriter.Writer }
 
-func newTable(w io.Writer) table { return table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
+// NewTable starts a table.
+func NewTable(w io.Writer) Table { return Table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)} }
 
-func (t table) row(cells ...any) {
+// Row adds a row, with its cells made printable.
+func (t Table) Row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = printable(fmt.Sprint(cell))
+		texts[i] = Printable(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
 }
@@ -145,4 +148,12 @@ func readToken(path string) (string, error) {
 		err = fmt.Errorf("%s must hold one token, in ASCII and on one line", path)
 	}
 	return token, err
+}
+
+// ShellWord quotes a word for pasting into a shell, if it needs that.
+func ShellWord(word string) string {
+	if strings.Trim(strings.ToLower(word), "abcdefghijklmnopqrstuvwxyz0123456789/._-") == "" {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }

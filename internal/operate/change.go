@@ -31,22 +31,26 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	if err := checkMoves(n.Map, survey, moves); err != nil {
 		return err
 	}
-	if err := n.Impose(ctx, edit, say); err != nil {
+	holders, err := n.Impose(ctx, edit, say)
+	if err != nil {
 		return err
+	}
+	if holders == 0 {
+		return errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
 	}
 	return n.awaitMoves(ctx, moves, say)
 }
 
-// Impose signs and publishes the next map, whatever state the bridges are in.
-func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error {
+// Impose signs and publishes the next map, whatever state the bridges are in, and counts those
+// that hold it.
+func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) (holders int, err error) {
 	if err := n.Sign(edit); err != nil {
-		return err
+		return 0, err
 	}
 	survey, err := n.Publish(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	holders := 0
 	for _, bridge := range n.Map.Bridges {
 		if absent := survey.Absent(n.Map, bridge.Name); absent != "" {
 			say(absent)
@@ -58,7 +62,7 @@ func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error
 	if holders < len(survey) {
 		say(fmt.Sprintf("the others get it from those that do, or start them with a copy of %s", MapFile))
 	}
-	return nil
+	return holders, nil
 }
 
 func movesBetween(old, next *netmap.Map) (moves []Move) {
@@ -104,6 +108,9 @@ func (n *Network) awaitMoves(ctx context.Context, moves []Move, say func(string)
 		seated := n.Map.Seated(move.Shard)
 		for said := ""; ; time.Sleep(pollTime) {
 			survey, err := n.visitAll(ctx, []netmap.Bridge{*seated[0], *seated[1], *seated[2]}, visit{publish: true})
+			if slices.ContainsFunc(survey, func(r Report) bool { return r.held != nil && r.held.Version > n.Map.Version }) {
+				err = errors.New("another command has changed the map")
+			}
 			if err != nil {
 				return fmt.Errorf("the seats go on moving, and `shardline status` shows how far they are: %w", err)
 			}

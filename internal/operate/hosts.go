@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -28,6 +29,11 @@ func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
 		bridge, err := parseHost(fields)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		if slices.ContainsFunc(bridges, func(b netmap.Bridge) bool {
+			return b.Name == bridge.Name || b.Address == bridge.Address || b.Key == bridge.Key
+		}) {
+			return nil, fmt.Errorf("line %d: an earlier line has the same name, address or key", i+1)
 		}
 		bridges = append(bridges, bridge)
 	}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/keyfile"
@@ -66,15 +68,29 @@ func Open(dir string) (*Network, error) {
 	return &Network{Dir: dir, Map: m}, err
 }
 
+// adopt stores a newer map, unless another command has stored a different one since Open.
 func (n *Network) adopt(m *netmap.Map) error {
+	path := filepath.Join(n.Dir, MapFile)
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if stored, err := ReadMap(path); err == nil && stored.Version >= m.Version && stored.Signed != m.Signed {
+		return fmt.Errorf("another command has just changed %s: try again", path)
+	}
 	n.Map = m
-	return WriteMap(filepath.Join(n.Dir, MapFile), m)
+	return WriteMap(path, m)
 }
 
-// Learn keeps a map of this network if it is newer than the folder's.
+// Learn keeps a bridge's map if it is newer than the folder's.
 func (n *Network) Learn(m *netmap.Map) error {
-	if m.Network != n.Map.Network || m.Version <= n.Map.Version {
+	switch {
+	case m.Network != n.Map.Network || m.Version < n.Map.Version || m.Signed == n.Map.Signed:
 		return nil
+	case m.Version == n.Map.Version:
+		return fmt.Errorf("a bridge holds another map of version %d, signed from another copy of this folder: "+
+			"replace %s with the bridge's file", m.Version, filepath.Join(n.Dir, MapFile))
 	}
 	return n.adopt(m)
 }

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -20,7 +21,7 @@ import (
 var someKey = identity.Of(identity.Generate()).String()
 
 func TestHostsAsPeopleSaveThem(t *testing.T) {
-	clean := "a a.example:7400 " + someKey + " zone=east web=wss://a.example\nb [::1]:7400 " + someKey + "\n"
+	clean := "a a.example:7400 " + someKey + " zone=east web=wss://a.example\nb [::1]:7400 " + identity.Of(identity.Generate()).String() + "\n"
 	want, err := ParseHosts(clean)
 	if err != nil || len(want) != 2 || want[0].Zone != "east" || want[0].Web != "wss://a.example" || want[1].Address != "[::1]:7400" {
 		t.Fatal(want, err)
@@ -30,11 +31,12 @@ func TestHostsAsPeopleSaveThem(t *testing.T) {
 		t.Error(got, err)
 	}
 	for text, cause := range map[string]string{
-		"":                                 "names no host",
-		"\xff\xfea":                        "not UTF-8",
-		"\na a:1":                          "line 2: want NAME",
-		"a a " + someKey:                   "not HOST:PORT",
-		"a a:70000 " + someKey:             "not HOST:PORT",
+		"":                     "names no host",
+		"\xff\xfea":            "not UTF-8",
+		"\na a:1":              "line 2: want NAME",
+		"a a " + someKey:       "not HOST:PORT",
+		"a a:70000 " + someKey: "not HOST:PORT",
+		"a a:1 " + someKey + "\nb b:1 " + someKey: "line 2: an earlier line",
 		"a a:1 key":                        "not a public key",
 		"a a:1 " + someKey + " east":       "neither zone",
 		"a a:1 " + someKey + " web=http:/": "not a ws://",
@@ -140,6 +142,24 @@ func TestARefusedEditLeavesTheMapAlone(t *testing.T) {
 	}
 	if _, err := Create(network.Dir, draftOf(3, 3, 1)); err == nil {
 		t.Error("a second network has overwritten the first")
+	}
+}
+
+func TestOneVersionIsNeverSignedTwiceUnnoticed(t *testing.T) {
+	first, err := Create(t.TempDir(), draftOf(3, 3, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	second, copied := *first, Network{Dir: t.TempDir(), Map: first.Map}
+	rename := func(name string) Edit { return func(m *netmap.Map) error { m.Name = name; return nil } }
+	if err := errors.Join(os.CopyFS(copied.Dir, os.DirFS(first.Dir)), first.Sign(rename("a")), copied.Sign(rename("b"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := second.Sign(rename("c")); err == nil {
+		t.Error("two commands in one folder have signed the same version")
+	}
+	if err := copied.Learn(first.Map); err == nil {
+		t.Error("a copy of the folder does not see that it has diverged")
 	}
 }
 

@@ -1,9 +1,9 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -58,12 +58,7 @@ func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
 	for {
 		asked := n.Map
 		survey, err := n.visitAll(ctx, asked.Bridges, visit{channel: channel})
-		for _, report := range survey {
-			if report.held != nil {
-				err = errors.Join(err, n.Learn(report.held))
-			}
-		}
-		if err != nil || n.Map == asked {
+		if err = cmp.Or(err, n.learnFrom(survey)); err != nil || n.Map == asked {
 			return survey, err
 		}
 	}
@@ -71,7 +66,17 @@ func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
 
 // Publish hands the folder's map to every bridge in it, and reports on them once they hold it.
 func (n *Network) Publish(ctx context.Context) (Survey, error) {
-	return n.visitAll(ctx, n.Map.Bridges, visit{publish: true})
+	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{publish: true})
+	return survey, cmp.Or(err, n.learnFrom(survey))
+}
+
+func (n *Network) learnFrom(survey Survey) (err error) {
+	for _, report := range survey {
+		if report.held != nil && err == nil {
+			err = n.Learn(report.held)
+		}
+	}
+	return err
 }
 
 // visit is one guest link to a bridge.
@@ -132,9 +137,6 @@ func (v visit) run(ctx context.Context, target netmap.Bridge, report *Report) er
 		case frame.GetMap() != "":
 			if report.held, err = netmap.Parse(frame.GetMap(), v.own.Network); err != nil {
 				return err
-			}
-			if report.held.Version == v.own.Version && report.held.Signed != v.own.Signed {
-				return fmt.Errorf("it holds another map with the same version, %d: two copies of the network's folder have diverged", v.own.Version)
 			}
 		case frame.GetReport() != nil:
 			return json.Unmarshal(frame.GetReport(), &report.Status)

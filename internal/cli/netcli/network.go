@@ -1,4 +1,4 @@
-package cli
+package netcli
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
 )
@@ -29,7 +30,7 @@ func networkCommand() *cobra.Command {
 	return cmd
 }
 
-func say(line string) { fmt.Println(printable(line)) }
+func say(line string) { fmt.Println(cli.Printable(line)) }
 
 func warnOfWeaknesses(m *netmap.Map) {
 	for _, weakness := range operate.Weaknesses(m) {
@@ -54,13 +55,13 @@ func createCommand() *cobra.Command {
 		Use:   "create HOSTS --shards N --dial-range CIDR",
 		Short: "Make a network's keys and its first map",
 		Long:  "Make a network's keys and its first map, with each shard's seats spread over zones.\n" + hostsForm,
-		Args:  arguments(1, 1),
+		Args:  cli.Arguments(1, 1),
 	}
 	dir := dirFlag(cmd)
 	name := cmd.Flags().String("name", "shardline", "the network's name")
 	shards := cmd.Flags().Int("shards", 0, "the number of shards, which can never change")
 	settings := settingFlags(cmd, netmap.DefaultLimits())
-	require(cmd, "shards", "dial-range")
+	cli.Require(cmd, "shards", "dial-range")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		if *shards < 1 || *shards > chain.MaxShards {
 			return fmt.Errorf("--shards must be 1 to %d", chain.MaxShards)
@@ -89,11 +90,11 @@ func createCommand() *cobra.Command {
 }
 
 func showCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show", Short: "Print the folder's map", Args: arguments(0, 0)}
+	cmd := &cobra.Command{Use: "show", Short: "Print the folder's map", Args: cli.Arguments(0, 0)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		if *asJSON {
-			return printJSON(os.Stdout, map[string]any{"network": network.Map.Network, "map": network.Map})
+			return cli.PrintJSON(os.Stdout, map[string]any{"network": network.Map.Network, "map": network.Map})
 		}
 		showMap(network.Map)
 		return nil
@@ -101,25 +102,25 @@ func showCommand() *cobra.Command {
 }
 
 func showMap(m *netmap.Map) {
-	t := newTable(os.Stdout)
-	t.row("network", m.Network)
-	t.row("name", m.Name)
-	t.row("version", m.Version)
-	t.row("issuers", m.Issuers)
-	t.row("dial-ranges", m.DialRanges)
+	t := cli.NewTable(os.Stdout)
+	t.Row("network", m.Network)
+	t.Row("name", m.Name)
+	t.Row("version", m.Version)
+	t.Row("issuers", m.Issuers)
+	t.Row("dial-ranges", m.DialRanges)
 	for _, limit := range limitsOf(new(m.Limits)) {
-		t.row(limit.flag, *limit.value)
+		t.Row(limit.flag, *limit.value)
 	}
-	t.row("retention", describeRetention(m.Limits))
-	t.row()
-	t.row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")
+	t.Row("retention", describeRetention(m.Limits))
+	t.Row()
+	t.Row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")
 	for _, bridge := range m.Bridges {
-		t.row(bridge.Name, bridge.Address, bridge.Zone, bridge.Key, m.ShardsOf(bridge.Name), bridge.Web)
+		t.Row(bridge.Name, bridge.Address, bridge.Zone, bridge.Key, m.ShardsOf(bridge.Name), bridge.Web)
 	}
-	t.row()
-	t.row("SHARD", "EPOCH", "SEATS")
+	t.Row()
+	t.Row("SHARD", "EPOCH", "SEATS")
 	for i, shard := range m.Shards {
-		t.row(i, shard.Epoch, strings.Join(shard.Seats[:], " "))
+		t.Row(i, shard.Epoch, strings.Join(shard.Seats[:], " "))
 	}
 	_ = t.Flush()
 }
@@ -129,7 +130,7 @@ func checkCommand() *cobra.Command {
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
 		Long:  "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.",
-		Args:  arguments(0, 0),
+		Args:  cli.Arguments(0, 0),
 	}
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		survey, err := network.Survey(cmd.Context(), "")
@@ -146,7 +147,7 @@ func checkCommand() *cobra.Command {
 }
 
 func publishCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "publish", Short: "Hand the folder's map to every bridge", Args: arguments(0, 0)}
+	cmd := &cobra.Command{Use: "publish", Short: "Hand the folder's map to every bridge", Args: cli.Arguments(0, 0)}
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		survey, err := network.Publish(cmd.Context())
 		if err != nil {

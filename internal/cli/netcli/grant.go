@@ -1,11 +1,10 @@
-package cli
+package netcli
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -13,14 +12,14 @@ import (
 
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/operate"
 )
 
 // dirFlag adds --dir to a command that works on a network's folder.
 func dirFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("dir", cmp.Or(os.Getenv("SHARDLINE_DIR"), defaultDir), "the network's folder; $SHARDLINE_DIR sets the default")
+	return cmd.Flags().String("dir", cmp.Or(os.Getenv("SHARDLINE_DIR"), cli.DefaultDir), "the network's folder; $SHARDLINE_DIR sets the default")
 }
 
 func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []string) error) *cobra.Command {
@@ -35,31 +34,13 @@ func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []s
 	return cmd
 }
 
-func keyCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "key FILE",
-		Short: "Print a key file's public key, making the file if there is none",
-		Args:  arguments(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			if err := os.MkdirAll(filepath.Dir(args[0]), 0o700); err != nil {
-				return err
-			}
-			key, err := keyfile.ReadOrCreate(args[0])
-			if err == nil {
-				fmt.Println(identity.Of(key))
-			}
-			return err
-		},
-	}
-}
-
 func grantCommand() *cobra.Command {
 	var grant access.Grant
 	cmd := &cobra.Command{
 		Use:     "grant USER --identity KEY",
 		Short:   "Print a grant that lets one device read and post as a user",
 		Example: "  shardline grant ada --identity \"$(shardline key ada/identity.pem)\" --read general --read 'club/*' --post 'club/*'",
-		Args:    arguments(1, 1),
+		Args:    cli.Arguments(1, 1),
 	}
 	flags := cmd.Flags()
 	holder := flags.String("identity", "", "the public `key` of the device that may present the grant")
@@ -67,7 +48,7 @@ func grantCommand() *cobra.Command {
 	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
-	require(cmd, "identity")
+	cli.Require(cmd, "identity")
 	cmd.MarkFlagsOneRequired("read", "post", "operator")
 	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
 		if *lifetime < time.Second {

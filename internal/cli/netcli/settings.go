@@ -1,4 +1,4 @@
-package cli
+package netcli
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
@@ -78,7 +79,7 @@ func parseEach[T any](flag string, texts []string, parse func(string) (T, error)
 }
 
 func setCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, dial ranges or grant issuers", Args: arguments(0, 0)}
+	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
 	settings := settingFlags(cmd, netmap.Limits{})
 	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {

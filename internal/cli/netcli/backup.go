@@ -1,4 +1,4 @@
-package cli
+package netcli
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/operate"
 )
@@ -16,11 +17,11 @@ func backupCommand() *cobra.Command {
 		Short: "Have a running bridge write a backup",
 		Long: "Have the bridge on this host write a consistent copy of its folder to DESTINATION, which must be new or empty.\n" +
 			"To restore it, make it the bridge's folder and run `shardline network force`.",
-		Args: arguments(1, 1),
+		Args: cli.Arguments(1, 1),
 	}
 	keyFile := cmd.Flags().String("key", "", "the bridge's identity key, which authorises the request")
 	admin := cmd.Flags().String("admin", defaultAdmin, "the bridge's admin address")
-	require(cmd, "key")
+	cli.Require(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := keyfile.Read(*keyFile)
 		if err != nil {
@@ -33,7 +34,7 @@ func backupCommand() *cobra.Command {
 		if err := operate.RequestBackup(cmd.Context(), *admin, key, destination); err != nil {
 			return err
 		}
-		fmt.Println("backed up to", printable(destination))
+		fmt.Println("backed up to", cli.Printable(destination))
 		return nil
 	}
 	return cmd

@@ -1,7 +1,8 @@
-package cli
+package netcli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/netmap"
@@ -34,7 +36,7 @@ func bridgeCommand() *cobra.Command {
 		Short: "Run a bridge",
 		Long: "Run a bridge. Its key says which of the map's bridges it is.\n" +
 			"SIGTERM drains it first: leadership and peers move to other bridges. SIGINT stops it at once.",
-		Args: arguments(0, 0),
+		Args: cli.Arguments(0, 0),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "the bridge's identity key, from the key command")
@@ -46,9 +48,9 @@ func bridgeCommand() *cobra.Command {
 	flags.StringVar(&f.webCert, "web-cert", "", "a certificate chain in PEM, to serve wss://")
 	flags.StringVar(&f.webKey, "web-key", "", "that certificate's key")
 	flags.DurationVar(&f.drainTime, "drain-time", 30*time.Second, "the longest that draining may take")
-	require(cmd, "key", "map", "dir")
+	cli.Require(cmd, "key", "map", "dir")
 	cmd.MarkFlagsRequiredTogether("web-cert", "web-key")
-	logger := logFlags(cmd)
+	logger := cli.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), logger()) }
 	return cmd
 }
@@ -75,12 +77,12 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 		f.listen = ":" + port
 	}
 	config.Dir, config.Logger = f.dir, logger.With("bridge", self.Name)
-	config.Listener, err = listen("listen", f.listen)
+	config.Listener, err = cli.Listen("listen", f.listen)
 	return config, err
 }
 
 func (f bridgeFlags) webListener() (net.Listener, error) {
-	web, err := listen("web", f.web)
+	web, err := cli.Listen("web", f.web)
 	switch {
 	case err != nil || f.webCert == "":
 		return web, err
@@ -92,7 +94,7 @@ func (f bridgeFlags) webListener() (net.Listener, error) {
 
 func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	// The ports come first: a second copy of a running bridge must stop before it rewrites the map.
-	admin, err := listen("admin", f.admin)
+	admin, err := cli.Listen("admin", f.admin)
 	if err != nil {
 		return err
 	}
@@ -111,15 +113,15 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	adminRoutes := http.NewServeMux()
 	adminRoutes.Handle("/", node.AdminHandler())
 	adminRoutes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), node.Backup))
-	defer serveHTTP(admin, adminRoutes, logger)()
-	defer serveHTTP(web, node.WebHandler(), logger)()
-	config.Logger.Info("started", "listen", config.Listener.Addr(), "map_version", config.Map.Version, "release", version())
+	defer cli.ServeHTTP(admin, adminRoutes, logger)()
+	defer cli.ServeHTTP(web, node.WebHandler(), logger)()
+	config.Logger.Info("started", "listen", config.Listener.Addr(), "map_version", config.Map.Version, "release", cli.Version())
 	select {
 	case <-node.Done():
 		return errors.Join(node.Err(), node.Close())
 	case <-ctx.Done():
 	}
-	if errors.Is(context.Cause(ctx), errTerminated) {
+	if errors.Is(context.Cause(ctx), cli.ErrTerminated) {
 		draining, cancel := context.WithTimeout(context.Background(), f.drainTime)
 		defer cancel()
 		if err := node.Drain(draining); err != nil {
@@ -128,4 +130,12 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	config.Logger.Info("stopping")
 	return node.Close()
+}
+
+func withTLS(listener net.Listener, certFile, keyFile string) (net.Listener, error) {
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), nil
 }

@@ -1,4 +1,4 @@
-package cli
+package netcli
 
 import (
 	"cmp"
@@ -15,12 +15,13 @@ import (
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
 )
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show how a network, one of its channels or a peer is", Args: arguments(0, 0)}
+	cmd := &cobra.Command{Use: "status", Short: "Show how a network, one of its channels or a peer is", Args: cli.Arguments(0, 0)}
 	dir := dirFlag(cmd)
 	channel := cmd.Flags().String("channel", "", "show this channel")
 	peer := cmd.Flags().String("peer", "", "show the peer that runs in this folder")
@@ -47,19 +48,19 @@ func showSurvey(ctx context.Context, dir, channel string, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	m, t := network.Map, newTable(os.Stdout)
+	m, t := network.Map, cli.NewTable(os.Stdout)
 	switch {
 	case asJSON:
-		err = printJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})
+		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})
 	case channel != "":
 		showChannel(t, m, survey, channel)
 	default:
 		showNetwork(t, m, survey)
 	}
 	if faults := survey.Faults(m); len(faults) > 0 && !asJSON {
-		t.row()
+		t.Row()
 		for _, fault := range faults {
-			t.row(fault)
+			t.Row(fault)
 		}
 	}
 	if !slices.ContainsFunc(survey, func(r operate.Report) bool { return r.Status != nil }) {
@@ -68,25 +69,25 @@ func showSurvey(ctx context.Context, dir, channel string, asJSON bool) error {
 	return errors.Join(t.Flush(), err)
 }
 
-func showNetwork(t table, m *netmap.Map, survey operate.Survey) {
-	t.row(fmt.Sprintf("network %s (%s), map version %d", m.Name, m.Network, m.Version))
-	t.row()
-	t.row("BRIDGE", "STATE", "SHARDS", "LINKS", "CATCH-UPS", "FEED LAG", "SAVED", "REFUSED")
+func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
+	t.Row(fmt.Sprintf("network %s (%s), map version %d", m.Name, m.Network, m.Version))
+	t.Row()
+	t.Row("BRIDGE", "STATE", "SHARDS", "LINKS", "CATCH-UPS", "FEED LAG", "SAVED", "REFUSED")
 	for _, report := range survey {
 		status := report.Status
 		if status == nil {
-			t.row(report.Name, "down", m.ShardsOf(report.Name), "-", "-", "-", "-", "-")
+			t.Row(report.Name, "down", m.ShardsOf(report.Name), "-", "-", "-", "-", "-")
 			continue
 		}
 		var lagMs int64
 		for _, feed := range status.Feeds {
 			lagMs = max(lagMs, feed.LagMs)
 		}
-		t.row(report.Name, map[bool]string{true: "ready", false: "not ready"}[status.Ready], m.ShardsOf(report.Name),
+		t.Row(report.Name, map[bool]string{true: "ready", false: "not ready"}[status.Ready], m.ShardsOf(report.Name),
 			status.Links, status.CatchUps, fmt.Sprint(lagMs, " ms"), status.Counters.Saved, status.Counters.Refused)
 	}
-	t.row()
-	t.row("SHARD", "EPOCH", "LEADER", "CLEARED", "PEERS", "SEATS")
+	t.Row()
+	t.Row("SHARD", "EPOCH", "LEADER", "CLEARED", "PEERS", "SEATS")
 	for i, shard := range m.Shards {
 		cleared, peers := 0, 0
 		for _, name := range shard.Seats {
@@ -97,11 +98,11 @@ func showNetwork(t table, m *netmap.Map, survey operate.Survey) {
 				peers += seat.Members
 			}
 		}
-		t.row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(cleared, " of ", netmap.Seats), peers, strings.Join(shard.Seats[:], " "))
+		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(cleared, " of ", netmap.Seats), peers, strings.Join(shard.Seats[:], " "))
 	}
 }
 
-func showChannel(t table, m *netmap.Map, survey operate.Survey, channel string) {
+func showChannel(t cli.Table, m *netmap.Map, survey operate.Survey, channel string) {
 	home := m.Home(channel)
 	// Only the home's seats know the head.
 	headAt := func(name string) any {
@@ -111,15 +112,15 @@ func showChannel(t table, m *netmap.Map, survey operate.Survey, channel string) 
 		return "-"
 	}
 	leader := survey.Leader(m, home)
-	t.row("channel", channel)
-	t.row("home", fmt.Sprintf("shard %d, epoch %d", home, m.Shards[home].Epoch))
-	t.row("leader", cmp.Or(leader, "none"))
-	t.row("head", headAt(leader))
-	t.row()
-	t.row("BRIDGE", "HEAD", "SUBSCRIBERS", "FEED FROM", "FEED LAG", "ATTEMPTS NOT SAVED, IN ANY CHANNEL")
+	t.Row("channel", channel)
+	t.Row("home", fmt.Sprintf("shard %d, epoch %d", home, m.Shards[home].Epoch))
+	t.Row("leader", cmp.Or(leader, "none"))
+	t.Row("head", headAt(leader))
+	t.Row()
+	t.Row("BRIDGE", "HEAD", "SUBSCRIBERS", "FEED FROM", "FEED LAG", "ATTEMPTS NOT SAVED, IN ANY CHANNEL")
 	for _, report := range survey {
 		if status := report.Status; status != nil {
-			t.row(report.Name, headAt(report.Name), status.Channel.Subscribers, cmp.Or(status.Feeds[home].Source, "-"),
+			t.Row(report.Name, headAt(report.Name), status.Channel.Subscribers, cmp.Or(status.Feeds[home].Source, "-"),
 				fmt.Sprint(status.Channel.FeedLagMs, " ms"), describeProblems(status.Counters))
 		}
 	}
@@ -143,24 +144,24 @@ func showPeer(ctx context.Context, dir string, asJSON bool) error {
 		return err
 	}
 	if asJSON {
-		return printJSON(os.Stdout, status)
+		return cli.PrintJSON(os.Stdout, status)
 	}
-	t := newTable(os.Stdout)
-	t.row("identity", status.Identity)
-	t.row("user", status.User)
-	t.row("state", status.State)
-	t.row("shard", status.Shard)
-	t.row("bridge", cmp.Or(status.Bridge, "none"))
-	t.row("standby", cmp.Or(status.Standby, "none"))
-	t.row("neighbours", len(status.Neighbours))
+	t := cli.NewTable(os.Stdout)
+	t.Row("identity", status.Identity)
+	t.Row("user", status.User)
+	t.Row("state", status.State)
+	t.Row("shard", status.Shard)
+	t.Row("bridge", cmp.Or(status.Bridge, "none"))
+	t.Row("standby", cmp.Or(status.Standby, "none"))
+	t.Row("neighbours", len(status.Neighbours))
 	counters := status.Counters
-	t.row("messages", fmt.Sprintf("%d from peers, %d from the bridge, %d from history", counters.FromPeers, counters.FromBridge, counters.FromHistory))
+	t.Row("messages", fmt.Sprintf("%d from peers, %d from the bridge, %d from history", counters.FromPeers, counters.FromBridge, counters.FromHistory))
 	if len(status.Channels) > 0 {
-		t.row()
-		t.row("CHANNEL", "HEAD", "DEPTH", "CHILDREN", "LAZY", "PARENT")
+		t.Row()
+		t.Row("CHANNEL", "HEAD", "DEPTH", "CHILDREN", "LAZY", "PARENT")
 	}
 	for _, channel := range status.Channels {
-		t.row(channel.Channel, channel.Head, channel.Depth, channel.Children, channel.Lazy, cmp.Or(channel.Parent, "the bridge"))
+		t.Row(channel.Channel, channel.Head, channel.Depth, channel.Children, channel.Lazy, cmp.Or(channel.Parent, "the bridge"))
 	}
 	return t.Flush()
 }

@@ -1,4 +1,4 @@
-package cli
+package netcli
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
 )
@@ -32,7 +33,7 @@ func addCommand() *cobra.Command {
 		Use:   "add HOSTS",
 		Short: "Add bridges without seats, or change where known ones are",
 		Long:  "Add bridges without seats. Start them with the new map, then seat them with replace, move or rebalance.\n" + hostsForm,
-		Args:  arguments(1, 1),
+		Args:  cli.Arguments(1, 1),
 	}, func(args []string) (operate.Edit, error) {
 		bridges, err := readHosts(args[0])
 		return operate.Add(bridges), err
@@ -40,7 +41,7 @@ func addCommand() *cobra.Command {
 }
 
 func removeCommand() *cobra.Command {
-	return editCommand(&cobra.Command{Use: "remove BRIDGE", Short: "Retire a bridge that has no seats", Args: arguments(1, 1)},
+	return editCommand(&cobra.Command{Use: "remove BRIDGE", Short: "Retire a bridge that has no seats", Args: cli.Arguments(1, 1)},
 		func(args []string) (operate.Edit, error) { return operate.Remove(args[0]), nil })
 }
 
@@ -49,12 +50,12 @@ func replaceCommand() *cobra.Command {
 		Use:   "replace OLD NEW",
 		Short: "Give a bridge's seats to an added one, and retire its key",
 		Long:  "Give all of OLD's seats to NEW, retire OLD's key, and wait until NEW has recovered each shard. OLD may be dead.",
-		Args:  arguments(2, 2),
+		Args:  cli.Arguments(2, 2),
 	}, func(args []string) (operate.Edit, error) { return operate.Replace(args[0], args[1]), nil })
 }
 
 func moveCommand() *cobra.Command {
-	return editCommand(&cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: arguments(3, 3)},
+	return editCommand(&cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)},
 		func(args []string) (operate.Edit, error) {
 			shard, err := parseShard(args[0])
 			return operate.Move{Shard: shard, From: args[1], To: args[2]}.Apply, err
@@ -70,7 +71,7 @@ func parseShard(text string) (uint32, error) {
 }
 
 func rebalanceCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "rebalance", Short: "Move seats, one at a time, until the bridges' loads are even", Args: arguments(0, 0)}
+	cmd := &cobra.Command{Use: "rebalance", Short: "Move seats, one at a time, until the bridges' loads are even", Args: cli.Arguments(0, 0)}
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		if _, err := network.Survey(cmd.Context(), ""); err != nil {
 			return err
@@ -91,13 +92,13 @@ func forceCommand() *cobra.Command {
 		Short: "Restart stalled shards from one bridge's disk; this can lose saved messages",
 		Long: "Start a new epoch in each SHARD (or \"all\") from one bridge's disk, and discard what the other seats hold.\n" +
 			"Without --yes it only says what may be lost.",
-		Args: arguments(1, -1),
+		Args: cli.Arguments(1, -1),
 	}
 	flags := cmd.Flags()
 	survivors := flags.StringSlice("survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the first seated in it")
 	replacements := flags.StringToString("replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	yes := flags.Bool("yes", false, "accept the loss")
-	require(cmd, "survivor")
+	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
 		survey, err := network.Survey(cmd.Context(), "")
 		if err != nil {
@@ -118,7 +119,7 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		if err := network.Impose(cmd.Context(), edit, say); err != nil {
+		if _, err := network.Impose(cmd.Context(), edit, say); err != nil {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")

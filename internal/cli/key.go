@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/keyfile"
+)
+
+func keyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "key FILE",
+		Short: "Print a key file's public key, making the file if there is none",
+		Args:  Arguments(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := os.MkdirAll(filepath.Dir(args[0]), 0o700); err != nil {
+				return err
+			}
+			key, err := keyfile.ReadOrCreate(args[0])
+			if err == nil {
+				fmt.Println(identity.Of(key))
+			}
+			return err
+		},
+	}
+}
