@@ -1,0 +1,159 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/audit/record"
+)
+
+// reader is what an app holds that obeys a stream's events.
+type reader struct {
+	*record.Stream
+	// ready is when the stream first became so, and connected whether this connection has.
+	ready     record.Time
+	connected bool
+	place     map[string]uint64
+	held      map[string][]*saved
+}
+
+func (c *checker) checkStream(stream *record.Stream) {
+	r := &reader{Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}}
+	events := c.Events[stream.Name]
+	for _, e := range events {
+		switch e.Kind {
+		case record.EventReady:
+			c.takeReady(r, e)
+		case record.EventMessage:
+			c.takeMessage(r, e)
+		case record.EventReset:
+			c.takeReset(r, e)
+		case record.EventExpired:
+			c.checkExpiry(r.Name, c.channel(e.Channel), e.Seq, e.At)
+			r.place[e.Channel] = e.Seq
+		case record.EventClosed:
+			call := *e.Call
+			if r.connected {
+				call.Began = call.Ended
+			}
+			c.checkCall("the stream "+r.Name, call, record.Dropped, r.Channels...)
+			r.connected = false
+		case record.EventEnd:
+			c.takeEnd(r, e)
+		}
+	}
+	if len(events) == 0 || events[len(events)-1].Kind != record.EventEnd {
+		c.breach(Evidence, "the record of %s has no end", r.Name)
+	}
+}
+
+func (c *checker) takeReady(r *reader, e *record.Event) {
+	r.connected = true
+	if r.ready != 0 {
+		return
+	}
+	r.ready = e.At
+	for _, name := range r.Channels {
+		seq := e.Cursors[name]
+		r.place[name] = seq
+		if !slices.ContainsFunc(c.channel(name).during(e.Asked, e.At), func(l *log) bool { return c.mayStart(r, e, l, seq) }) {
+			c.breach(Position, "%s asked at %v for %s (after %q, last %d), and started after #%d", r.Name, e.Asked, name, r.After, r.Last, seq)
+		}
+	}
+}
+
+// mayStart reports whether a stream that asked for its position may start after seq.
+func (c *checker) mayStart(r *reader, ready *record.Event, l *log, seq uint64) bool {
+	switch r.After {
+	case "start":
+		return seq == 0
+	case "":
+		head := l.at(seq + uint64(r.Last))
+		sent := seq == 0 || head != nil && head.post != nil && head.post.Attempts[0].Began <= ready.At.Add(c.slack)
+		return sent && seq+uint64(r.Last) >= l.ackedBefore(ready.Asked.Add(-c.slack))
+	}
+	skipped, next := l.at(seq), l.at(seq+1)
+	return (seq == 0 || skipped != nil && skipped.ID <= r.After) && (next == nil || next.ID > r.After)
+}
+
+func (c *checker) takeMessage(r *reader, e *record.Event) {
+	m := c.channel(e.Message.Channel).byID[e.Message.ID]
+	switch {
+	case !r.connected || !slices.Contains(r.Channels, m.Channel):
+		c.breach(Position, "%s got %s #%d at %v, before ready or unasked", r.Name, m.Channel, m.Seq, e.At)
+	case m.Seq != r.place[m.Channel]+1:
+		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)
+	}
+	r.place[m.Channel], r.held[m.Channel] = m.Seq, append(r.held[m.Channel], m)
+	c.report.Deliveries++
+	if start, deadline, bound := c.deadline(r, m); bound {
+		if e.At > deadline {
+			c.breach(OnTime, "%s on %s got %s #%d at %v, %v after it was sent through %s and %v late",
+				r.Name, r.Peer, m.Channel, m.Seq, e.At, e.At.Sub(start), m.post.Attempts[0].Peer, e.At.Sub(deadline))
+		}
+		if deadline == start.Add(deliveryTime+c.slack) {
+			c.report.delays = append(c.report.delays, delay{start, e.At.Sub(start)})
+		}
+	}
+}
+
+// deadline returns when a message was sent, and by when a subscriber that stays connected must have it.
+// The clock starts at the first attempt, or the first after one that failed, and again when an excuse ends.
+func (c *checker) deadline(r *reader, m *saved) (start, deadline record.Time, bound bool) {
+	if r.Peer == "" || m.post == nil {
+		return 0, 0, false
+	}
+	excuses := c.excuses(r.Peer, m.Channel)
+	start = m.post.Attempts[0].Began
+	for i, a := range m.post.Attempts {
+		excuses = append(excuses, c.windows(record.Away, a.Peer)...)
+		if a.Outcome == record.OK || i+1 == len(m.post.Attempts) {
+			break
+		}
+		if a.Outcome != record.Dropped {
+			start = m.post.Attempts[i+1].Began
+		}
+	}
+	slices.SortFunc(excuses, func(a, b *record.Window) int { return cmp.Compare(a.From, b.From) })
+	deadline = start.Add(deliveryTime + c.slack)
+	for _, w := range excuses {
+		if w.From <= deadline {
+			deadline = max(deadline, w.To.Add(deliveryTime+c.slack))
+		}
+	}
+	return start, deadline, start > r.ready
+}
+
+func (c *checker) takeReset(r *reader, e *record.Event) {
+	ch, held := c.channel(e.Channel), r.held[e.Channel]
+	keep := len(held)
+	for keep > 0 && held[keep-1].Seq > e.Seq {
+		keep--
+	}
+	switch {
+	case !slices.ContainsFunc(c.windows(record.Forced, e.Channel), func(w *record.Window) bool { return w.From <= e.At }):
+		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
+	case e.Seq > r.place[e.Channel]:
+		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
+	case keep < len(held) && ch.final().has(held[keep]):
+		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
+	}
+	r.place[e.Channel], r.held[e.Channel] = e.Seq, held[:keep]
+	c.report.Resets++
+}
+
+func (c *checker) takeEnd(r *reader, e *record.Event) {
+	if r.ready == 0 {
+		c.breach(Available, "%s never became ready", r.Name)
+		return
+	}
+	for _, name := range r.Channels {
+		l := c.channel(name).final()
+		if i := slices.IndexFunc(r.held[name], func(m *saved) bool { return !l.has(m) }); i >= 0 {
+			c.breach(Reset, "%s still holds %s #%d (%s), which is no longer part of it", r.Name, name, r.held[name][i].Seq, r.held[name][i].ID)
+		}
+		if due := l.ackedBefore(e.Due); r.place[name] < due {
+			c.breach(ExactlyOnce, "%s stopped at %s #%d, and #%d was acknowledged", r.Name, name, r.place[name], due)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/audit/record"
+)
+
+func (c *checker) checkQuery(q *record.Query) {
+	what := "a query of " + q.Channel
+	if q.Forbidden {
+		if c.checkCall(what, q.Call, record.Denied, q.Channel); q.Outcome == record.OK || len(q.Messages) > 0 {
+			c.breach(Access, "%s has no grant, and read %s at %v", q.Peer, q.Channel, q.Began)
+		}
+		return
+	}
+	c.checkCall(what, q.Call, record.OK, q.Channel)
+	ch := c.channel(q.Channel)
+	c.checkExpiry(what, ch, q.ExpiredThrough, q.Ended)
+	var err error
+	for _, l := range ch.during(q.Began, q.Ended) {
+		if err = answers(q, l, l.ackedBefore(q.Began.Add(-c.slack))); err == nil {
+			return
+		}
+	}
+	bounds := *q
+	bounds.Messages = nil
+	c.breach(History, "%v, in the %d messages for %+v", err, len(q.Messages), bounds)
+}
+
+// inRange returns the messages that a query's bounds take in, less those it says have expired.
+func inRange(q *record.Query, l *log) []*saved {
+	all := l.messages[l.above(q.ExpiredThrough):]
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].ID > q.After && all[i].Time >= q.Since }):]
+	return all[:sort.Search(len(all), func(i int) bool {
+		return q.Before != "" && all[i].ID >= q.Before || q.Until != 0 && all[i].Time >= q.Until
+	})]
+}
+
+// answers says why a query's answer is wrong for a log in which every seq up to acked was due.
+func answers(q *record.Query, l *log, acked uint64) error {
+	want, got := inRange(q, l), slices.Clone(q.Messages)
+	if q.Descending {
+		slices.Reverse(got)
+	}
+	whole := q.Outcome == record.OK
+	first := 0
+	if len(got) > 0 && (q.Descending || !whole) {
+		// An answer that was cut short has not said what had expired.
+		first = max(slices.IndexFunc(want, func(m *saved) bool { return m.ID == got[0].ID }), 0)
+	}
+	for i, m := range got {
+		if first+i >= len(want) || want[first+i].ID != m.ID || m.Seq != got[0].Seq+uint64(i) {
+			return fmt.Errorf("#%d is out of range, out of order, repeated or beside a gap", m.Seq)
+		}
+	}
+	if !whole {
+		return nil
+	}
+	older, newer := want[:first], want[first+len(got):]
+	cut := newer
+	if q.Descending {
+		cut = older
+	}
+	switch {
+	case q.Limit > 0 && len(got) > q.Limit:
+		return fmt.Errorf("the limit of %d is exceeded", q.Limit)
+	case q.More && (len(got) != q.Limit || len(cut) == 0):
+		return fmt.Errorf("it says that the limit left out more, and %d are left out", len(cut))
+	case !q.More && len(older) > 0:
+		return fmt.Errorf("#%d is missing", older[0].Seq)
+	case len(newer) == 0 || q.More && !q.Descending:
+		return nil
+	case newer[0].Seq <= acked:
+		return fmt.Errorf("#%d is missing, and #%d had been acknowledged", newer[0].Seq, acked)
+	case newer[0].Time < q.CompleteUntil:
+		return fmt.Errorf("#%d is missing, and its time %v is before complete_until", newer[0].Seq, newer[0].Time)
+	}
+	return nil
+}
+
+// checkExpiry wants a retention under which the message that is said to have gone was old enough.
+func (c *checker) checkExpiry(what string, ch *channel, through uint64, at record.Time) {
+	m := ch.final().at(through)
+	if through > 0 && !slices.ContainsFunc(c.windows(record.Retention), func(w *record.Window) bool {
+		return m != nil && w.From <= at && m.Time.Add(w.Keep-clockError-c.slack) <= min(at, w.To)
+	}) {
+		c.breach(Retention, "%s was told at %v that %s #%d has expired, which no retention allows", what, at, ch.name, through)
+	}
+}
+
+func (c *checker) checkHeads(h *record.Heads) {
+	if c.checkCall("a call for heads", h.Call, record.OK, h.Channels...); h.Outcome != record.OK {
+		return
+	}
+	if !slices.EqualFunc(h.Channels, h.Heads, func(name string, head record.Message) bool { return name == head.Channel }) {
+		c.breach(Heads, "the heads of %q came as %+v", h.Channels, h.Heads)
+		return
+	}
+	for _, head := range h.Heads {
+		if !slices.ContainsFunc(c.channel(head.Channel).during(h.Began, h.Ended), func(l *log) bool {
+			m := l.at(head.Seq)
+			return head.Seq >= l.ackedBefore(h.Began.Add(-c.slack)) && (m == nil && head.Seq == 0 || m != nil && m.ID == head.ID)
+		}) {
+			c.breach(Heads, "%s gave #%d (%q) as the head of %s at %v, which is stale or no message", h.Peer, head.Seq, head.ID, head.Channel, h.Began)
+		}
+	}
+}

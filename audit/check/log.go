@@ -1,0 +1,163 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/audit/record"
+)
+
+// saved is a message that anyone saw, in an ack or by reading.
+type saved struct {
+	record.Message
+	epoch uint32
+	// post is nil if nobody sent it.
+	post *record.Post
+	// acked is when its first ack came, or never.
+	acked record.Time
+}
+
+const never = record.Time(math.MaxInt64)
+
+// log is a channel as it stood in one epoch, which may have been current between from and to.
+type log struct {
+	messages []*saved
+	from, to record.Time
+	// firstAck[i] is the earliest ack of any message from i on.
+	firstAck []record.Time
+}
+
+// channel is all that was seen of one channel. No single answer is taken for the truth: every
+// answer is held against the union of them all.
+type channel struct {
+	name string
+	byID map[string]*saved
+	// logs has one entry for each epoch, and at least one.
+	logs []*log
+}
+
+func (ch *channel) final() *log { return ch.logs[len(ch.logs)-1] }
+
+// during returns the logs that may have been current at some moment between two times.
+func (ch *channel) during(from, to record.Time) []*log {
+	return slices.DeleteFunc(slices.Clone(ch.logs), func(l *log) bool { return l.from > to || l.to < from })
+}
+
+// at returns the message with a seq, or nil.
+func (l *log) at(seq uint64) *saved {
+	if i := l.above(seq); i > 0 && l.messages[i-1].Seq == seq {
+		return l.messages[i-1]
+	}
+	return nil
+}
+
+// above returns the index of the first message after a seq.
+func (l *log) above(seq uint64) int {
+	return sort.Search(len(l.messages), func(i int) bool { return l.messages[i].Seq > seq })
+}
+
+func (l *log) has(m *saved) bool { return l.at(m.Seq) == m }
+
+// ackedBefore returns the highest seq that had been acknowledged before a time.
+func (l *log) ackedBefore(t record.Time) uint64 {
+	if i := sort.Search(len(l.messages), func(i int) bool { return l.firstAck[i] >= t }); i > 0 {
+		return l.messages[i-1].Seq
+	}
+	return 0
+}
+
+func (c *checker) channel(name string) *channel {
+	if c.channels[name] == nil {
+		c.channels[name] = &channel{name: name, byID: map[string]*saved{}, logs: []*log{{to: never}}}
+	}
+	return c.channels[name]
+}
+
+func (c *checker) see(m record.Message) *saved {
+	ch := c.channel(m.Channel)
+	known := ch.byID[m.ID]
+	if known == nil {
+		id, err := shardline.ParseID(m.ID)
+		if err != nil {
+			c.breach(Genuine, "%s #%d has the ID %q", m.Channel, m.Seq, m.ID)
+		}
+		known = &saved{Message: m, epoch: id.Epoch(), acked: never}
+		ch.byID[m.ID] = known
+	} else if known.Message != m {
+		c.breach(OneMessage, "one ID stands for both %+v and %+v", known.Message, m)
+	}
+	return known
+}
+
+// gather collects every sighting of a message, and ties each to its post.
+func (c *checker) gather() {
+	type name struct{ channel, user, key, digest string }
+	posts := map[name]*record.Post{}
+	for _, post := range c.Posts {
+		posts[name{post.Channel, post.User, post.Key, post.Digest}] = post
+		for _, a := range post.Attempts {
+			if a.Outcome == record.OK {
+				id, _ := shardline.ParseID(a.ID)
+				m := c.see(record.Message{
+					ID: a.ID, Channel: post.Channel, Seq: a.Seq, Time: record.TimeOf(id.Time()), User: post.User, Key: post.Key, Digest: post.Digest,
+				})
+				m.acked = min(m.acked, a.Ended)
+			}
+		}
+	}
+	for _, query := range c.Queries {
+		for _, m := range query.Messages {
+			c.see(m)
+		}
+	}
+	for _, events := range c.Events {
+		for _, event := range events {
+			if event.Message != nil {
+				c.see(*event.Message)
+			}
+		}
+	}
+	for _, ch := range c.channels {
+		for _, m := range ch.byID {
+			m.post = posts[name{m.Channel, m.User, m.Key, m.Digest}]
+		}
+		c.buildLogs(ch)
+	}
+}
+
+// buildLogs lays each epoch's messages over the log before it.
+func (c *checker) buildLogs(ch *channel) {
+	all := slices.SortedFunc(maps.Values(ch.byID), func(a, b *saved) int {
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.ID, b.ID))
+	})
+	forced := c.windows(record.Forced, ch.name)
+	for i, m := range all {
+		l := ch.final()
+		if i > 0 && m.epoch != all[i-1].epoch {
+			next := &log{messages: slices.Clone(l.messages[:l.above(m.Seq-1)]), to: never}
+			if len(ch.logs) > len(forced) {
+				c.breach(Reset, "%s began epoch %d at #%d, and nobody had forced it", ch.name, m.epoch, m.Seq)
+			} else {
+				next.from, l.to = forced[len(ch.logs)-1].From, forced[len(ch.logs)-1].To
+			}
+			l, ch.logs = next, append(ch.logs, next)
+		}
+		if twin := l.at(m.Seq); twin != nil {
+			c.breach(OneMessage, "%s #%d is both %s (%s) and %s (%s)", ch.name, m.Seq, twin.ID, twin.Key, m.ID, m.Key)
+			continue
+		}
+		l.messages = append(l.messages, m)
+	}
+	for _, l := range ch.logs {
+		l.firstAck = make([]record.Time, len(l.messages))
+		first := never
+		for i, m := range slices.Backward(l.messages) {
+			first = min(first, m.acked)
+			l.firstAck[i] = first
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/audit/record"
+)
+
+func (c *checker) checkChannel(ch *channel) {
+	for i, l := range ch.logs {
+		c.checkOrder(l)
+		if i == 0 {
+			continue
+		}
+		for _, m := range ch.logs[i-1].messages {
+			if m.acked < l.from && !l.has(m) {
+				c.breach(Survives, "%s #%d was acknowledged at %v, long before the new epoch, which lacks it", ch.name, m.Seq, m.acked)
+			}
+		}
+	}
+	for _, m := range ch.byID {
+		c.checkOrigin(m)
+	}
+	head := ch.final().ackedBefore(never)
+	if head > 0 && !slices.ContainsFunc(c.Queries, func(q *record.Query) bool {
+		unbounded := q.After == "" && q.Before == "" && q.Since == 0 && q.Until == 0 && q.Limit == 0
+		reaches := q.ExpiredThrough >= head || slices.ContainsFunc(q.Messages, func(m record.Message) bool { return m.Seq == head })
+		return q.Channel == ch.name && q.Outcome == record.OK && unbounded && reaches
+	}) {
+		c.breach(Survives, "%s was never read whole up to #%d, which was acknowledged", ch.name, head)
+	}
+}
+
+func (c *checker) checkOrder(l *log) {
+	lastOf, places := map[string]*saved{}, map[*record.Post]*saved{}
+	for i, m := range l.messages {
+		if i > 0 {
+			if before := l.messages[i-1]; before.ID >= m.ID || before.Time > m.Time {
+				c.breach(IDOrder, "%s #%d (%s at %v) does not sort after #%d (%s at %v)", m.Channel, m.Seq, m.ID, m.Time, before.Seq, before.ID, before.Time)
+			}
+		}
+		if m.post == nil {
+			continue
+		}
+		if first := places[m.post]; first != nil {
+			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
+		}
+		// Across a forced epoch a retry can save a post again, after its successors.
+		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && last.epoch == m.epoch {
+			c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, last.Key, last.Seq)
+		}
+		places[m.post], lastOf[m.post.Lane] = m, m
+	}
+}
+
+// checkOrigin wants an attempt that may have saved the message, at about the message's time.
+func (c *checker) checkOrigin(m *saved) {
+	if m.post == nil {
+		c.breach(Genuine, "nobody sent %+v", m.Message)
+		return
+	}
+	first := slices.IndexFunc(m.post.Attempts, record.Attempt.MayHaveSaved)
+	switch margin := clockError + c.slack; {
+	case m.post.Want == record.Denied:
+		c.breach(Access, "%s has no grant, and posted %s #%d", m.User, m.Channel, m.Seq)
+	case m.post.Want == record.KeyReused:
+		c.breach(OneMessage, "the key %s took a second payload as %s #%d", m.Key, m.Channel, m.Seq)
+	case first < 0:
+		c.breach(NeverSaved, "%s was %s at %v, and is %s #%d", m.Key, m.post.Attempts[0].Outcome, m.post.Attempts[0].Ended, m.Channel, m.Seq)
+	case m.Time.Add(margin) < m.post.Attempts[first].Began || m.Time.Add(-margin) > m.acked:
+		c.breach(IDOrder, "%s #%d has the time %v, and was sent at %v and acknowledged at %v",
+			m.Channel, m.Seq, m.Time.Time(), m.post.Attempts[first].Began, m.acked)
+	}
+}
+
+func (c *checker) checkPost(post *record.Post) {
+	what := "the send of " + post.Key + " to " + post.Channel
+	forced := c.windows(record.Forced, post.Channel)
+	for _, a := range post.Attempts {
+		want := record.OK
+		switch overloaded := post.Flood || c.touches(a.Call, c.windows(record.Overload, post.Channel)); {
+		case post.Want == record.KeyReused && c.touches(a.Call, forced):
+			want = a.Outcome
+		case a.Outcome == record.Refused && overloaded:
+			want = record.Refused
+		case post.Want != "":
+			want = post.Want
+		}
+		c.checkCall(what, a.Call, want, post.Channel)
+		if a.Outcome == record.OK {
+			c.checkAck(what, post, a)
+		}
+	}
+	if last := post.Attempts[len(post.Attempts)-1]; !post.Flood && post.Want == "" && last.Outcome == record.Dropped &&
+		!slices.ContainsFunc(post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK }) {
+		c.breach(Available, "%s, begun at %v, was still not settled at the end", what, post.Attempts[0].Began)
+	}
+}
+
+func (c *checker) checkAck(what string, post *record.Post, a record.Attempt) {
+	if took := a.Ended.Sub(a.Began); took > answerTime && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
+		c.breach(Answered, "%s at %v was acknowledged after %v", what, a.Began, took)
+	}
+	able := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(a.SavedBy))), func(bridge string) bool {
+		return slices.ContainsFunc(c.Windows, func(w *record.Window) bool {
+			return w.Kind == record.Unwritable && w.Bridge == bridge && w.From < post.Attempts[0].Began && a.Ended < w.To
+		})
+	})
+	if len(able) < max(len(a.SavedBy), 2) {
+		c.breach(TwoCopies, "%s was acknowledged at %v as saved by %q, of which only %q could write", what, a.Ended, a.SavedBy, able)
+	}
+}

@@ -1,0 +1,72 @@
+package fault
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disk keeps a file's writes in the process until they are synced, so killing it is a power cut.
+type disk struct {
+	vfs.FS
+	node *Node
+}
+
+func (d disk) wrap(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: f, node: d.node}, nil
+}
+
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.wrap(d.FS.Create(name, category))
+}
+
+func (d disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.wrap(d.FS.ReuseForWrite(from, to, category))
+}
+
+func (d disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	if free := d.node.get().FreeBytes; free > 0 {
+		usage.AvailBytes = free
+	}
+	return usage, err
+}
+
+type file struct {
+	vfs.File
+	node     *Node
+	unsynced []byte
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	if f.node.get().NoSpace {
+		return 0, syscall.ENOSPC
+	}
+	f.unsynced = append(f.unsynced, p...)
+	return len(p), nil
+}
+
+func (f *file) flush() error {
+	_, err := f.File.Write(f.unsynced)
+	f.unsynced = f.unsynced[:0]
+	return err
+}
+
+func (f *file) Sync() error {
+	for began := time.Now(); time.Since(began) < f.node.get().SyncTime; {
+		time.Sleep(poll)
+	}
+	return errors.Join(f.flush(), f.File.SyncData())
+}
+
+func (f *file) SyncData() error { return f.Sync() }
+
+// SyncTo may promise nothing.
+func (f *file) SyncTo(int64) (bool, error) { return false, nil }
+
+func (f *file) Close() error { return errors.Join(f.flush(), f.File.Close()) }

@@ -1,0 +1,45 @@
+// Package fault makes a node's network, disk and clock misbehave, through the product's own
+// options for a dialler, a listener, a file system and a clock.
+package fault
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// poll is how often a call that is held up looks at the conditions again.
+const poll = 5 * time.Millisecond
+
+// Peers stands for all peers in a list of addresses.
+const Peers = "peers"
+
+// Conditions are what is wrong with one node. The zero value is health.
+type Conditions struct {
+	// Mute holds up what the node writes to these addresses, and Deaf what it reads from them.
+	// A link between bridges obeys the conditions of the one that dialled.
+	Mute, Deaf []string
+	// Skew is added to the wall clock.
+	Skew time.Duration
+	// SyncTime is added to every sync.
+	SyncTime time.Duration
+	// FreeBytes, if set, is what the disk says it has left.
+	FreeBytes uint64
+	// NoSpace fails every write.
+	NoSpace bool
+}
+
+// Node holds the conditions of a running node.
+type Node struct{ conditions atomic.Pointer[Conditions] }
+
+// Set replaces the conditions.
+func (n *Node) Set(c Conditions) { n.conditions.Store(&c) }
+
+func (n *Node) get() *Conditions {
+	if c := n.conditions.Load(); c != nil {
+		return c
+	}
+	return &Conditions{}
+}
+
+// Now is the node's wall clock.
+func (n *Node) Now() time.Time { return time.Now().Round(0).Add(n.get().Skew) }

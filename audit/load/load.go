@@ -1,0 +1,115 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/audit/record"
+)
+
+// settleTime bounds each step of the ending: the last retries, the last reads, the last deliveries.
+const settleTime = 45 * time.Second
+
+// Config describes a load.
+type Config struct {
+	// Name must differ between the loads of one record.
+	Name string
+	Seed uint64
+	// Channels must be new, and used by no one outside the record.
+	Channels []string
+	// Peers each post to every channel, and stay subscribed to them all.
+	Peers []*Peer
+	// Stranger has no grant for Channels. It may be nil.
+	Stranger *Peer
+	// Rate is posts a second, from all peers together.
+	Rate float64
+	Out  *record.Writer
+}
+
+// Load is running clients.
+type Load struct {
+	Config
+	// talking ends new work, settling ends retries, and listening ends the subscribers.
+	talking, settling, listening             context.Context
+	stopTalking, stopSettling, stopListening context.CancelFunc
+	talkers, listeners                       sync.WaitGroup
+	// fresh names a channel that has just had an ack, for a read to race against.
+	fresh chan string
+
+	mu          sync.Mutex
+	seeds       *rand.Rand
+	acked       map[string][]string
+	subscribers []*subscriber
+}
+
+// Channels names a load's channels.
+func Channels(prefix string, count int) (channels []string) {
+	for i := range count {
+		channels = append(channels, fmt.Sprintf("%s/%d", prefix, i))
+	}
+	return channels
+}
+
+// Start starts the clients.
+func Start(config Config) *Load {
+	seeds := rand.New(rand.NewPCG(config.Seed, uint64(crc32.ChecksumIEEE([]byte(config.Name)))))
+	l := &Load{Config: config, fresh: make(chan string), seeds: seeds, acked: map[string][]string{}}
+	l.talking, l.stopTalking = context.WithCancel(context.Background())
+	l.settling, l.stopSettling = context.WithCancel(context.Background())
+	l.listening, l.stopListening = context.WithCancel(context.Background())
+	gap := time.Duration(float64(len(l.Peers)*len(l.Channels)) / l.Rate * float64(time.Second))
+	for i, peer := range l.Peers {
+		l.spawn(&l.listeners, func(*rand.Rand) { l.stay(peer, i) })
+		for _, channel := range l.Channels {
+			l.spawn(&l.talkers, func(random *rand.Rand) { l.talk(random, peer, channel, gap) })
+		}
+	}
+	for i := range roamers {
+		l.spawn(&l.listeners, func(random *rand.Rand) { l.roam(random, i) })
+	}
+	l.spawn(&l.listeners, l.doze)
+	for range historians {
+		l.spawn(&l.talkers, l.study)
+	}
+	if l.Stranger != nil {
+		l.spawn(&l.talkers, l.trespass)
+	}
+	return l
+}
+
+func (l *Load) spawn(group *sync.WaitGroup, client func(*rand.Rand)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	random := rand.New(rand.NewPCG(l.seeds.Uint64(), 0))
+	group.Go(func() { client(random) })
+}
+
+// Finish settles the posts in flight, reads every channel whole, and lets the subscribers catch up.
+// Call it once the faults have ended.
+func (l *Load) Finish() {
+	l.stopTalking()
+	timer := time.AfterFunc(settleTime, l.stopSettling)
+	l.talkers.Wait()
+	timer.Stop()
+	l.stopSettling()
+	due, heads := record.Now(), l.readAll()
+	for deadline := time.Now().Add(settleTime); !l.allReached(heads) && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	l.stopListening()
+	l.listeners.Wait()
+	for _, s := range l.subscribers {
+		s.write(record.Event{Kind: record.EventEnd, Due: due})
+	}
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// about returns a random time with the given mean.
+func about(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.Int64N(2*int64(mean) + 1))
+}

@@ -1,0 +1,124 @@
+package record
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// Suffix ends the name of a record's file.
+const Suffix = ".audit.jsonl.gz"
+
+// Writer appends to one file. It is safe for concurrent use.
+type Writer struct {
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+// Create starts the file NAME in a folder.
+func Create(dir, name string) (*Writer, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, name+Suffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	zip, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	return &Writer{file: file, zip: zip}, err
+}
+
+// Write adds an entry. Close reports a failure.
+func (w *Writer) Write(entry Entry) {
+	line, err := json.Marshal(entry)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		_, err = w.zip.Write(append(line, '\n'))
+	}
+	w.err = cmp.Or(w.err, err)
+}
+
+// Close ends the file. One that was never closed does not read.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.zip.Close(), w.file.Close())
+}
+
+// Record is the entries of any number of files.
+type Record struct {
+	Posts   []*Post
+	Queries []*Query
+	Heads   []*Heads
+	Streams []*Stream
+	// Events are by stream, in the order they came.
+	Events  map[string][]*Event
+	Windows []*Window
+}
+
+// Add takes in an entry.
+func (r *Record) Add(entry Entry) {
+	switch {
+	case entry.Post != nil:
+		r.Posts = append(r.Posts, entry.Post)
+	case entry.Query != nil:
+		r.Queries = append(r.Queries, entry.Query)
+	case entry.Heads != nil:
+		r.Heads = append(r.Heads, entry.Heads)
+	case entry.Stream != nil:
+		r.Streams = append(r.Streams, entry.Stream)
+	case entry.Window != nil:
+		r.Windows = append(r.Windows, entry.Window)
+	case entry.Event != nil:
+		if r.Events == nil {
+			r.Events = map[string][]*Event{}
+		}
+		r.Events[entry.Event.Stream] = append(r.Events[entry.Event.Stream], entry.Event)
+	}
+}
+
+// Read merges every record in a folder and below it.
+func Read(dir string) (*Record, error) {
+	record := &Record{}
+	return record, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, Suffix) {
+			return err
+		}
+		if err := record.readFile(path); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+}
+
+func (r *Record) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	for lines := json.NewDecoder(zip); ; {
+		var entry Entry
+		if err := lines.Decode(&entry); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r.Add(entry)
+	}
+}

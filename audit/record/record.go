@@ -1,0 +1,219 @@
+// Package record is what clients sent and got back, and when. It knows nothing of the product.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Time is wall time, in nanoseconds since 1970.
+type Time int64
+
+// Now returns the present.
+func Now() Time { return TimeOf(time.Now()) }
+
+// TimeOf converts a time.
+func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
+
+// Add returns a later time.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns the time since an earlier one.
+func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }
+
+// Time converts back.
+func (t Time) Time() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+func (t Time) String() string { return t.Time().Format("15:04:05.000") }
+
+// Digest stands for a payload.
+func Digest(payload []byte) string {
+	sum := sha256.Sum256(payload)
+	return hex.EncodeToString(sum[:8])
+}
+
+// Entry is one line of a record. Exactly one field is set.
+type Entry struct {
+	Post   *Post   `json:"post,omitempty"`
+	Query  *Query  `json:"query,omitempty"`
+	Heads  *Heads  `json:"heads,omitempty"`
+	Stream *Stream `json:"stream,omitempty"`
+	Event  *Event  `json:"event,omitempty"`
+	Window *Window `json:"window,omitempty"`
+}
+
+// Outcome is how a call ended.
+type Outcome string
+
+// The first six are the product's answers.
+const (
+	OK          Outcome = "ok"
+	Refused     Outcome = "refused"
+	Unknown     Outcome = "unknown"
+	Unavailable Outcome = "unavailable"
+	Denied      Outcome = "denied"
+	KeyReused   Outcome = "key_reused"
+	// Broken is a failed connection, an answer cut short, or an answer that the API does not have.
+	Broken Outcome = "broken"
+	// Dropped is a call whose answer the client threw away on purpose.
+	Dropped Outcome = "dropped"
+	// Hung is a call that got no answer.
+	Hung Outcome = "hung"
+)
+
+// Call is one request to a peer.
+type Call struct {
+	Peer    string        `json:"peer"`
+	Began   Time          `json:"began"`
+	Ended   Time          `json:"ended"`
+	Outcome Outcome       `json:"outcome"`
+	Hint    time.Duration `json:"hint,omitempty"`
+	Detail  string        `json:"detail,omitempty"`
+}
+
+// Attempt is one call to send.
+type Attempt struct {
+	Call
+	ID      string   `json:"id,omitempty"`
+	Seq     uint64   `json:"seq,omitempty"`
+	SavedBy []string `json:"saved_by,omitempty"`
+}
+
+// MayHaveSaved reports whether the promises let this attempt have saved its post.
+func (a Attempt) MayHaveSaved() bool {
+	return a.Outcome != Refused && a.Outcome != Denied && a.Outcome != KeyReused
+}
+
+// Post is a payload under a send key, with every attempt to send it.
+type Post struct {
+	User    string `json:"user"`
+	Channel string `json:"channel"`
+	Key     string `json:"key"`
+	Digest  string `json:"digest"`
+	// Lane is the sender, and N the post's place in that sender's order.
+	Lane string `json:"lane"`
+	N    int    `json:"n"`
+	// Flood marks a sender that may fairly be refused.
+	Flood bool `json:"flood,omitempty"`
+	// Want is set for a post that must be turned away, and says how.
+	Want     Outcome   `json:"want,omitempty"`
+	Attempts []Attempt `json:"attempts"`
+}
+
+// Message is one that a client read.
+type Message struct {
+	ID      string `json:"id"`
+	Channel string `json:"channel"`
+	Seq     uint64 `json:"seq"`
+	Time    Time   `json:"time"`
+	User    string `json:"user"`
+	Key     string `json:"key"`
+	Digest  string `json:"digest"`
+}
+
+// Query is a call for history.
+type Query struct {
+	Call
+	Channel    string `json:"channel"`
+	After      string `json:"after,omitempty"`
+	Before     string `json:"before,omitempty"`
+	Since      Time   `json:"since,omitempty"`
+	Until      Time   `json:"until,omitempty"`
+	Limit      int    `json:"limit,omitempty"`
+	Descending bool   `json:"descending,omitempty"`
+	// Forbidden marks a query that no grant allows.
+	Forbidden bool `json:"forbidden,omitempty"`
+
+	Messages       []Message `json:"messages,omitempty"`
+	More           bool      `json:"more,omitempty"`
+	CompleteUntil  Time      `json:"complete_until,omitempty"`
+	ExpiredThrough uint64    `json:"expired_through,omitempty"`
+}
+
+// Heads is a call for the newest message of each channel. Of each head only the channel, seq and ID are set.
+type Heads struct {
+	Call
+	Channels []string  `json:"channels"`
+	Heads    []Message `json:"heads,omitempty"`
+}
+
+// Stream is a subscriber. It may connect many times, each time from where it had got to.
+type Stream struct {
+	Name     string   `json:"name"`
+	Channels []string `json:"channels"`
+	// After is an ID or "start". Without it the stream begins Last messages before the head.
+	After string `json:"after,omitempty"`
+	Last  int    `json:"last,omitempty"`
+	// Peer is set for a subscriber that stays connected there, and reads at once.
+	Peer string `json:"peer,omitempty"`
+}
+
+// The kinds of Event that the checker looks at. The first four are the product's.
+const (
+	EventReady   = "ready"
+	EventMessage = "message"
+	EventReset   = "reset"
+	EventExpired = "expired"
+	// EventClosed has the Call of one connection.
+	EventClosed = "closed"
+	// EventEnd says that the stream was given the time to get all that was acknowledged before Due.
+	EventEnd = "end"
+)
+
+// Event is one step of a Stream.
+type Event struct {
+	Stream  string            `json:"stream"`
+	At      Time              `json:"at"`
+	Kind    string            `json:"kind"`
+	Message *Message          `json:"message,omitempty"`
+	Cursors map[string]uint64 `json:"cursors,omitempty"`
+	Channel string            `json:"channel,omitempty"`
+	Seq     uint64            `json:"seq,omitempty"`
+	State   string            `json:"state,omitempty"`
+	Call    *Call             `json:"call,omitempty"`
+	// Asked is when the connection that became ready was asked for.
+	Asked Time `json:"asked,omitempty"`
+	Due   Time `json:"due,omitempty"`
+}
+
+// WindowKind says what a Window changes in the promises.
+type WindowKind string
+
+// No window excuses a wrong answer.
+const (
+	// Fault only labels a stretch of time.
+	Fault WindowKind = "fault"
+	// Stall is a time in which Channels (or all, if none) had fewer than two working bridges.
+	Stall WindowKind = "stall"
+	// Away is a time in which Peers (or all, if none) were down, frozen or cut off.
+	Away WindowKind = "away"
+	// Overload is a time in which any send to Channels (or all, if none) may be refused.
+	Overload WindowKind = "overload"
+	// Unwritable is a time in which Bridge could not save anything.
+	Unwritable WindowKind = "unwritable"
+	// Forced is a new epoch for Channels. What was acknowledged before From must outlast it.
+	Forced WindowKind = "forced"
+	// Retention says that from From on, messages older than Keep may go.
+	Retention WindowKind = "retention"
+)
+
+// Window is something that was done to the network.
+type Window struct {
+	Kind     WindowKind    `json:"kind"`
+	Name     string        `json:"name,omitempty"`
+	From     Time          `json:"from"`
+	To       Time          `json:"to"`
+	Channels []string      `json:"channels,omitempty"`
+	Peers    []string      `json:"peers,omitempty"`
+	Bridge   string        `json:"bridge,omitempty"`
+	Keep     time.Duration `json:"keep,omitempty"`
+}
+
+// Covers reports whether the window names a channel, a peer, or the load of a peer named LOAD/PEER.
+func (w *Window) Covers(name string) bool {
+	load, _, _ := strings.Cut(name, "/")
+	return slices.Contains(w.Channels, name) || slices.Contains(w.Peers, name) || slices.Contains(w.Peers, load)
+}

@@ -1,0 +1,35 @@
+package rig
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/audit/load"
+	"github.com/shardline/shardline/audit/record"
+)
+
+func floods(r *rig) {
+	var flooders []*load.Peer
+	for i := range 10 {
+		name := fmt.Sprint("flooder-", i)
+		flooders = append(flooders, r.open(name, name, "audit/", i).Peer)
+	}
+	phase := func(name string, lasts time.Duration, begin func()) {
+		defer r.label("%s", name)()
+		begin()
+		r.rest(lasts)
+	}
+	phase("a burst of 1,000", 3*time.Second, func() { r.load.Burst(flooders[0], r.channels[0], 1000) })
+	// Polite senders in the same channels must go on unrefused.
+	phase("one sender floods", outage, func() { r.load.Flood(flooders[1], r.channels[2], 4000, 1000, outage) })
+	phase("one sender floods with large posts", outage, func() { r.load.Flood(flooders[2], r.channels[4], 300, 100_000, outage) })
+	defer r.note(record.Window{Kind: record.Overload, Channels: r.channels[6:7]})()
+	phase("ten senders flood one channel, and a bridge is killed", 0, func() {
+		for _, flooder := range flooders {
+			r.load.Flood(flooder, r.channels[6], 400, 1000, 2*outage)
+		}
+		r.rest(outage / 2)
+		r.down(r.busiest(), "disk kept", outage, func() {})
+		r.rest(outage / 2)
+	})
+}

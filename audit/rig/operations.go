@@ -1,0 +1,169 @@
+package rig
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/localnet"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+// These scenarios do what docs/operations.md tells an operator to do.
+
+func (r *rig) config(bridge, extension string) string {
+	return filepath.Join(r.dir, "config", bridge+extension)
+}
+
+func (r *rig) copyMapTo(b *node) { must(operate.WriteMap(r.config(b.Name, ".map"), r.netmap())) }
+
+// add starts a new bridge without seats.
+func (r *rig) add() *node {
+	name, address, adminAddress := fmt.Sprint("bridge-", len(r.bridges)), r.reserve(""), r.reserve("")
+	key, hosts, dir := r.config(name, ".pem"), r.config(name, ".hosts"), filepath.Join(r.dir, name)
+	must(os.WriteFile(hosts, []byte(name+" "+address+" "+r.operate("key", key)), 0o600))
+	r.operate("network", "add", hosts)
+	b := &node{Node: localnet.Node{
+		Name: name, Dir: dir, Address: address, Admin: "http://" + adminAddress, Log: filepath.Join(r.dir, "logs", name+".log"),
+		Argv: []string{r.program(), "bridge", "--dir", dir, "--key", key, "--map", r.config(name, ".map"), "--listen", address, "--admin", adminAddress},
+	}}
+	r.bridges = append(r.bridges, b)
+	r.copyMapTo(b)
+	b.launch()
+	await(name+" to run", func() error {
+		_, err := b.ask(http.MethodGet, "/livez", nil)
+		return err
+	})
+	return b
+}
+
+func (r *rig) awaitHealth() {
+	await("network check", func() error { return attempt(func() { r.operate("network", "check") }) })
+}
+
+func replace(r *rig) {
+	dead := r.busiest()
+	live := r.others(dead)[0]
+	end := r.label("%s killed and replaced", dead.Name)
+	dead.kill()
+	heir := r.add()
+	r.operate("network", "replace", dead.Name, heir.Name)
+	end()
+	r.rest(2 * time.Second)
+
+	end = r.label("%s comes back with its old map and disk", dead.Name)
+	dead.launch()
+	r.rest(outage)
+	dead.discard()
+	end()
+
+	end = r.label("%s replaced while it runs", live.Name)
+	r.operate("network", "replace", live.Name, r.add().Name)
+	r.rest(outage)
+	live.discard()
+	end()
+
+	end = r.label("seats move to an added bridge")
+	r.add()
+	r.operate("network", "rebalance")
+	r.awaitHealth()
+	end()
+	for _, b := range r.others(dead, live) {
+		r.down(b, "disk kept", time.Second, func() {})
+	}
+}
+
+func drain(r *rig) {
+	for _, b := range slices.Concat(r.shuffled(), r.shuffled()) {
+		end := r.label("%s drained", b.Name)
+		b.stop(syscall.SIGTERM)
+		r.rest(time.Second)
+		b.launch()
+		r.awaitHealth()
+		end()
+	}
+}
+
+func force(r *rig) {
+	bridges := r.shuffled()
+	lost, m := bridges[:2], r.netmap()
+	channels, command := r.sharedBy(lost...), []string{"network", "force", "--yes"}
+	for shard := range uint32(shards) {
+		if m.HasSeat(lost[0].Name, shard) && m.HasSeat(lost[1].Name, shard) {
+			command = append(command, fmt.Sprint(shard))
+		}
+	}
+	defer r.label("%s and %s lost, and their shards forced", lost[0].Name, lost[1].Name)()
+	// A follower may be a moment behind even before it is frozen.
+	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second)})
+	// With both survivors frozen, the forced shards go on saving on the two that will be lost.
+	stalled := r.note(record.Window{Kind: record.Stall})
+	signalAll(syscall.SIGSTOP)(bridges[2:]...)
+	r.rest(4 * time.Second)
+	for _, b := range lost {
+		b.kill()
+	}
+	// Killing the survivors would keep them from reading what is queued, but also from being cleared.
+	signalAll(syscall.SIGCONT)(bridges[2:]...)
+	stalled()
+	defer r.note(record.Window{Kind: record.Stall, Channels: channels})()
+	r.rest(2 * time.Second)
+	heirs := []*node{r.add(), r.add()}
+	for i, b := range lost {
+		command = append(command, "--replace", b.Name+"="+heirs[i].Name, "--survivor", bridges[2+i].Name)
+	}
+	r.operate(command...)
+	awaitReady(heirs...)
+	r.rest(3 * time.Second)
+	forced()
+	for i, b := range lost {
+		r.operate("network", "replace", b.Name, heirs[i].Name)
+	}
+	r.awaitHealth()
+}
+
+func restore(r *rig) {
+	for round := range 2 {
+		r.rest(2 * time.Second)
+		kept, command := r.shuffled()[:2], []string{"network", "force", "all", "--yes"}
+		backup := func(b *node) string { return filepath.Join(r.dir, fmt.Sprint("backup-", round, "-", b.Name)) }
+		forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
+		for _, b := range kept {
+			r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), backup(b))
+			command = append(command, "--survivor", b.Name)
+		}
+		r.rest(3 * time.Second)
+		r.blackout(func() {
+			for _, b := range r.bridges {
+				b.wipe()
+			}
+			for _, b := range kept {
+				must(os.CopyFS(b.Dir, os.DirFS(backup(b))))
+			}
+			r.operate(command...)
+			for _, b := range r.bridges {
+				r.copyMapTo(b)
+			}
+		})
+		forced()
+		r.rest(outage)
+	}
+}
+
+func retention(r *rig) {
+	const keep = 8 * time.Second
+	defer r.note(record.Window{Kind: record.Retention, Keep: keep})()
+	r.operate("network", "set", "--retention", keep.String())
+	r.rest(keep)
+	r.down(r.busiest(), "disk kept", 2*keep, func() {})
+	b := r.busiest()
+	r.down(b, "disk emptied", time.Second, b.wipe)
+	r.freezePeers(2 * keep)
+	r.operate("network", "set", "--retention", "0")
+	r.rest(time.Second)
+}

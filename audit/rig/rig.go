@@ -1,0 +1,302 @@
+// Package rig runs a network of real processes on loopback, puts it under load, does it harm by a
+// seeded schedule, and notes in the record what it did.
+package rig
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/audit/check"
+	"github.com/shardline/shardline/audit/fault"
+	"github.com/shardline/shardline/audit/load"
+	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/localnet"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+const (
+	shards = 4
+	// patience bounds every wait for the product.
+	patience = time.Minute
+	// grantLifetime is short, so that grants are renewed during faults too.
+	grantLifetime = 40 * time.Second
+)
+
+// Options are what every scenario of a run shares.
+type Options struct {
+	// Bin is a folder that Build has filled.
+	Bin  string
+	Seed uint64
+	// Rate is posts a second.
+	Rate float64
+}
+
+// Build compiles the product and the audit into a folder.
+func Build(bin string) error {
+	const module = "github.com/shardline/shardline"
+	if output, err := exec.Command("go", "build", "-o", bin+"/", module+"/cmd/shardline", module+"/audit").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, output)
+	}
+	return nil
+}
+
+// device is a peer of the Go package, in this process.
+type device struct {
+	*load.Peer
+	faults fault.Node
+}
+
+type rig struct {
+	Options
+	Scenario
+	dir            string
+	random         *rand.Rand
+	out            *record.Writer
+	bridges, peers []*node
+	devices        []*device
+	channels       []string
+	load           *load.Load
+	closers        []io.Closer
+}
+
+// abort carries a failure out of a scenario, which would otherwise be half error handling.
+type abort struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(abort{err})
+	}
+}
+
+func need[T any](value T, err error) T {
+	must(err)
+	return value
+}
+
+func attempt(step func()) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			failure, ours := cause.(abort)
+			if !ours {
+				panic(cause)
+			}
+			err = failure.error
+		}
+	}()
+	step()
+	return nil
+}
+
+// Run plays a scenario in a new folder, and checks its record. An error is a failure too: the
+// network did not do what the scenario needed of it.
+func (s Scenario) Run(dir string, options Options) (*check.Report, error) {
+	out, err := record.Create(dir, s.Name)
+	if err != nil {
+		return nil, err
+	}
+	r := &rig{Options: options, Scenario: s, dir: filepath.Join(dir, "network"), out: out, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	failure := attempt(func() {
+		r.startNodes()
+		r.startLoad()
+		time.Sleep(2 * time.Second)
+		s.play(r)
+		time.Sleep(2 * time.Second)
+	})
+	if r.load != nil {
+		r.load.Finish()
+	}
+	failure = errors.Join(failure, r.close())
+	recorded, err := record.Read(dir)
+	return check.Check(recorded, 0), errors.Join(failure, err)
+}
+
+func (r *rig) close() (err error) {
+	for _, n := range slices.Concat(r.peers, r.bridges) {
+		err = errors.Join(err, attempt(n.kill))
+	}
+	for _, closer := range r.closers {
+		err = errors.Join(err, closer.Close())
+	}
+	return errors.Join(err, r.out.Close())
+}
+
+func (r *rig) program() string { return filepath.Join(r.Bin, "shardline") }
+
+// startNodes has `up` lay the network out, then runs each node itself, to see how each one ends.
+func (r *rig) startNodes() {
+	must(os.MkdirAll(r.dir, 0o700))
+	up := need(localnet.Launch([]string{
+		r.program(), "up", "--dir", r.dir, fmt.Sprint("--shards=", shards), "--bridges=4", fmt.Sprint("--peers=", cmp.Or(r.peerCount, 8)),
+	}, filepath.Join(r.dir, "up.log")))
+	var listed []localnet.Node
+	err := attempt(func() {
+		await("nodes.json", func() (err error) {
+			listed, err = localnet.ReadNodes(r.dir)
+			return err
+		})
+	})
+	up.Stop()
+	must(err)
+	for _, entry := range listed {
+		n := &node{Node: entry}
+		for _, address := range []string{n.Address, strings.TrimPrefix(cmp.Or(n.Admin, n.API), "http://")} {
+			r.reserve(address)
+		}
+		if n.Role == localnet.RolePeer {
+			r.peers = append(r.peers, n)
+		} else {
+			r.bridges = append(r.bridges, r.equip(n))
+		}
+		n.launch()
+	}
+	awaitReady(slices.Concat(r.bridges, r.peers)...)
+}
+
+// equip has a bridge run under conditions, if the scenario needs that.
+func (r *rig) equip(n *node) *node {
+	// Nobody uses the port for browsers, and another program may take it while the bridge is down.
+	n.Argv = slices.DeleteFunc(n.Argv, func(arg string) bool { return strings.HasPrefix(arg, "--web=") })
+	if r.conditions {
+		n.Argv[0], n.conditions = filepath.Join(r.Bin, "audit"), &fault.Conditions{}
+	}
+	return n
+}
+
+func (r *rig) reserve(preferred string) string {
+	address, release, err := localnet.Reserve(preferred)
+	must(err)
+	r.closers = append(r.closers, release)
+	return address
+}
+
+func (r *rig) netmap() *netmap.Map { return need(operate.Open(r.dir)).Map }
+
+func (r *rig) startLoad() {
+	m := r.netmap()
+	for shard := range uint32(shards) {
+		r.channels = append(r.channels, localnet.ChannelIn(m, shard, "audit/a"), localnet.ChannelIn(m, shard, "audit/b"))
+	}
+	var peers []*load.Peer
+	for _, n := range r.peers {
+		peers = append(peers, need(load.HTTP(n.Name, n.API, n.Token)))
+	}
+	peers[0] = load.Command(peers[0], r.program(), r.peers[0].Dir)
+	for i := range cmp.Or(r.deviceCount, 8) {
+		// Each user has two devices, in different shards.
+		r.devices = append(r.devices, r.open(fmt.Sprint("device-", i), fmt.Sprint("user-", i/2), "audit/", i))
+		peers = append(peers, r.devices[i].Peer)
+	}
+	r.load = load.Start(load.Config{
+		Name: r.Name, Seed: r.Seed, Channels: r.channels, Peers: peers, Rate: r.Rate, Out: r.out,
+		Stranger: r.open("stranger", "stranger", "elsewhere/", 0).Peer,
+	})
+}
+
+// open starts a peer of the Go package. Every third one is a leaf.
+func (r *rig) open(name, user, prefix string, index int) *device {
+	m, d := r.netmap(), &device{}
+	options := shardline.Options{
+		Network: m.Network.String(), Bridges: []string{r.bridges[0].Address}, Shard: new(index % shards), Dial: d.faults.DialAsPeer,
+		Grant: load.Grants(need(keyfile.Read(filepath.Join(r.dir, operate.IssuerKeyFile))), user, prefix, grantLifetime),
+	}
+	if index%3 != 0 {
+		options.Listener = d.faults.Listen(need(net.Listen("tcp", "127.0.0.1:0")))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	peer := need(shardline.Open(ctx, options))
+	d.Peer, r.closers = load.Library(name, peer), append(r.closers, peer)
+	return d
+}
+
+// operate runs an operator's command, which must succeed.
+func (r *rig) operate(args ...string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, r.program(), args...)
+	cmd.Env = append(os.Environ(), "SHARDLINE_DIR="+r.dir)
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		must(fmt.Errorf("shardline %s: %w\n%s", strings.Join(args, " "), err, output))
+	}
+	return string(output)
+}
+
+// note opens a window in the record, and returns the function that closes it.
+func (r *rig) note(window record.Window) (end func()) {
+	window.From = cmp.Or(window.From, record.Now())
+	return func() {
+		window.To = record.Now()
+		r.out.Write(record.Entry{Window: &window})
+	}
+}
+
+func (r *rig) label(format string, args ...any) (end func()) {
+	return r.note(record.Window{Kind: record.Fault, Name: fmt.Sprintf(format, args...)})
+}
+
+// sharedBy returns the channels whose home seats all of the bridges.
+func (r *rig) sharedBy(bridges ...*node) []string {
+	m := r.netmap()
+	return slices.DeleteFunc(slices.Clone(r.channels), func(channel string) bool {
+		return slices.ContainsFunc(bridges, func(b *node) bool { return !m.HasSeat(b.Name, m.Home(channel)) })
+	})
+}
+
+// rest waits for a time, and up to half a second more, so that faults fall anywhere among the product's timers.
+func (r *rig) rest(d time.Duration) {
+	time.Sleep(d + time.Duration(r.random.Int64N(int64(500*time.Millisecond))))
+}
+
+// shuffled returns the bridges in a seeded order.
+func (r *rig) shuffled() []*node {
+	bridges := slices.Clone(r.bridges)
+	r.random.Shuffle(len(bridges), func(i, j int) { bridges[i], bridges[j] = bridges[j], bridges[i] })
+	return bridges
+}
+
+// busiest returns a bridge that leads a shard and is some peer's own. Every peer posts and listens
+// in every shard, so that bridge is at once a sender's, the leader and a subscriber's.
+func (r *rig) busiest() (found *node) {
+	candidates := r.shuffled()
+	await("a leader with peers", func() error {
+		for _, found = range candidates {
+			if status, err := found.status(); err == nil && status.leads() && status.hasPeers() {
+				return nil
+			}
+		}
+		return errors.New("there is none")
+	})
+	return found
+}
+
+// others returns the rest of the bridges, in a seeded order.
+func (r *rig) others(but ...*node) []*node {
+	return slices.DeleteFunc(r.shuffled(), func(n *node) bool { return slices.Contains(but, n) })
+}
+
+func await(what string, done func() error) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+		err := done()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			must(fmt.Errorf("waited %v for %s: %w", patience, what, err))
+		}
+	}
+}

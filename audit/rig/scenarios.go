@@ -1,0 +1,43 @@
+package rig
+
+import "time"
+
+// outage is how long a fault lasts. It is over the 5 s promise, so that waiting it out would be seen.
+const outage = 7 * time.Second
+
+// Scenario is a schedule of faults.
+type Scenario struct {
+	Name, About string
+	play        func(*rig)
+	// conditions runs the bridges with a network, a disk and a clock that can be made to fail.
+	conditions bool
+	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
+	peerCount, deviceCount int
+}
+
+// Quick is a small scenario for two cores.
+var Quick = Scenario{Name: "quick", About: "a bridge killed and emptied, then a power cut", play: quick, conditions: true, peerCount: 3, deviceCount: 4}
+
+// Scenarios is the whole audit.
+var Scenarios = []Scenario{
+	{Name: "mixed", About: "a seeded mix of single faults, one on the heels of another", play: mixed, conditions: true},
+	{Name: "absences", About: "a bridge cut off and a relay frozen for longer than every timer", play: absences, conditions: true},
+	{Name: "cuts", About: "a bridge cut off fully, one way, from one bridge, from all bridges or from all peers", play: cuts, conditions: true},
+	{Name: "disks", About: "bridges back with an empty, old or damaged disk", play: disks},
+	{Name: "clocks", About: "a bridge's clock wrong by 30 s or a day, stepping, or wrong from its start", play: clocks, conditions: true},
+	{Name: "full-disks", About: "one disk and then two nearly full, or failing every write", play: fullDisks, conditions: true},
+	{Name: "kills", About: "each bridge killed and restarted", play: kills},
+	{Name: "freezes", About: "each bridge frozen and woken", play: freezes},
+	{Name: "slow-disks", About: "a leader's syncs slow, then stuck", play: slowDisks, conditions: true},
+	{Name: "two-down", About: "two bridges of a shard killed, then frozen", play: twoDown},
+	{Name: "power", About: "all bridges lose power at once; one does while the third is frozen", play: power, conditions: true},
+	{Name: "peers", About: "peers frozen, killed, and back with old or empty folders", play: peers, peerCount: 16},
+	{Name: "storm", About: "a fifth of the peers cut off, and healed at once", play: storm, deviceCount: 60},
+	{Name: "floods", About: "a burst of 1,000, one flooding sender, then a crowd of them", play: floods},
+	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
+	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
+	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
+	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
+	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},
+	Quick,
+}
