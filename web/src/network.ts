@@ -104,7 +104,7 @@ export class NetworkView {
     });
     const shardBoxes = shards.map((shard) => {
       const seated = seats.filter((seat) => seat.shard === shard && seat.bridge.up);
-      const peers = Math.max(0, ...seated.map(({ members }) => members));
+      const peers = seated.reduce((sum, { members }) => sum + members, 0);
       const led = seated.some(leads);
       const kind = `shard ${led ? "" : "down"} ${shard === ownShard ? "own" : ""}`;
       return box(kind, COLUMN.shard, shardY(shard), `shard ${shard}`, led ? count(peers, "peer") : "no leader");

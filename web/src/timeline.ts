@@ -56,7 +56,7 @@ export class Timeline {
   render(room: Room): void {
     const saved = room.messages.map((message) => {
       const item = this.rowOf(message, () => row(message.user, message.payload, stamp(message.time)));
-      const bridges = room.savedBy.get(message.key)?.join(" and ");
+      const bridges = room.savedBy.get(message.key)?.join(", ");
       return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
     });
     const pending = [...room.posts.values()].map((post) => {

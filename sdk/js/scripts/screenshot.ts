@@ -31,6 +31,9 @@ try {
       await page.waitForTimeout(100);
     }
   };
+  for (const client of [gardener, baker, crowd]) {
+    for (let street = 0; street < 16; street++) client.subscribe(`street-${street}`, () => {});
+  }
   await page.waitForSelector('#state:text-is("connected")');
   await type("The street fair is on for Saturday. Who can bring a table?");
   await say(gardener, "general", ["I have two, and a crate of tomato seedlings to give away."]);

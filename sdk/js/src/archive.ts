@@ -2,12 +2,14 @@ import { base64url } from "jose";
 import { bigEndian, concat, view } from "./bytes.js";
 import { type Message, Records, type Run } from "./chain.js";
 import type { Cursor } from "./id.js";
-import { sortable, under } from "./storage.js";
+import { type Change, sortable, under } from "./storage.js";
 import type { Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
 const PRUNE_EVERY = 64;
 const RUNS_PER_LOOKUP = 8;
+/** Chromium takes three times as long for each byte of a value over 64 KiB. */
+const ENTRY_BYTES = 60_000;
 
 /** A cursor, with the chain hash there if it is known. */
 export interface Place extends Cursor {
@@ -23,8 +25,8 @@ function putPlace(channel: string, { seq, epoch, hash }: Place) {
 
 /**
  * Each channel's cursor and newest messages. The two are written together, so the messages end at
- * the cursor and have no gap. They are stored as they came, a run in one entry under
- * "last seq/seq before the first", so that a page costs one put.
+ * the cursor and have no gap. They are stored as they came, many to an entry, under
+ * "last seq/seq before the first".
  */
 export class Archive {
   constructor(
@@ -49,14 +51,16 @@ export class Archive {
   append(run: Run, after: number, place: Place, head: number): Promise<void> {
     const prefix = runsPrefix(run.channel);
     const oldest = head - this.keep;
-    const skipped = run.through <= oldest;
-    const prune = oldest > 0 && Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
-    return this.writer.write([
-      ...(skipped || prune ? [{ clear: { from: prefix, to: prefix + sortable(oldest + 1) } }] : []),
-      // A copy, because IndexedDB would store the whole of the frame that the run is a view of.
-      ...(skipped ? [] : [{ put: `${prefix}${sortable(run.through)}/${after}`, value: run.bytesSince(after).slice() }]),
-      putPlace(run.channel, place),
-    ]);
+    const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
+    const changes: Change[] = [putPlace(run.channel, place)];
+    if (oldest > 0 && (due || after < oldest))
+      changes.push({ clear: { from: prefix, to: prefix + sortable(oldest + 1) } });
+    for (const piece of run.piecesSince(after, ENTRY_BYTES)) {
+      if (piece.through <= oldest) continue;
+      // A copy, because IndexedDB would store the whole of the frame that the piece is a view of.
+      changes.push({ put: `${prefix}${sortable(piece.through)}/${piece.after}`, value: piece.bytes.slice() });
+    }
+    return this.writer.write(changes);
   }
 
   /** The newest `limit` stored messages, oldest first. */

@@ -13,6 +13,8 @@ const SENDER = ID + ID_BYTES;
 const USER = SENDER + KEY_BYTES;
 const KIND_MESSAGE = 1;
 const HASH_BYTES = 32;
+/** Hash so far | record up to its salt | hash of salt and payload. One buffer hashes faster than three parts. */
+const linkInput = new Uint8Array(2 * HASH_BYTES + USER + 2 * (1 + 255));
 
 /** A saved message. It is also the cursor just after itself. */
 export interface Message extends Cursor {
@@ -50,6 +52,11 @@ function locate(data: DataView, start: number): Offsets {
   return { start, key, salt, end };
 }
 
+/** Names are short and mostly ASCII, and for those a call of TextDecoder costs more than the work. */
+function nameOf(bytes: Uint8Array): string {
+  return bytes.every((byte) => byte < 0x80) ? Reflect.apply(String.fromCharCode, undefined, bytes) : fromUtf8(bytes);
+}
+
 /** Consecutive records of one channel, from `after + 1` on, checked for form and numbering. */
 export class Records {
   private readonly data: DataView;
@@ -74,9 +81,15 @@ export class Records {
     return this.after + this.offsets.length;
   }
 
-  /** The encoded records that follow `seq`, which is from `after` to `through`. */
-  bytesSince(seq: number): Uint8Array {
-    return this.bytes.subarray(this.offsets[seq - this.after]?.start ?? this.bytes.length);
+  /** The encoded records that follow `seq`, cut into pieces of at most `maxBytes`, or of one record. */
+  *piecesSince(seq: number, maxBytes: number): Generator<{ after: number; through: number; bytes: Uint8Array }> {
+    const offsets = this.offsets.slice(seq - this.after);
+    let [after, start] = [seq, offsets[0]?.start ?? 0];
+    for (const [i, { end }] of offsets.entries()) {
+      if ((offsets[i + 1]?.end ?? Infinity) - start <= maxBytes) continue;
+      yield { after, through: seq + i + 1, bytes: this.bytes.subarray(start, end) };
+      [after, start] = [seq + i + 1, end];
+    }
   }
 
   messagesSince(seq: number): Message[] {
@@ -88,8 +101,8 @@ export class Records {
       epoch: epochAt(data, start + ID),
       time: timeAt(data, start + ID),
       sender: base64url.encode(bytes.subarray(start + SENDER, start + USER)),
-      user: fromUtf8(bytes.subarray(start + USER + 1, key)),
-      key: fromUtf8(bytes.subarray(key + 1, salt)),
+      user: nameOf(bytes.subarray(start + USER + 1, key)),
+      key: nameOf(bytes.subarray(key + 1, salt)),
       payload: bytes.subarray(salt + SALT_BYTES, end),
     }));
   }
@@ -105,7 +118,11 @@ export class Run extends Records {
     let hash: Uint8Array = previous.slice();
     this.hashes = [hash];
     for (const { start, salt, end } of this.offsets) {
-      hash = sha256(hash, bytes.subarray(start + KIND, salt), sha256(bytes.subarray(salt, end)));
+      const headerEnd = HASH_BYTES + salt - (start + KIND);
+      linkInput.set(hash);
+      linkInput.set(bytes.subarray(start + KIND, salt), HASH_BYTES);
+      linkInput.set(sha256(bytes.subarray(salt, end)), headerEnd);
+      hash = sha256(linkInput.subarray(0, headerEnd + HASH_BYTES));
       this.hashes.push(hash);
     }
   }

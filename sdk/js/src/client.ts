@@ -166,8 +166,8 @@ export class Client {
     clearInterval(this.timer);
     globalThis.removeEventListener?.("online", this.backOnline);
     this.requests.failAll(closedError());
-    const handled = this.subscriptions.closeAll();
     this.uplink.setEnabled(false);
+    const handled = this.subscriptions.closeAll();
     this.posts.close();
     await handled;
     await this.writer.idle();
@@ -185,7 +185,15 @@ export class Client {
 
   /** A listener that throws is reported as any uncaught error is, and cannot interrupt the client. */
   private emit<Name extends keyof ClientEvents>(name: Name, value: ClientEvents[Name]): void {
-    for (const listener of this.listeners[name]) queueMicrotask(() => listener(value));
+    for (const listener of [...this.listeners[name]]) {
+      try {
+        listener(value);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
   }
 
   /** Frames also drive the clock, because a hidden tab's timers may fire only once a minute. */

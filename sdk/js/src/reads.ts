@@ -10,6 +10,8 @@ import { CreditWindow } from "./window.js";
 const MAX_OF_EACH_KIND = 15;
 /** Enough for a screenful of many channels to come in one round trip. */
 const URGENT_WINDOW_BYTES = 4 << 20;
+/** Catch-up gives way to urgent reads for this long at a stretch, so that they cannot starve it. */
+const YIELD_MS = 1000;
 const STALL_MS = 45_000;
 
 export type Query = MessageInitShape<typeof QuerySchema> & { channel: string };
@@ -37,9 +39,14 @@ interface Open {
 export class Reads {
   private readonly open = new Map<bigint, Open>();
   private lastId = 0n;
+  private unhinderedAt = 0;
 
   get busy(): boolean {
     return this.open.size > 0;
+  }
+
+  get urgent(): boolean {
+    return this.count(true) > 0;
   }
 
   hasRoom(urgent: boolean): boolean {
@@ -48,10 +55,9 @@ export class Reads {
 
   start(link: Link, reader: Reader): void {
     const id = ++this.lastId;
-    const window = new CreditWindow();
+    const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
     this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now() });
-    const bytes = reader.urgent ? URGENT_WINDOW_BYTES : window.initial;
-    link.send({ case: "read", value: { id, queries: reader.queries, window: bytes } });
+    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial } });
   }
 
   cancel(reader: Reader, error: ShardlineError): void {
@@ -67,12 +73,13 @@ export class Reads {
   }
 
   tick(now: number): void {
-    const yielding = this.count(true) > 0;
+    if (!this.urgent) this.unhinderedAt = now;
+    const yielding = this.urgent && now - this.unhinderedAt < YIELD_MS;
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
-      if (read.unconsumed > 0 || (yielding && !reader.urgent)) read.activeAt = now;
+      if (read.unconsumed > 0) read.activeAt = now;
       if (now - read.activeAt > STALL_MS) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
-      else if (!yielding) this.credit(id, link, window.grant(now, link.rttMs));
+      else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
     }
   }
 
@@ -98,7 +105,6 @@ export class Reads {
     void Promise.resolve(read.reader.page(query, run)).then(() => {
       const now = performance.now();
       read.unconsumed--;
-      if (read.reader.urgent) return this.credit(id, read.link, run.bytes.length);
       read.window.consumed(run.bytes.length, now);
       this.tick(now);
     });

@@ -36,6 +36,8 @@ interface Channel {
 /** Joins the subscribed channels on the primary link, and reads whatever its pushes leave out. */
 export class Subscriptions {
   private readonly channels = new Map<string, Channel>();
+  /** Closed subscriptions whose handler may still be running, and will then store its cursor. */
+  private readonly leaving = new Map<string, Promise<void>>();
   private loading = 0;
   /** The primary was the standby a moment ago, so its memory has the little that was missed. */
   private promoted = false;
@@ -93,6 +95,8 @@ export class Subscriptions {
     const { primary, map } = this.uplink;
     // Channels that were added together wait for each other, to share one request.
     if (!primary || !map || this.loading > 0) return;
+    // A screenful that left with the Hello gets a round trip's start, or pages would come between its own.
+    if (!primary.welcomed && this.reads.urgent) return;
     const unjoined: Channel[] = [];
     const behind: Channel[] = [];
     for (const channel of this.channels.values()) {
@@ -122,13 +126,14 @@ export class Subscriptions {
 
   /** Waits for the handlers that are running, so that their cursors are stored. */
   async closeAll(): Promise<void> {
-    const deliveries = [...this.channels.values()].map(({ delivery }) => delivery);
-    for (const delivery of deliveries) delivery.close();
-    await Promise.all(deliveries.map(({ settled }) => settled));
+    for (const { delivery } of this.channels.values()) delivery.close();
+    await Promise.all(this.leaving.values());
   }
 
   private async load(channel: Channel, after: SubscribeOptions["after"]): Promise<void> {
     const { follower, delivery } = channel;
+    const predecessor = this.leaving.get(follower.channel);
+    if (predecessor) await predecessor;
     this.loading++;
     try {
       follower.place = await this.archive.place(follower.channel);
@@ -147,6 +152,10 @@ export class Subscriptions {
   private remove(channel: Channel): void {
     const name = channel.follower.channel;
     this.channels.delete(name);
+    const left = Promise.all([this.leaving.get(name), channel.delivery.settled]).then(() => {
+      if (this.leaving.get(name) === left) this.leaving.delete(name);
+    });
+    this.leaving.set(name, left);
     if (channel.joined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
     channel.joined = false;
     this.cancelReads(channel);

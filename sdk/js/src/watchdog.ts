@@ -1,5 +1,7 @@
 import type { Link } from "./link.js";
 
+type Timings = Pick<Link, "heardAt" | "pingedAt" | "rttMs">;
+
 const SILENCE_MS = 1300;
 const LONGEST_SILENCE_MS = 30_000;
 const GIVE_UP_MS = 10_000;
@@ -14,25 +16,25 @@ export class Watchdog {
   private patienceMs = SILENCE_MS;
   private switchedAt = -Infinity;
 
-  silent(primary: Link, now: number): boolean {
+  silent(primary: Timings, now: number): boolean {
     return now - primary.heardAt > this.patienceMs + primary.rttMs;
   }
 
-  suspect(primary: Link, now: number): boolean {
+  suspect(primary: Timings, now: number): boolean {
     return this.silent(primary, now) || this.staleHomes.length > 0;
   }
 
   /** Whether to close a link that no standby has replaced. */
-  dead(link: Link, now: number): boolean {
+  dead(link: Timings, now: number): boolean {
     return now - link.heardAt > GIVE_UP_MS + this.patienceMs;
   }
 
-  shouldProbe(primary: Link, standby: Link, now: number): boolean {
+  shouldProbe(primary: Timings, standby: Timings, now: number): boolean {
     return this.suspect(primary, now) && now - standby.pingedAt > PROBE_GAP_MS + standby.rttMs;
   }
 
   /** The standby has answered a probe, with its own stale homes. */
-  shouldSwitch(primary: Link, standbyStale: number[], now: number): boolean {
+  shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.silent(primary, now)) return true;
     const fresher = this.staleHomes.length > 0 && !this.staleHomes.some((home) => standbyStale.includes(home));
     return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;

@@ -10,10 +10,12 @@ const SLACK_MS = 200;
  */
 export class CreditWindow {
   /** Granted and not yet consumed. It goes below zero when a page is larger than what was left. */
-  private outstanding = FLOOR_BYTES;
+  private outstanding: number;
   private recent: { at: number; bytes: number }[] = [];
 
-  readonly initial = FLOOR_BYTES;
+  constructor(readonly initial = FLOOR_BYTES) {
+    this.outstanding = initial;
+  }
 
   consumed(bytes: number, now: number): void {
     this.outstanding -= bytes;

@@ -153,6 +153,23 @@ describe("subscribing", () => {
   });
 });
 
+test("subscribing again while the last handler runs repeats nothing", async () => {
+  const reader = await network.client("reader");
+  const [entered, released] = [new Deferred<void>(), new Deferred<void>()];
+  const first = reader.subscribe("again", (event) => {
+    if (event.kind !== "messages") return;
+    entered.resolve();
+    return released.promise;
+  });
+  await first.ready;
+  await Promise.all([say(writer, "again", ["first"]), entered.promise]);
+  first.close();
+  const heard = listen(reader, "again");
+  await say(writer, "again", ["second"]);
+  released.resolve();
+  await expect.poll(() => heard.texts).toEqual(["second"]);
+});
+
 describe("access", () => {
   const failure = (client: Client) => expect.poll(() => client.status.error?.message);
 

@@ -80,6 +80,16 @@ test("with every bridge down, posts wait; when they return, all goes on", async 
   await expect.poll(() => heard.texts).toEqual(["before", ...numbered("during", 3)]);
 });
 
+test("a bridge that has lost its quorum does not pass for a quiet channel", async () => {
+  const client = await network.client("watcher");
+  await listen(client, "quiet").ready;
+  const others = network.bridges.map(({ name }) => name).filter((name) => name !== client.status.bridge);
+  for (const name of others) network.signal(name, "SIGSTOP");
+  await expect.poll(() => client.status.state).toBe("stale");
+  for (const name of others) network.signal(name, "SIGCONT");
+  await expect.poll(() => client.status.state).toBe("connected");
+});
+
 test("refused posts wait for the hint and keep their order", async () => {
   await network.command("network", "set", "--user-message-rate=20", "--user-message-burst=5");
   const client = await network.client("flooder");
@@ -88,6 +98,20 @@ test("refused posts wait for the hint and keep their order", async () => {
   await say(client, "flood", numbered("m", 30));
   expect(states).toContain("waiting");
   expect(await network.texts("flood")).toEqual(numbered("m", 30));
+});
+
+test("a newcomer whose shard is full joins the next", async () => {
+  await network.command("network", "set", "--shard-peers=3");
+  const shards: (number | undefined)[] = [];
+  for (let i = 0; i < 5; i++) {
+    const client = await network.client(`member ${i}`, { channels: ["club"] });
+    await say(client, "club", ["hello"]);
+    shards.push(client.status.shard);
+    // The seats exchange their counts once a second.
+    await sleep(1200);
+  }
+  expect(shards[1]).toBe(shards[0]);
+  expect(shards[4]).not.toBe(shards[0]);
 });
 
 test("a shard that is forced back resets the cursor to the last common message", async () => {
