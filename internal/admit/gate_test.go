@@ -115,7 +115,7 @@ func TestPastItsBoundsTheShardRefusesEveryone(t *testing.T) {
 func TestAccountsAreBounded(t *testing.T) {
 	g := NewGate(netmap.DefaultLimits())
 	for i := range 2 * maxAccounts {
-		g.Admit(0, post(fmt.Sprint(i), fmt.Sprint(i)), Strain{})
+		_ = g.Admit(0, post(fmt.Sprint(i), fmt.Sprint(i)), Strain{})
 	}
 	if users, channels := g.users.Len(), g.channels.Len(); max(users, channels) > maxAccounts {
 		t.Errorf("%d users and %d channels are remembered", users, channels)

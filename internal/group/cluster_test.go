@@ -89,8 +89,8 @@ func newCluster(t testing.TB, nodes, shards int) *cluster {
 	return c
 }
 
-func startCluster(t testing.TB, nodes, shards int) *cluster {
-	c := newCluster(t, nodes, shards)
+func startCluster(t testing.TB, shards int) *cluster {
+	c := newCluster(t, 3, shards)
 	c.start(c.nodes[:3]...)
 	c.awaitCleared(c.nodes[:3]...)
 	return c

@@ -288,7 +288,7 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 
 func TestWithoutAQuorumNothingIsAcknowledgedOrConfirmed(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	c.save("club", "a", nil)
 	leader := c.awaitLeader()
 	leader.cut.Store(true)
@@ -302,7 +302,7 @@ func TestWithoutAQuorumNothingIsAcknowledgedOrConfirmed(t *testing.T) {
 
 func TestFullDisks(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	setFree := func(n *node, bytes uint64) {
 		n.memory().TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: bytes})
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestAFollowerConfirmsOnlyAfterApplying(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	for i := range 200 {
 		id, n := c.save("club", fmt.Sprint(i), nil), c.nodes[i%3]
 		reached := make(chan uint64, 1)
@@ -40,7 +40,7 @@ func TestAFollowerConfirmsOnlyAfterApplying(t *testing.T) {
 
 func TestCommittedTimeMovesOnlyWhenAskedFor(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
 	c.save("club", "a", nil)
 	follower, idle := c.nodes[2], c.nodes[0].host.Load().Status()[0]
@@ -66,7 +66,7 @@ func TestCommittedTimeMovesOnlyWhenAskedFor(t *testing.T) {
 
 func TestBadQueriesFailAlone(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	for query, code := range map[*wire.Query]wire.Code{
 		{Channel: "club", AfterId: []byte("short")}:              wire.Code_CODE_INVALID,
 		{Channel: "club", After: &wire.Cursor{Seq: 1, Epoch: 1}}: wire.Code_CODE_UNAVAILABLE,
@@ -107,7 +107,7 @@ func TestRetentionRemovesOldMessagesAndSaysSo(t *testing.T) {
 
 func TestBacklogReportedToAFollowerRefusesTheHeaviest(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	sent := 0
 	c.await("the flood to be refused", func() bool {
 		c.followers(c.awaitLeader())[0].host.Load().ReportBacklog(0, 3*time.Second)

@@ -14,7 +14,7 @@ import (
 
 func TestSavedMessagesOutliveTheLeaderAndARestartOfAll(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 2)
+	c := startCluster(t, 2)
 	var ids []chain.ID
 	save := func(count int) {
 		for range count {
@@ -39,7 +39,7 @@ func TestSavedMessagesOutliveTheLeaderAndARestartOfAll(t *testing.T) {
 
 func TestSendKeysOrderAndExpiry(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	first := newSend("club", "a", []byte("one"))
 	saved := c.send(first)
 	behind := func(key string, salt []byte, lapses time.Duration) func(*wire.Send) {
@@ -88,7 +88,7 @@ func TestSendKeysOrderAndExpiry(t *testing.T) {
 
 func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
+	c := startCluster(t, 1)
 	c.publish(func(m *netmap.Map) {
 		m.Limits = netmap.DefaultLimits()
 		m.Limits.UserMessageRate, m.Limits.UserMessageBurst = 1, 1000

@@ -155,7 +155,7 @@ func TestAnAnswerWaitsForTheDisk(t *testing.T) {
 }
 
 func TestASecondReplacementWaitsAndCanBeTakenBack(t *testing.T) {
-	script(t, fair, func(w *world, a, b, c *bridge) {
+	script(t, fair, func(w *world, a, b, _ *bridge) {
 		d, e := w.bridges[3], w.bridges[4]
 		w.isolate(a)
 		w.save()

@@ -87,7 +87,11 @@ func (r *Replica) Holders(index uint64) []int {
 }
 
 // SetSpace reports how full this seat's disk is.
-func (r *Replica) SetSpace(space savepb.Space) { r.space = space }
+func (r *Replica) SetSpace(space savepb.Space) {
+	if r.space = space; r.Leads() {
+		r.handOver()
+	}
+}
 
 // Full reports whether this seat, or both of the others, are short of disk.
 func (r *Replica) Full() bool {

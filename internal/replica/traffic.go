@@ -107,7 +107,10 @@ func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
 }
 
 func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
-	if !r.mayStep(from, m) {
+	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
+	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.applying) > 0 &&
+		r.log.bytes > patience*r.config.KeepBytes
+	if swamped || !r.mayStep(from, m) {
 		return
 	}
 	before := r.node.BasicStatus()
