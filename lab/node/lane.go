@@ -14,8 +14,9 @@ import (
 const (
 	// answerWithinMS is how long one attempt may go unanswered.
 	answerWithinMS = 15_000
-	// repeatWindow is how many posts are repeated at once. Each acknowledgment adds one.
-	repeatWindow = 64
+	// A lane attempts this many waiting posts at once after a failure, and after a return. Each
+	// acknowledgment adds one. A wide window after a refusal would only be refused again.
+	repeatWindow, resumeWindow = 2, 64
 )
 
 // post is a send line on its way to an outcome.
@@ -65,7 +66,7 @@ func (a *actor) send(line Line) {
 
 // resume starts a lane again in a new session.
 func (l *lane) resume() {
-	l.flying, l.window, l.stalled = 0, repeatWindow, false
+	l.flying, l.window, l.stalled = 0, resumeWindow, false
 	l.fill()
 }
 
@@ -104,7 +105,7 @@ func (l *lane) watch(s *session) {
 	for l.flying > 0 {
 		if wait, done := l.await(s, l.queue[0]); done && l.queue[0].Outcome == record.Saved {
 			l.queue[0].pending = nil
-			l.queue, l.flying, l.window = l.queue[1:], l.flying-1, max(l.window, repeatWindow)+1
+			l.queue, l.flying, l.window = l.queue[1:], l.flying-1, l.window+1
 		} else {
 			l.recover(s, wait, done)
 		}
