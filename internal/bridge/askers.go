@@ -82,10 +82,10 @@ func (b *Bridge) serveAsker(l *link.Link) {
 	}
 }
 
-func (a *asker) receive(_ wire.LinkID, frame *wire.Frame) error {
+func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Send:
-		a.save(kind.Send)
+		a.save(id, kind.Send)
 	case *wire.Frame_Probe:
 		a.confirm(kind.Probe)
 	case *wire.Frame_Follow:
@@ -112,11 +112,26 @@ func (a *asker) receive(_ wire.LinkID, frame *wire.Frame) error {
 	return nil
 }
 
-func (a *asker) save(send *wire.Send) {
-	attempt, route, shard := send.Attempt, send.Route, a.netmap.Load().Home(send.Channel)
+// passOn sends an attempt on to the leader, and reports whether there is a link to it.
+func (a *asker) passOn(from wire.LinkID, leader string, send *wire.Send) bool {
+	a.hub.Lock()
+	defer a.hub.Unlock()
+	trunk := a.trunkTo(leader, wire.Role_ROLE_FEED)
+	if trunk != 0 {
+		send.Via = uint64(from)
+		a.hub.Send(trunk, send)
+	}
+	return trunk != 0
+}
+
+func (a *asker) save(from wire.LinkID, send *wire.Send) {
+	attempt, route, via, shard := send.Attempt, send.Route, send.Via, a.netmap.Load().Home(send.Channel)
+	if leader := a.host.Leader(shard); via == 0 && leader != a.name && a.passOn(from, leader, send) {
+		return
+	}
 	a.host.Save(shard, send, func(ack *wire.Ack) {
 		a.Send(&wire.Ack{
-			Attempt: attempt, Route: route, Shard: shard,
+			Attempt: attempt, Route: route, Via: via, Shard: shard,
 			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Leader: ack.Leader,
 		})
 	})

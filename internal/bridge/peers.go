@@ -22,6 +22,8 @@ type session struct {
 	*Bridge
 	link *link.Link
 	ctx  context.Context
+	// standby is whether sends on this link are hedges.
+	standby bool
 
 	mu    sync.Mutex
 	reads map[uint64]reading
@@ -44,7 +46,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
 	id := b.hub.Add(l)
 	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
 	b.hub.Unlock()
-	b.hub.Serve(id, l, (&session{Bridge: b, link: l, ctx: ctx}).receive)
+	b.hub.Serve(id, l, (&session{Bridge: b, link: l, ctx: ctx, standby: hello.Role == wire.Role_ROLE_STANDBY}).receive)
 }
 
 func (b *Bridge) checkArrival(l *link.Link, hello *wire.Hello) (arrival roster.Arrival, problem *wire.Problem) {
@@ -76,6 +78,7 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Grant:
 		s.takeGrant(id, kind.Grant)
 	default:
+		s.standby = s.standby && frame.GetPromote() == nil
 		now := s.hub.Lock()
 		defer s.hub.Unlock()
 		s.roster.Receive(now, id, frame)
@@ -126,8 +129,12 @@ func (s *session) takeSend(id wire.LinkID, send *wire.Send) {
 	if !attached {
 		return
 	}
+	if leader = cmp.Or(leader, s.feeds.Leader(shard)); s.standby {
+		// The way to the leader may be what is broken. The feed's seat provably reaches it.
+		leader = cmp.Or(s.feeds.Source(shard), leader)
+	}
 	if problem = cmp.Or(problem, rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))); problem == nil {
-		if via := s.trunkTo(cmp.Or(leader, s.feeds.Leader(shard)), wire.Role_ROLE_FEED); via != 0 {
+		if via := s.trunkTo(leader, wire.Role_ROLE_FEED); via != 0 {
 			s.hub.Send(via, &wire.Send{
 				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 				ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),

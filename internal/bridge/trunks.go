@@ -132,10 +132,7 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	case *wire.Frame_Fresh:
 		b.feeds.Fresh(now, t.bridge, kind.Fresh)
 	case *wire.Frame_Ack:
-		ack, peer := kind.Ack, wire.LinkID(kind.Ack.Route)
-		b.feeds.NoteLeader(ack.Shard, ack.Leader)
-		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
-		b.answerSend(peer, ack)
+		b.returnAck(kind.Ack)
 	default:
 		if id := frame.AnswerTo(); t.calls[id] != nil {
 			t.calls[id] <- frame
@@ -143,6 +140,19 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		}
 	}
 	return nil
+}
+
+// returnAck sends an ack one step back along the way that its attempt came.
+func (b *Bridge) returnAck(ack *wire.Ack) {
+	b.feeds.NoteLeader(ack.Shard, ack.Leader)
+	if asker := wire.LinkID(ack.Via); asker != 0 {
+		ack.Via = 0
+		b.hub.Send(asker, ack)
+		return
+	}
+	peer := wire.LinkID(ack.Route)
+	ack.Route, ack.Shard, ack.Leader = 0, 0, ""
+	b.answerSend(peer, ack)
 }
 
 type trunkSender struct {

@@ -27,8 +27,6 @@ const (
 // ErrTooSlow closes a link whose other end has let its queue fill.
 var ErrTooSlow = errors.New("the other end is not reading")
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // Link is a connection to a node whose key is known. Sending never blocks: a link whose queue
 // overflows is closed, and the other end asks again by cursor. One goroutine reads.
 type Link struct {
@@ -76,7 +74,7 @@ func (l *Link) Queue(message wire.Message) (first bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if first = l.queued == nil; first {
-		l.queued, _ = buffers.Get().(*[]byte)
+		l.queued = takeBuffer()
 	}
 	start := len(*l.queued)
 	if start+size+l.socket.backlog() > l.limit {
@@ -104,14 +102,24 @@ func (l *Link) Flush() {
 		buffer := l.queued
 		l.queued = nil
 		l.mu.Unlock()
-		if _, err := l.stream.Write(*buffer); err != nil {
+		if err := l.write(*buffer); err != nil {
 			l.socket.fail(err)
 		}
-		*buffer = (*buffer)[:0]
-		buffers.Put(buffer)
+		returnBuffer(buffer)
 		l.mu.Lock()
 	}
 	l.flushing = false
+}
+
+func (l *Link) write(frames []byte) error {
+	write := func() error {
+		_, err := l.stream.Write(frames)
+		return err
+	}
+	if len(frames) > recordBytes {
+		return l.socket.gather(write)
+	}
+	return write()
 }
 
 // Send queues a frame and flushes.
@@ -134,7 +142,9 @@ func (l *Link) Read() (*wire.Frame, error) {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is over the limit of %d", size, wire.MaxFrameBytes)
 	}
 	body := make([]byte, size)
-	if _, err := io.ReadFull(l.stream, body); err != nil {
+	l.socket.inLargeFrame = size > recordBytes
+	_, err := io.ReadFull(l.stream, body)
+	if l.socket.inLargeFrame = false; err != nil {
 		return nil, l.socket.cause(err)
 	}
 	frame := new(wire.Frame)

@@ -1,11 +1,32 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
+
+// TLS moves one record with each system call. For a frame larger than a record, the socket
+// borrows a buffer and moves many.
+const (
+	recordBytes    = 16 << 10
+	readAheadBytes = 256 << 10
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func takeBuffer() *[]byte {
+	buffer, _ := buffers.Get().(*[]byte)
+	return buffer
+}
+
+func returnBuffer(buffer *[]byte) {
+	*buffer = (*buffer)[:0]
+	buffers.Put(buffer)
+}
 
 // socket makes a connection's writes return at once. What the kernel will not take waits in
 // memory for a goroutine that lives only until it has gone, so an idle link costs no writer and
@@ -15,8 +36,14 @@ type socket struct {
 	direct *direct
 	unsent atomic.Int64
 
-	mu      sync.Mutex
-	waiting []byte
+	// The reader alone uses these. unread is the rest of ahead.
+	inLargeFrame bool
+	ahead        *[]byte
+	unread       []byte
+
+	mu       sync.Mutex
+	gathered *[]byte
+	waiting  []byte
 	// draining is set while the goroutine runs, and closed when it ends.
 	draining chan struct{}
 	failure  error
@@ -25,17 +52,59 @@ type socket struct {
 func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, direct: newDirect(conn)} }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if len(s.unread) == 0 && s.inLargeFrame {
+		s.ahead = takeBuffer()
+		*s.ahead = slices.Grow(*s.ahead, readAheadBytes)
+		count, err := s.read((*s.ahead)[:readAheadBytes])
+		if s.unread = (*s.ahead)[:count]; count == 0 {
+			return 0, err
+		}
+	}
+	if len(s.unread) == 0 {
+		return s.read(p)
+	}
+	count := copy(p, s.unread)
+	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		returnBuffer(s.ahead)
+		s.ahead, s.unread = nil, nil
+	}
+	return count, nil
+}
+
+func (s *socket) read(p []byte) (int, error) {
 	if s.direct == nil {
 		return s.Conn.Read(p)
 	}
 	return s.direct.read(p)
 }
 
+// gather runs write, and passes all that it writes to the kernel at once.
+func (s *socket) gather(write func() error) error {
+	whole := takeBuffer()
+	defer returnBuffer(whole)
+	s.mu.Lock()
+	s.gathered = whole
+	s.mu.Unlock()
+	err := write()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathered = nil
+	return cmp.Or(err, s.send(*whole))
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.gathered != nil {
+		*s.gathered = append(*s.gathered, p...)
+		return len(p), nil
+	}
+	return len(p), s.send(p)
+}
+
+func (s *socket) send(p []byte) error {
 	if s.failure != nil {
-		return 0, s.failure
+		return s.failure
 	}
 	rest := p
 	if s.draining == nil && s.direct != nil {
@@ -49,7 +118,7 @@ func (s *socket) Write(p []byte) (int, error) {
 			go s.drain()
 		}
 	}
-	return len(p), nil
+	return nil
 }
 
 func (s *socket) drain() {

@@ -2349,9 +2349,11 @@ type Send struct {
 	ExpiresMs int64   `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Behind    *Behind `protobuf:"bytes,8,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
-	User          string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
-	Sender        []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
-	Route         uint64 `protobuf:"varint,11,opt,name=route,proto3" json:"route,omitempty"`
+	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
+	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
+	Route  uint64 `protobuf:"varint,11,opt,name=route,proto3" json:"route,omitempty"`
+	// Set by a seat that passes it on to the leader, which happens once at most.
+	Via           uint64 `protobuf:"varint,12,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2463,6 +2465,13 @@ func (x *Send) GetRoute() uint64 {
 	return 0
 }
 
+func (x *Send) GetVia() uint64 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
 // The attempt is saved only if the user's message with this key and salt has been, or if
 // lapses_ms is set and group time has passed it.
 type Behind struct {
@@ -2534,10 +2543,11 @@ type Ack struct {
 	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
 	// The home's group time, with CODE_EXPIRED.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// Between bridges: the Send's route and home shard, and the leader's name if it is known.
+	// Between bridges: the Send's route, via and home shard, and the leader's name if it is known.
 	Route         uint64 `protobuf:"varint,6,opt,name=route,proto3" json:"route,omitempty"`
 	Shard         uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Leader        string `protobuf:"bytes,8,opt,name=leader,proto3" json:"leader,omitempty"`
+	Via           uint64 `protobuf:"varint,9,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2626,6 +2636,13 @@ func (x *Ack) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Ack) GetVia() uint64 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
 }
 
 // A range of one channel. Every bound is optional and exclusive.
@@ -3758,7 +3775,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x121\n" +
 	"\bcontacts\x18\x02 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xa7\x02\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xb9\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -3772,11 +3789,12 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +
-	"\x05route\x18\v \x01(\x04R\x05route\"K\n" +
+	"\x05route\x18\v \x01(\x04R\x05route\x12\x10\n" +
+	"\x03via\x18\f \x01(\x04R\x03via\"K\n" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x1b\n" +
-	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xd8\x01\n" +
+	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xea\x01\n" +
 	"\x03Ack\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x0e\n" +
@@ -3785,7 +3803,8 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\x04R\x05route\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\b \x01(\tR\x06leader\"\xe1\x01\n" +
+	"\x06leader\x18\b \x01(\tR\x06leader\x12\x10\n" +
+	"\x03via\x18\t \x01(\x04R\x03via\"\xe1\x01\n" +
 	"\x05Query\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.shardline.v1.CursorR\x05after\x12\x19\n" +

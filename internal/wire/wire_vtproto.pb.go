@@ -2182,6 +2182,11 @@ func (m *Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Via != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Via))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Route != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Route))
 		i--
@@ -2340,6 +2345,11 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Via != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Via))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Leader) > 0 {
 		i -= len(m.Leader)
@@ -4272,6 +4282,9 @@ func (m *Send) SizeVT() (n int) {
 	if m.Route != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Route))
 	}
+	if m.Via != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Via))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4332,6 +4345,9 @@ func (m *Ack) SizeVT() (n int) {
 	l = len(m.Leader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Via != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Via))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9837,6 +9853,25 @@ func (m *Send) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			m.Via = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Via |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10240,6 +10275,25 @@ func (m *Ack) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Leader = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Via", wireType)
+			}
+			m.Via = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Via |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
