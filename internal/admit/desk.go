@@ -2,6 +2,7 @@ package admit
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/apply"
@@ -36,14 +37,9 @@ type Reply struct {
 	Ack *wire.Ack
 }
 
-type flightKey struct {
-	apply.Name
-	salt string
-}
-
 // flight is a send in the log that has not been applied, with every attempt that waits on it.
 type flight struct {
-	key      flightKey
+	*wire.Send
 	requests []Request
 }
 
@@ -62,7 +58,7 @@ type Desk struct {
 
 	// term is the leadership to which the flights belong.
 	term     uint64
-	flights  map[flightKey]*flight
+	flights  map[apply.Name][]*flight
 	proposed []proposal
 	bytes    int
 	replies  []Reply
@@ -70,7 +66,7 @@ type Desk struct {
 
 // NewDesk returns a Desk, which needs SetMap before its first request.
 func NewDesk(r *replica.Replica, ledger apply.Ledger) *Desk {
-	return &Desk{gate: NewGate(netmap.Limits{}), replica: r, ledger: ledger, flights: map[flightKey]*flight{}}
+	return &Desk{gate: NewGate(netmap.Limits{}), replica: r, ledger: ledger, flights: map[apply.Name][]*flight{}}
 }
 
 // SetMap gives the seats' names and the limits.
@@ -116,12 +112,12 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 // take answers a request, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
 	send := request.Send
-	key := flightKey{apply.NameOf(send), string(send.Salt)}
-	if f := d.flights[key]; f != nil && bytes.Equal(f.requests[0].Send.Payload, send.Payload) {
+	name := apply.NameOf(send)
+	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
 		if len(f.requests) == maxCopies {
 			d.fail(request, wire.Code_CODE_UNKNOWN, "the send is still being saved")
 		} else {
-			request.Send = f.requests[0].Send
+			request.Send = f.Send
 			f.requests = append(f.requests, request)
 		}
 		return nil, nil
@@ -133,8 +129,8 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		return nil, nil
 	}
 	if err == nil {
-		earlier := flightKey{apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}, string(send.Behind.GetSalt())}
-		outcome, err = judge.Obstacle(send, d.flights[earlier] != nil)
+		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
+		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
 	}
 	if err != nil {
 		return nil, err
@@ -146,20 +142,30 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		d.reply(request, outcome, nil)
 		return nil, nil
 	}
-	f := &flight{key: key, requests: []Request{request}}
-	d.flights[key], d.bytes = f, d.bytes+request.Bytes()
+	f := &flight{Send: send, requests: []Request{request}}
+	d.flights[name], d.bytes = append(d.flights[name], f), d.bytes+request.Bytes()
 	return f, nil
+}
+
+func (d *Desk) inFlight(name apply.Name, salt []byte) *flight {
+	for _, f := range d.flights[name] {
+		if bytes.Equal(f.Salt, salt) {
+			return f
+		}
+	}
+	return nil
 }
 
 func (d *Desk) propose(batch []*flight) {
 	if len(batch) == 0 {
 		return
 	}
-	sends := make([]*wire.Send, len(batch))
+	// A settled leader's log holds nothing unapplied but its own flights.
+	sends, keysUnused := make([]*wire.Send, len(batch)), true
 	for i, f := range batch {
-		sends[i] = f.requests[0].Send
+		sends[i], keysUnused = f.Send, keysUnused && len(d.flights[apply.NameOf(f.Send)]) == 1
 	}
-	index, err := d.replica.Propose(sends)
+	index, err := d.replica.Propose(sends, keysUnused)
 	if err == nil {
 		d.proposed = append(d.proposed, proposal{index, batch})
 		return
@@ -211,8 +217,10 @@ func (d *Desk) follow() replica.Status {
 }
 
 func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
-	if d.flights[f.key] == f {
-		delete(d.flights, f.key)
+	name := apply.NameOf(f.Send)
+	d.flights[name] = slices.DeleteFunc(d.flights[name], func(other *flight) bool { return other == f })
+	if len(d.flights[name]) == 0 {
+		delete(d.flights, name)
 	}
 	d.bytes -= f.requests[0].Bytes()
 	for _, request := range f.requests {

@@ -111,7 +111,11 @@ func (o *overlay) batch(data []byte) ([]Outcome, error) {
 			return nil, err
 		}
 		judge := Judge{Find: o.Find, Now: o.stamp + 1, Cutoff: o.cutoff}
-		outcome, err := judge.Repeat(send)
+		var outcome Outcome
+		var err error
+		if !batch.KeysUnused {
+			outcome, err = judge.Repeat(send)
+		}
 		if err == nil && !outcome.Decided() {
 			outcome, err = judge.Obstacle(send, false)
 		}

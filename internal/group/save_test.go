@@ -86,6 +86,29 @@ func TestSendKeysOrderAndExpiry(t *testing.T) {
 	}
 }
 
+func TestRivalsForOneKeyInFlightSaveOneMessage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	for round := range uint64(50) {
+		acks := make(chan *wire.Ack, 3)
+		for _, payload := range []string{"one", "one", "two"} {
+			c.nodes[0].host.Load().Save(0, newSend("club", fmt.Sprint(round), []byte(payload)), func(ack *wire.Ack) { acks <- ack })
+		}
+		saved, reused := 0, 0
+		for range 3 {
+			if ack := <-acks; chain.IDFromBytes(ack.Id).Seq() == round+1 {
+				saved++
+			} else if ack.Problem.GetCode() == wire.Code_CODE_KEY_REUSED {
+				reused++
+			}
+		}
+		if saved != 2 || reused != 1 {
+			t.Fatalf("round %d: %d got the ID, and %d were told that the key is used", round, saved, reused)
+		}
+	}
+}
+
 func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

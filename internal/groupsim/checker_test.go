@@ -27,6 +27,8 @@ type send struct {
 	channel int
 	key     string
 	behind  *send
+	// resalted is set if each attempt has a salt of its own, as after a restart of the sender.
+	resalted bool
 	// open counts the attempts that have had no answer, or "unknown".
 	open  int
 	acked bool
@@ -78,6 +80,9 @@ func (w *world) attempt(b *bridge, s *send) {
 	frame := &wire.Send{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
 		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + 3*time.Second).UnixMilli(),
+	}
+	if s.resalted {
+		frame.Salt = fmt.Appendf(nil, "%16d", w.events)
 	}
 	if s.behind != nil {
 		frame.Behind = &wire.Behind{Key: s.behind.key, Salt: s.behind.salt()}

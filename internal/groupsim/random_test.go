@@ -126,6 +126,7 @@ func (s *storm) post() {
 		next = s.newSend(behind.channel, behind)
 	default:
 		next = s.newSend(s.rand.IntN(len(channels)), nil)
+		next.resalted = len(s.sends)%4 == 0
 	}
 	for _, b := range s.bridges {
 		if b.process != nil && b.process.core.Leads() || s.chance(0.05) {

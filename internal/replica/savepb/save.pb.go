@@ -132,7 +132,9 @@ type Batch struct {
 	// Messages stamped before this are no longer kept.
 	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// Each is a shardline.v1.Send, without its signature and routing.
-	Sends         [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
+	Sends [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
+	// The leader found none of the send keys saved, or earlier in its log, so no seat need look again.
+	KeysUnused    bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *Batch) GetSends() [][]byte {
 		return x.Sends
 	}
 	return nil
+}
+
+func (x *Batch) GetKeysUnused() bool {
+	if x != nil {
+		return x.KeysUnused
+	}
+	return false
 }
 
 // How far the log has been applied.
@@ -1140,11 +1149,13 @@ var File_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x19replica/savepb/save.proto\x12\x11shardline.save.v1\"K\n" +
+	"\x19replica/savepb/save.proto\x12\x11shardline.save.v1\"l\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
-	"\x05sends\x18\x03 \x03(\fR\x05sends\"b\n" +
+	"\x05sends\x18\x03 \x03(\fR\x05sends\x12\x1f\n" +
+	"\vkeys_unused\x18\x04 \x01(\bR\n" +
+	"keysUnused\"b\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
