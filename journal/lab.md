@@ -1,0 +1,50 @@
+# The lab: checking every delivery from small records
+
+## The problem
+The stand-in makes 350,000 deliveries a second on up to 1,000 machines, and a machine's record must stay under 50 KB
+for 50 peers. A list of deliveries does not fit: 50 peers get 21,000 a minute. The lab's own work also lands in the CPU
+figure that it reports, and a wrapped socket loses the product's fast path.
+
+## What a subscriber keeps
+| option | size for 50 peers, 60 s | why not |
+| --- | --- | --- |
+| Every delivery | 21,000 entries (estimate) | Too large, and grows with the run. |
+| Each machine's distinct (channel, seq) with its post | about 6,000 entries (estimate) | Still grows with the run. |
+| **Spans of seqs with an additive digest** | one entry for each peer and channel | Chosen. |
+
+The digest is a sum of hash(seq, mark), where the mark covers the ID, user and send key, and the key holds the payload's
+CRC. Senders record the mark of each acknowledgment, so the checker gets any span's digest from prefix sums. A seeded test
+compares span arithmetic with counting single arrivals. What still grows is a machine's own posts: four records of 50
+peers and about 830 posts each came to 26 to 28 KB. The busiest 50 peers of a 300 s stand-in make 453 posts.
+
+A backlog has one sender for each channel, so message *n* must get seq *n* and needs no entry. Many senders in a channel
+might load faster, but would need 200,000 entries.
+
+## Timing
+The start of the clock travels in the send key, so a peer process needs no other peer's script. That is wrong in two
+cases: a post in flight when its sender is cut off, and one refused after an unknown outcome, whose key cannot change.
+So a subscriber never judges: it lists deliveries that seem to take over 5 s, and the checker times them by the sender's
+record. A delivery costs the lab a CRC, a hash and an append; histograms are built after the run.
+
+A refused post is repeated under a new key. Under the same key the home would answer the repeat with the first copy, and
+a post that was refused but saved would look like a success.
+
+## Faults
+Partitions, delay and caps are applied by the dialling end in both directions. Gating reads at both ends was the other
+option, but the accepting end would have to work out who called, and bridges would lose their bare sockets.
+A pause is always a real SIGSTOP: peers are packed together only if the trace freezes them together.
+
+## Ending a run on many machines
+A machine cannot tell from the trace when the others' retries are over, or when its bridge may stop. A fixed wait is too
+long for a calm run and too short for a storm. Watching a bridge's member count fails, because an empty bridge can still
+be the home of a channel that others are fetching. So machines post "settled" and "finished" in the network under test,
+and go on alone if the others stay silent.
+
+## Wrong guesses
+- One loopback address for each node, all on one port that the kernel picked. Of about 15 runs, 3 failed to bind:
+  nodes dial from their own addresses, so an earlier run's closed connection can hold any ephemeral port there. The port
+  now comes from below that range.
+- Repeating 64 refused posts at each hint. In a flood of 4,000 posts/s on one channel that made 799,103 refusals for
+  32,000 posts and a p99 of 1,147 ms. Starting again from 2 gave 107,218 and 76 ms.
+- Resident size alone. A peer shows 29 MB, of which about 3 MB is its own and the rest the lab's binary. Both are reported.
+- Fault windows ran up to the next fault's second, and so took in its stall.
