@@ -21,7 +21,7 @@ const (
 	staleAfter = 900 * time.Millisecond
 	// homingTime is how long a bridge stays with another seat before it returns to its own.
 	homingTime = 5 * time.Second
-	maxRTT     = time.Second
+	maxRTT     = 1200 * time.Millisecond
 )
 
 // Effects is what a reader asks of its driver.
@@ -57,6 +57,7 @@ type cursor struct {
 	channel string
 	home    uint32
 	head    follow.Head
+	hint    *uint64
 }
 
 // home is the feed from one shard. Freshness is counted from when a probe was sent, and a seat
@@ -88,7 +89,7 @@ func (r *Reader) SetMap(m *netmap.Map) {
 		if m.Shards[shard].Epoch != old.Shards[shard].Epoch {
 			r.leaveSource(shard)
 			for c := range h.cursors.All {
-				c.head = follow.Head{}
+				c.head, c.hint = follow.Head{}, nil
 			}
 		}
 		if !m.HasSeat(h.source, shard) {
@@ -107,9 +108,10 @@ func (r *Reader) leaveSource(shard uint32) {
 	}
 }
 
-// Follow starts a channel's feed at its head.
-func (r *Reader) Follow(channel string) {
-	c := &cursor{channel: channel, home: r.netmap.Home(channel)}
+// Follow starts a channel's feed at its head, or a little before if a peer hints that it is
+// there. That spares a peer that has just failed over a detour through history.
+func (r *Reader) Follow(channel string, hint *uint64) {
+	c := &cursor{channel: channel, home: r.netmap.Home(channel), hint: hint}
 	r.channels[channel] = c
 	r.homes[c.home].cursors.Put(channel, c)
 	r.ask(c.home, []*cursor{c})
@@ -133,10 +135,18 @@ func (r *Reader) ask(shard uint32, cursors []*cursor) {
 	for batch := range slices.Chunk(cursors, wire.MaxChannels) {
 		request := &wire.Follow{Shard: shard, Epoch: r.netmap.Shards[shard].Epoch}
 		for _, c := range batch {
-			request.Wants = append(request.Wants, c.head.Want(c.channel, true))
+			request.Wants = append(request.Wants, c.want())
 		}
 		r.effects.Tell(source, request)
 	}
+}
+
+// want is eager only with the bridge's own cursor. The source takes any other as a hint.
+func (c *cursor) want() *wire.Want {
+	if c.head.Known {
+		return c.head.Want(c.channel, true)
+	}
+	return &wire.Want{Channel: c.channel, After: c.hint}
 }
 
 // Run takes a run that a bridge sent, already parsed.
@@ -175,14 +185,16 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) {
 	case from == h.source || asked <= max(h.freshAt, h.since) && h.source != "":
 	case h.late(now) || from == r.name && now-h.since > homingTime:
 		r.leaveSource(fresh.Shard)
-		h.source, h.since, h.rtt = from, now, min(now-asked, maxRTT/2)
+		h.source, h.since, h.rtt = from, now, min(now-asked, maxRTT)
 		r.ask(fresh.Shard, h.cursors.Values())
 		r.probe(now, fresh.Shard, from)
 	}
 }
 
+func (h *home) answerTime() time.Duration { return h.rtt + h.rtt/4 }
+
 func (h *home) late(now time.Duration) bool {
-	return h.source == "" || now-max(h.freshAt, h.since) > lateAfter+2*h.rtt
+	return h.source == "" || now-max(h.freshAt, h.since) > lateAfter+h.answerTime()
 }
 
 // LinkDown says that the link to a bridge has ended, and with it all that was followed there.
@@ -232,7 +244,7 @@ func (r *Reader) probe(now time.Duration, shard uint32, seat string) {
 // Stale lists the homes of which there has been no news lately.
 func (r *Reader) Stale(now time.Duration) (shards []uint32) {
 	for shard := range uint32(len(r.homes)) {
-		if r.Lag(now, shard) > staleAfter+2*r.homes[shard].rtt {
+		if r.Lag(now, shard) > staleAfter+r.homes[shard].answerTime() {
 			shards = append(shards, shard)
 		}
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"strings"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -45,8 +46,9 @@ type tap struct {
 	follower *follower
 	channel  string
 	epoch    uint32
-	placed   bool
-	sent     uint64
+	// placed is whether the follower holds all up to sent. Until then, sent is at most a hint.
+	placed bool
+	sent   uint64
 }
 
 // NewSource returns a source without followers.
@@ -62,7 +64,10 @@ func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 		s.followers.Put(to, f)
 	}
 	s.remove(f.taps.Get(want.Channel))
-	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, placed: want.After != nil, sent: want.GetAfter()}
+	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, sent: math.MaxUint64}
+	if want.After != nil {
+		t.placed, t.sent = want.Eager, *want.After
+	}
 	if s.channels[t.channel] == nil {
 		s.channels[t.channel] = &ordered.Map[*tap, *tap]{}
 	}
@@ -143,7 +148,7 @@ func (s *Source) catchUp(t *tap) {
 	if problem != nil || epoch != t.epoch {
 		return
 	}
-	for runs := 0; t.placed && t.sent < head.Through() && head.Through()-t.sent <= catchUpMessages && runs < catchUpRuns; runs++ {
+	for runs := 0; t.sent < head.Through() && head.Through()-t.sent <= catchUpMessages && runs < catchUpRuns; runs++ {
 		run, problem := s.log.Page(t.channel, epoch, t.sent, head.Through())
 		if problem != nil {
 			break
@@ -162,6 +167,6 @@ func (t *tap) send(run chain.Run) {
 	for t.sent < run.Through() {
 		piece := run.Since(t.sent).Cut()
 		t.follower.Send(piece.Frame(t.channel, &wire.Seal{Epoch: t.epoch}))
-		t.sent = piece.Through()
+		t.placed, t.sent = true, piece.Through()
 	}
 }

@@ -17,6 +17,8 @@ const (
 	bridgeTime = 700 * time.Millisecond
 	// maxStrikes is how many repairs in a row cost a parent its place.
 	maxStrikes = 2
+	// awayTime without a beat is more than any failover takes, so the peer itself was cut off.
+	awayTime = 3 * time.Second
 )
 
 type step int
@@ -105,6 +107,17 @@ func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
 	if n.bridge != 0 {
 		pulls.add(n.bridge, ch)
 	}
+}
+
+// pullAll skips the ladder for a peer that has been away, and is late already.
+func (n *Node) pullAll() {
+	var pulls pulls
+	for ch := range n.channels.All {
+		if !ch.fed {
+			pulls.add(n.bridge, ch)
+		}
+	}
+	pulls.send(n.Effects)
 }
 
 // pullEnded moves on at once from a lazy neighbour that has sent all it has.

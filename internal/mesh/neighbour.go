@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	shunTime = 30 * time.Second
+	shunTime = 10 * time.Second
 	// idleTime is how long an inbound link may have no edge. The dialler closes its own sooner.
 	idleTime = 5 * time.Second
 )

@@ -78,6 +78,7 @@ type Node struct {
 	netmap   *netmap.Map
 	shard    uint32
 	bridge   wire.LinkID
+	beatAt   time.Duration
 	channels ordered.Map[string, *channel]
 	// waiting holds the channels that have a deadline.
 	waiting    ordered.Map[*channel, *channel]
@@ -141,6 +142,9 @@ func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
 	}
 	n.bridge, n.shard = link, shard
 	n.announce(n.channels.Values())
+	if link != 0 && now-n.beatAt > awayTime {
+		n.pullAll()
+	}
 }
 
 // Join starts following channels. It skips those that it already follows.
@@ -211,6 +215,7 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 	case *wire.Frame_Run:
 		n.receive(now, nil, kind.Run)
 	case *wire.Frame_Beat:
+		n.beatAt = now
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 	case *wire.Frame_Introduce:

@@ -115,8 +115,8 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	o.fillAll(now)
 }
 
-// LinksChanged starts again the rounds that were on a link that is gone.
-func (o *Outbox) LinksChanged(now time.Duration) {
+// CheckLinks starts again the rounds that were on a link that is gone.
+func (o *Outbox) CheckLinks(now time.Duration) {
 	primary, standby := o.uplink.Links()
 	for l := range o.lanes.All {
 		if l.link == 0 || l.link != primary && l.link != standby {

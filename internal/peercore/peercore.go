@@ -28,7 +28,6 @@ type uplinkEffects struct {
 
 func (e uplinkEffects) PrimaryChanged(now time.Duration, link wire.LinkID, shard uint32) {
 	e.core.Mesh.SetBridge(now, link, shard)
-	e.core.Outbox.LinksChanged(now)
 }
 
 func (e uplinkEffects) Follows(home uint32) bool { return e.core.Mesh.Follows(home) }
@@ -53,6 +52,7 @@ func (c *Core) SetMap(now time.Duration, m *netmap.Map) bool {
 	c.Map = m
 	c.Mesh.SetMap(now, m)
 	c.Uplink.SetMap(now, m)
+	c.Outbox.CheckLinks(now)
 	return true
 }
 
@@ -67,10 +67,11 @@ func (c *Core) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) {
 	case link != primary && link != standby:
 	case frame.GetAck() != nil:
 		c.Outbox.Ack(now, frame.GetAck())
-	case frame.GetWelcome() != nil:
-		c.Outbox.LinksChanged(now)
 	case link == primary:
 		c.Mesh.FromBridge(now, frame)
+	}
+	if frame.GetRun() == nil {
+		c.Outbox.CheckLinks(now)
 	}
 }
 
@@ -78,13 +79,14 @@ func (c *Core) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) {
 func (c *Core) LinkDown(now time.Duration, link wire.LinkID) {
 	c.Uplink.LinkDown(now, link)
 	c.Mesh.LinkDown(now, link)
-	c.Outbox.LinksChanged(now)
+	c.Outbox.CheckLinks(now)
 }
 
 // Tick acts on the deadlines that have passed.
 func (c *Core) Tick(now time.Duration) {
 	c.Uplink.Tick(now)
 	c.Mesh.Tick(now)
+	c.Outbox.CheckLinks(now)
 	c.Outbox.Tick(now)
 }
 

@@ -16,11 +16,20 @@ const (
 	// sampleSize bounds the relays that one introduction looks at.
 	sampleSize = 96
 	spares     = 2
+	// maxRoom is the most places that a relay is believed to have.
+	maxRoom = 8
 
 	firstOfferWait = 1500 * time.Millisecond
-	maxOfferShift  = 5
-	ticketLife     = 10 * time.Minute
-	callAgain      = 20 * time.Second
+	maxOfferShift  = 2
+	// rootTime is how long a root that is not needed stays one.
+	rootTime = 5 * time.Second
+	// promiseTime is how long a place is kept for a member that has been sent to it.
+	promiseTime = 3 * time.Second
+	// doubtTime is how long a relay that has lost or refused a child comes after all others.
+	doubtTime = 10 * time.Second
+
+	ticketLife = 10 * time.Minute
+	callAgain  = 20 * time.Second
 )
 
 // circle is the members of one channel, in one shard, on this bridge.
@@ -29,9 +38,14 @@ type circle struct {
 	relays         ordered.Map[*membership, *membership]
 }
 
-// place is where a member stands in its mesh: as it last said, less the places given away since.
+// place is where a member stands in its mesh, as it last said.
 type place struct {
 	depth, room, leafRoom int
+	// promised counts the members on their way to it, and promisedLeaves the leaves among them.
+	promised, promisedLeaves int
+	promisedAt, doubtedUntil time.Duration
+	// given is the parent that it was last offered.
+	given *membership
 	// root is whether the bridge means to go on pushing to it.
 	root bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
@@ -87,7 +101,10 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	}
 	orphaned := standing.Eager && !m.eager
 	r.setEager(m, standing.Eager)
-	m.has, m.room, m.leafRoom = max(m.has, standing.After), int(standing.Room), int(standing.LeafRoom)
+	room, leafRoom := int(min(standing.Room, maxRoom)), int(min(standing.LeafRoom, maxRoom))
+	m.promised = max(m.promised-max(m.room-room, 0), 0)
+	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
+	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
 	if !m.eager || orphaned {
 		m.depth, m.offers = int(standing.Depth), 0
 	}
@@ -114,12 +131,14 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 	if !m.eager || !m.placed || unsettled {
 		return
 	}
-	wanted := 1 + c.members/rootShare
-	if m.root && c.roots > 2*wanted+1 {
+	switch wanted := 1 + c.members/rootShare; {
+	case m.root && c.roots > 1+2*c.members/rootShare && now >= m.offerAt:
 		c.setRoot(m, false)
-	} else if relay && (c.roots < wanted || m.offers >= 2 && c.roots <= 2*wanted) {
+		m.offers = 0
+	case !m.root && relay && (c.roots < wanted || m.offers >= 2 && c.roots <= 2*wanted):
 		// A relay that finds no parent shows that the roots are full, or have failed.
 		c.setRoot(m, true)
+		m.offerAt = now + rootTime
 	}
 	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt {
 		r.offer(now, m, relay)
@@ -141,21 +160,22 @@ func (r *Roster) renew(m *membership, networkMs int64) bool {
 func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
 	m.offers++
+	if m.given != nil {
+		m.given.doubtedUntil, m.given = now+doubtTime, nil
+	}
 	relays := m.circle.relays.Values()
 	var parent *membership
 	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
 		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
-		if other != m && other.canAdopt(now, relay) && (parent == nil || other.depth < parent.depth) {
+		if other != m && other.canAdopt(now, relay) && (parent == nil || other.rank(now) < parent.rank(now)) {
 			parent = other
 		}
 	}
 	if parent == nil {
 		return
 	}
-	if parent.room--; !relay {
-		parent.leafRoom--
-	}
-	m.depth = parent.depth + 1
+	parent.promise(now, relay)
+	m.depth, m.given = parent.depth+1, parent
 	chosen := []*membership{parent}
 	for range 2 * spares {
 		if other := relays[r.Rand.IntN(len(relays))]; other != m && len(chosen) <= spares && !slices.Contains(chosen, other) {
@@ -174,5 +194,23 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 
 func (m *membership) canAdopt(now time.Duration, relay bool) bool {
 	answering := now-m.peer.heard < wire.PingEvery+2*wire.BeatEvery
-	return answering && m.depth > 0 && m.depth < wire.MaxDepth && m.room > 0 && (relay || m.leafRoom > 0)
+	if now-m.promisedAt > promiseTime {
+		m.promised, m.promisedLeaves = 0, 0
+	}
+	return answering && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
+}
+
+func (m *membership) promise(now time.Duration, relay bool) {
+	if m.promised, m.promisedAt = m.promised+1, now; !relay {
+		m.promisedLeaves++
+	}
+}
+
+// rank orders would-be parents. Without the doubt, a root that withholds would stay the first
+// choice for ever, since its children leave it room.
+func (m *membership) rank(now time.Duration) int {
+	if now < m.doubtedUntil {
+		return m.depth + wire.MaxDepth
+	}
+	return m.depth
 }

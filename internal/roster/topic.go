@@ -58,7 +58,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 	if !peer.primary {
 		return
 	}
-	budget := answerBytes
+	budget, meshed := answerBytes, false
 	for _, want := range wants {
 		m := peer.joined.Get(want.Channel)
 		if m == nil {
@@ -66,13 +66,18 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 				r.Effects.Send(peer.link, &wire.Joined{Channel: want.Channel, Problem: problem})
 				continue
 			}
-			m = r.enter(now, peer, want.Channel)
+			m = r.enter(now, peer, want.Channel, want.After)
 		}
 		m.placed, m.has, m.told, m.ticket = want.After != nil, want.GetAfter(), 0, nil
 		if r.setEager(m, want.Eager); m.eager {
 			r.Counters.Pushed += r.serve(m, &budget)
 			r.introduce(now, m)
 		}
+		meshed = meshed || !m.eager
+	}
+	if meshed {
+		// The peer has come from another bridge, and its parents may have failed with that one.
+		r.beat(now, peer, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now)})
 	}
 }
 
@@ -86,12 +91,12 @@ func (r *Roster) checkJoin(now time.Duration, peer *member, channel string) *wir
 	return peer.Rights.CheckRead(channel, r.Feeds.NetworkMs(now))
 }
 
-func (r *Roster) enter(now time.Duration, peer *member, channel string) *membership {
+func (r *Roster) enter(now time.Duration, peer *member, channel string, after *uint64) *membership {
 	t := r.topics.Get(channel)
 	if t == nil {
 		t = &topic{name: strings.Clone(channel), epoch: r.netmap.EpochOf(channel)}
 		r.topics.Put(t.name, t)
-		r.Feeds.Follow(t.name)
+		r.Feeds.Follow(t.name, after)
 	}
 	c := t.circles.Get(peer.Shard)
 	if c == nil {
@@ -113,6 +118,7 @@ func (r *Roster) leave(m *membership) {
 	r.setEager(m, false)
 	m.circle.relays.Delete(m)
 	m.circle.members--
+	m.given = nil
 	m.peer.joined.Delete(t.name)
 	if t.members--; t.members == 0 {
 		r.restart(t, t.epoch)

@@ -126,6 +126,10 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 	switch {
 	case c == &u.primary:
 		u.Membership.Pass = welcome.Pass
+		if !u.standby.hadPass {
+			// It was dialled as a hedge, and a full shard would refuse it just when it is needed.
+			u.hangUp(&u.standby)
+		}
 		u.standby.dialAt = max(u.standby.dialAt, now+u.jitter(standbySpread))
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)

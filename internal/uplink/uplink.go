@@ -90,6 +90,8 @@ type conn struct {
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool
+	// answered is whether it has answered any.
+	answered bool
 	// stale is how many of the peer's home shards its last beat called stale.
 	stale    int
 	dialAt   time.Duration

@@ -14,6 +14,8 @@ const (
 	pingTime    = time.Second
 	// probeEvery paces the questions to the standby while the primary is in doubt.
 	probeEvery = 500 * time.Millisecond
+	// graceTime is how much longer than the standby a stale primary may take to answer.
+	graceTime = 200 * time.Millisecond
 	// deadTime is when a doubted primary is closed although no standby has answered.
 	deadTime = 10 * time.Second
 	maxRTT   = 600 * time.Millisecond
@@ -50,8 +52,25 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 	return standby, doubt + deadTime
 }
 
+// outdoneAt returns when a stale primary is left for a standby that was asked no earlier, and is
+// fresher or the only one to answer.
+func (u *Uplink) outdoneAt() time.Duration {
+	primary, standby := &u.primary, &u.standby
+	switch {
+	case !standby.answered || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
+	case primary.awaited && standby.stale <= primary.stale:
+		return standby.heard + graceTime
+	case standby.stale < primary.stale:
+		return standby.heard
+	}
+	return wire.Never
+}
+
 // Tick acts on the deadlines that have passed.
 func (u *Uplink) Tick(now time.Duration) {
+	if now >= u.outdoneAt() {
+		u.drop(now, &u.primary, 0)
+	}
 	if now >= u.doubtAt() && !u.doubting {
 		u.standby.dialAt = min(u.standby.dialAt, now)
 	}
@@ -59,7 +78,9 @@ func (u *Uplink) Tick(now time.Duration) {
 	standby, primary := u.watchAt()
 	switch {
 	case now >= primary:
-		u.hangUp(&u.standby)
+		if u.standby.welcomed {
+			u.hangUp(&u.standby)
+		}
 		u.drop(now, &u.primary, 0)
 	case now < standby:
 	case u.standby.awaited:
@@ -73,7 +94,7 @@ func (u *Uplink) Tick(now time.Duration) {
 // Deadline returns when Tick is next due.
 func (u *Uplink) Deadline() time.Duration {
 	standby, primary := u.watchAt()
-	deadline := min(standby, primary, u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
+	deadline := min(standby, primary, u.outdoneAt(), u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
 	if !u.doubting {
 		deadline = min(deadline, u.doubtAt())
 	}
@@ -98,25 +119,20 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 			c.stale++
 		}
 	}
-	if beat.Echo != 0 {
-		c.awaited = false
+	switch {
+	case beat.Echo != 0:
+		c.awaited, c.answered = false, true
 		u.measure(now - c.pinged)
-		u.compare(now, c)
-	} else if c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery {
+		if c == &u.standby && now >= u.doubtAt() {
+			u.drop(now, &u.primary, 0)
+		}
+	case c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery:
 		u.ping(now, &u.primary)
 		u.ping(now, &u.standby)
+	case c.stale > 0 && u.standby.failures == 0:
+		u.standby.dialAt = min(u.standby.dialAt, now)
 	}
 	u.doubting = u.doubting && now >= u.doubtAt()
-}
-
-// compare moves to the standby if it has just answered while the primary is silent, or if both
-// have answered the same question and it is the fresher.
-func (u *Uplink) compare(now time.Duration, answered *conn) {
-	silent := answered == &u.standby && now >= u.doubtAt()
-	together := u.standby.welcomed && !u.primary.awaited && !u.standby.awaited && u.primary.pinged == u.standby.pinged
-	if silent || together && u.standby.stale < u.primary.stale {
-		u.drop(now, &u.primary, 0)
-	}
 }
 
 // measure follows a falling round trip at once and a rising one slowly, since a queue or a pause

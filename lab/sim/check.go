@@ -75,7 +75,7 @@ func (w *world) checkWaits(r *Report) {
 		limit = promise
 	}
 	if slowest := micros(all.Live.Max); slowest > limit {
-		r.violate("the slowest delivery took %v, over %v", slowest, limit)
+		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
 	}
 	// A peer that starts again has no promise of its own, so only a fault's end is timed.
 	if slowest := micros(all.Held.Max); slowest > promise && w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil {

@@ -141,7 +141,7 @@ func (g *group) commit(send *wire.Send) apply.Outcome {
 			p.from, p.held = max(p.from, min(sender.backAt, w.now)), true
 		}
 		c := p.channel
-		c.epochs[g.Epoch] = append(c.epochs[g.Epoch], saved{p, added.Run, len(g.log)})
+		c.epochs[g.Epoch] = append(c.epochs[g.Epoch], saved{p, added.Run, len(g.log), w.now})
 		g.log, g.records[send.Key] = append(g.log, added), added.Run.Record(added.Run.Through())
 		g.replicate()
 	}

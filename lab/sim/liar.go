@@ -29,6 +29,15 @@ func (l *liar) send(to *end, message wire.Message) {
 	}
 }
 
+// sendLate loses the frame if the lying has ended by then.
+func (l *liar) sendLate(wait time.Duration, to *end, message wire.Message) {
+	l.after(wait, func() {
+		if l.liar == l {
+			to.Send(message)
+		}
+	})
+}
+
 func withhold(_ *liar, _ *end, message wire.Message) wire.Message {
 	if _, ok := message.(*wire.Run); ok {
 		return nil
@@ -39,14 +48,14 @@ func withhold(_ *liar, _ *end, message wire.Message) wire.Message {
 func trickle(l *liar, to *end, message wire.Message) wire.Message {
 	if _, ok := message.(*wire.Run); ok {
 		l.freeAt = max(l.freeAt, l.region.now) + 90*time.Millisecond
-		l.after(l.freeAt-l.region.now, func() { to.Send(message) })
+		l.sendLate(l.freeAt-l.region.now, to, message)
 	}
 	return withhold(l, to, message)
 }
 
 func dawdle(l *liar, to *end, message wire.Message) wire.Message {
 	if _, ok := message.(*wire.Run); ok {
-		l.after(600*time.Millisecond, func() { to.Send(message) })
+		l.sendLate(600*time.Millisecond, to, message)
 	}
 	return withhold(l, to, message)
 }

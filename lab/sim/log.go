@@ -36,6 +36,7 @@ type saved struct {
 	run chain.Run
 	// entry is its place in the group's log.
 	entry int
+	at    time.Duration
 }
 
 func (c *channel) head(epoch uint32) uint64 { return c.backlog + uint64(len(c.epochs[epoch])) }

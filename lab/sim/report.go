@@ -26,6 +26,9 @@ func (w *world) report() *Report {
 		for i, second := range region.seconds {
 			r.seconds.second(time.Duration(i) * time.Second).add(second)
 		}
+		if region.slowest.wait > r.seconds.slowest.wait {
+			r.seconds.slowest = region.slowest
+		}
 		for _, violation := range region.violations {
 			r.violate("%s", violation)
 		}
@@ -72,6 +75,7 @@ func (r *Report) String() string {
 	line("network", "%d peers, %d shards, %d bridges, round trip %v", r.Peers, r.Shards, r.Bridges, r.RoundTrip)
 	line("posts", "%d saved, %d refused, %d unknown", r.Saved, r.Refused, r.Unknown)
 	line("live delivery", "%s", waits(all.Live))
+	line("the slowest", "%v", r.seconds.slowest)
 	line("sender was away", "%s", waits(all.Held))
 	line("reader was away", "%s", waits(all.Missed))
 	line("cold start", "%s", waits(r.Between(0, 2*time.Second).CatchUp))

@@ -82,6 +82,9 @@ func (p *peer) deliver(l *lane, through uint64) {
 		switch m := l.message(l.epoch, seq); {
 		case m.from >= p.liveFrom && !m.held:
 			p.region.second(m.from).Live.Add((now - m.from).Microseconds(), 1)
+			if now-m.from > p.region.slowest.wait {
+				p.region.slowest = delivery{m, p, now - m.from}
+			}
 		case m.from >= p.liveFrom:
 			p.region.second(m.from).Held.Add((now - m.from).Microseconds(), 1)
 		case p.liveFrom != wire.Never:
@@ -137,7 +140,13 @@ func (p *peer) watch(d *download, id uint64) {
 	}
 }
 
+// retry plans the next attempt, or ends a download that is whole.
 func (p *peer) retry(d *download, hint time.Duration) {
+	if d.lanes = slices.DeleteFunc(d.lanes, func(l *lane) bool { return l == nil }); len(d.lanes) == 0 {
+		d.link, p.downloads = 0, slices.DeleteFunc(slices.Clone(p.downloads), func(other *download) bool { return other == d })
+		p.noteCaughtUp()
+		return
+	}
 	jitter := p.region.random.Int64N(int64(min(firstRetry<<min(d.failures, 10), maxRetry)))
 	d.link, d.resting, d.failures = 0, true, d.failures+1
 	p.after(hint+time.Duration(jitter), func() { d.resting = false })
@@ -163,12 +172,7 @@ func (p *peer) answerRead(id uint64, frame *wire.Frame) {
 		d.failures = 0
 		p.reach(d, int(kind.Page.Query), kind.Page.Run.After)
 	case *wire.Frame_ReadEnd:
-		if d.lanes = slices.DeleteFunc(d.lanes, func(l *lane) bool { return l == nil }); len(d.lanes) > 0 {
-			p.retry(d, kind.ReadEnd.Problem.Retry())
-			return
-		}
-		d.link, p.downloads = 0, slices.Delete(p.downloads, at, at+1)
-		p.noteCaughtUp()
+		p.retry(d, kind.ReadEnd.Problem.Retry())
 	}
 }
 

@@ -68,6 +68,23 @@ type tally struct {
 	now        *time.Duration
 	seconds    []*Figures
 	violations []string
+	slowest    delivery
+}
+
+// delivery is a message's arrival at a peer.
+type delivery struct {
+	message *saved
+	reader  *peer
+	wait    time.Duration
+}
+
+func (d delivery) String() string {
+	m := d.message
+	if m == nil {
+		return "none"
+	}
+	return fmt.Sprintf("%s posted to %s at %v; saved after %v, and at %s after %v",
+		m.sender.name, m.channel.name, m.from, m.at-m.from, d.reader.name, d.wait.Round(step))
 }
 
 func (t *tally) second(at time.Duration) *Figures {

@@ -218,11 +218,15 @@ func (w *world) perform(e trace.Event) {
 	if e.Op == trace.OpSend {
 		w.post(w.peers[e.Peer], w.channel(e.Channel), e.Bytes)
 	}
+	var spread time.Duration
+	if len(e.Peers) > 1 {
+		spread = min(w.scenario.returnSpread, w.Warmup+w.Duration-w.now)
+	}
 	for _, number := range e.Peers {
 		if p := w.peers[number]; e.Op == trace.OpOffline {
 			p.stop()
 		} else {
-			w.at(w.now+w.between(0, w.scenario.returnSpread), p.start)
+			w.at(w.now+w.between(0, spread), p.start)
 		}
 	}
 }
