@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// lookAhead is how many pages are loading while one is sent, to cover the round trip to the home.
-	lookAhead = 24
+	// lookAhead is how many pages a read has loading while one is sent, to cover the way to the home.
+	lookAhead = 48
+	// sharedLookAhead bounds that for all reads together, so that pages are sent before they are evicted.
+	sharedLookAhead = 1024
 	// creditTime is how long a read may hold its place without asking for more.
 	creditTime = 30 * time.Second
 )
@@ -107,7 +109,7 @@ func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 	request.To.Send(&wire.Spans{Id: request.Id, Spans: spans})
 	ahead := plan{descending: ranges.descending, left: slices.Clone(ranges.left)}
 	for loading := 0; ; loading-- {
-		for ; loading < min(lookAhead, 2+int(request.Credit.bytes.Load()>>16)); loading++ {
+		for reads, _ := s.Load(); loading < min(lookAhead, 2+sharedLookAhead/(reads+1)); loading++ {
 			if next, ok := ahead.next(); ok {
 				s.cache.request(next.piece, pageStart(next.after))
 			}
