@@ -20,7 +20,7 @@ func runCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "run [SCENARIO...]", Short: "Play scenarios of faults on this machine, and check each"}
 	cmd.Long = cmd.Short + ". Without names it plays them all.\n"
 	for _, s := range rig.Scenarios {
-		cmd.Long += fmt.Sprintf("\n  %-11s %s", s.Name, s.About)
+		cmd.Long += fmt.Sprintf("\n  %-13s %s", s.Name, s.About)
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	cmd.Args = cobra.OnlyValidArgs

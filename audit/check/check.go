@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// deliveryTime and answerTime are the promised limits.
+	// These three are the promised limits.
 	deliveryTime = 5 * time.Second
+	sendTime     = 13 * time.Second
 	answerTime   = 15 * time.Second
 	// clockError is how far a message's time may lie from true time: bridges' clocks agree within 1 s.
 	clockError = time.Second

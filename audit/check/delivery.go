@@ -15,10 +15,12 @@ type reader struct {
 	connected bool
 	place     map[string]uint64
 	held      map[string][]*saved
+	// had outlasts a reset, after which a post may come again under a new ID.
+	had map[*record.Post]bool
 }
 
 func (c *checker) checkStream(stream *record.Stream) {
-	r := &reader{Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}}
+	r := &reader{Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}, had: map[*record.Post]bool{}}
 	events := c.Events[stream.Name]
 	for _, e := range events {
 		switch e.Kind {
@@ -95,12 +97,13 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 			c.report.delays = append(c.report.delays, delay{start, e.At.Sub(start)})
 		}
 	}
+	r.had[m.post] = true
 }
 
 // deadline returns when a message was sent, and by when a subscriber that stays connected must have it.
 // The clock starts at the first attempt, or the first after one that failed, and again when an excuse ends.
 func (c *checker) deadline(r *reader, m *saved) (start, deadline record.Time, bound bool) {
-	if r.Peer == "" || m.post == nil {
+	if r.Peer == "" || m.post == nil || r.had[m.post] || c.channel(m.Channel).revived(m) {
 		return 0, 0, false
 	}
 	excuses := c.excuses(r.Peer, m.Channel)
@@ -135,7 +138,7 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
 	case e.Seq > r.place[e.Channel]:
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
-	case keep < len(held) && ch.final().has(held[keep]):
+	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e.At):
 		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
 	}
 	r.place[e.Channel], r.held[e.Channel] = e.Seq, held[:keep]

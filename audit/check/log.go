@@ -25,8 +25,11 @@ const never = record.Time(math.MaxInt64)
 
 // log is a channel as it stood in one epoch, which may have been current between from and to.
 type log struct {
+	epoch    uint32
 	messages []*saved
 	from, to record.Time
+	// base is the log that it grew from, which had saved all that was acknowledged before from.
+	base *log
 	// firstAck[i] is the earliest ack of any message from i on.
 	firstAck []record.Time
 }
@@ -45,6 +48,19 @@ func (ch *channel) final() *log { return ch.logs[len(ch.logs)-1] }
 // during returns the logs that may have been current at some moment between two times.
 func (ch *channel) during(from, to record.Time) []*log {
 	return slices.DeleteFunc(slices.Clone(ch.logs), func(l *log) bool { return l.from > to || l.to < from })
+}
+
+// mayUndo reports whether a reset may take a reader back from one message to before another. The
+// fork must be exact, unless the reader is in an epoch of which the restored disk knows nothing.
+func (ch *channel) mayUndo(first, last *saved, at record.Time) bool {
+	return slices.ContainsFunc(ch.logs, func(l *log) bool {
+		return l.epoch > last.epoch && l.from <= at && (!l.has(first) || l.base.epoch < last.epoch)
+	})
+}
+
+// revived reports whether one restore undid a message, and a later one brought it back.
+func (ch *channel) revived(m *saved) bool {
+	return ch.final().has(m) && slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > m.epoch && !l.has(m) })
 }
 
 // at returns the message with a seq, or nil.
@@ -129,21 +145,25 @@ func (c *checker) gather() {
 	}
 }
 
-// buildLogs lays each epoch's messages over the log before it.
+// buildLogs lays each epoch's messages over the log that it grew from.
 func (c *checker) buildLogs(ch *channel) {
 	all := slices.SortedFunc(maps.Values(ch.byID), func(a, b *saved) int {
 		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.ID, b.ID))
 	})
 	forced := c.windows(record.Forced, ch.name)
+	slices.SortFunc(forced, func(a, b *record.Window) int { return cmp.Compare(a.To, b.To) })
 	for i, m := range all {
 		l := ch.final()
 		if i > 0 && m.epoch != all[i-1].epoch {
-			next := &log{messages: slices.Clone(l.messages[:l.above(m.Seq-1)]), to: never}
+			next := &log{epoch: m.epoch, to: never, base: l}
 			if len(ch.logs) > len(forced) {
 				c.breach(Reset, "%s began epoch %d at #%d, and nobody had forced it", ch.name, m.epoch, m.Seq)
 			} else {
 				next.from, l.to = forced[len(ch.logs)-1].From, forced[len(ch.logs)-1].To
+				// A backup may be older than the epoch that it replaces.
+				next.base = ch.during(next.from, next.from)[0]
 			}
+			next.messages = slices.Clone(next.base.messages[:next.base.above(m.Seq-1)])
 			l, ch.logs = next, append(ch.logs, next)
 		}
 		if twin := l.at(m.Seq); twin != nil {

@@ -7,12 +7,11 @@ import (
 )
 
 func (c *checker) checkChannel(ch *channel) {
-	for i, l := range ch.logs {
-		c.checkOrder(l)
-		if i == 0 {
+	for _, l := range ch.logs {
+		if c.checkOrder(l); l.base == nil {
 			continue
 		}
-		for _, m := range ch.logs[i-1].messages {
+		for _, m := range l.base.messages {
 			if m.acked < l.from && !l.has(m) {
 				c.breach(Survives, "%s #%d was acknowledged at %v, long before the new epoch, which lacks it", ch.name, m.Seq, m.acked)
 			}
@@ -87,6 +86,9 @@ func (c *checker) checkPost(post *record.Post) {
 			want = post.Want
 		}
 		c.checkCall(what, a.Call, want, post.Channel)
+		if took := a.Ended.Sub(a.Began); took > sendTime && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
+			c.breach(Answered, "%s at %v was %s only after %v", what, a.Began, a.Outcome, took)
+		}
 		if a.Outcome == record.OK {
 			c.checkAck(what, post, a)
 		}
@@ -98,9 +100,6 @@ func (c *checker) checkPost(post *record.Post) {
 }
 
 func (c *checker) checkAck(what string, post *record.Post, a record.Attempt) {
-	if took := a.Ended.Sub(a.Began); took > answerTime && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
-		c.breach(Answered, "%s at %v was acknowledged after %v", what, a.Began, took)
-	}
 	able := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(a.SavedBy))), func(bridge string) bool {
 		return slices.ContainsFunc(c.Windows, func(w *record.Window) bool {
 			return w.Kind == record.Unwritable && w.Bridge == bridge && w.From < post.Attempts[0].Began && a.Ended < w.To

@@ -31,7 +31,7 @@ func (c command) prepare(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func (c command) send(ctx context.Context, post *record.Post, payload []byte, attempt *record.Attempt) error {
-	cmd := c.prepare(ctx, "send", post.Channel, "--key", post.Key, "--timeout", "14s")
+	cmd := c.prepare(ctx, "send", post.Channel, "--key", post.Key, "--timeout", "12s")
 	cmd.Stdin = bytes.NewReader(payload)
 	text, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {

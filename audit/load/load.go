@@ -11,15 +11,19 @@ import (
 	"github.com/shardline/shardline/audit/record"
 )
 
-// settleTime bounds each step of the ending: the last retries, the last reads, the last deliveries.
-const settleTime = 45 * time.Second
+const (
+	// settleTime bounds each step of the ending: the last retries, the last reads, the last deliveries.
+	settleTime = 45 * time.Second
+	// quietGap is the mean time between posts in a quiet channel, where no next post covers for a lost one.
+	quietGap = 6 * time.Second
+)
 
 // Config describes a load.
 type Config struct {
 	// Name must differ between the loads of one record.
 	Name string
 	Seed uint64
-	// Channels must be new, and used by no one outside the record.
+	// Channels must be new, and used by no one outside the record. Every second one is quiet.
 	Channels []string
 	// Peers each post to every channel, and stay subscribed to them all.
 	Peers []*Peer
@@ -61,10 +65,12 @@ func Start(config Config) *Load {
 	l.talking, l.stopTalking = context.WithCancel(context.Background())
 	l.settling, l.stopSettling = context.WithCancel(context.Background())
 	l.listening, l.stopListening = context.WithCancel(context.Background())
-	gap := time.Duration(float64(len(l.Peers)*len(l.Channels)) / l.Rate * float64(time.Second))
+	busy := (len(l.Channels) + 1) / 2
+	gaps := [2]time.Duration{time.Duration(float64(busy) / l.Rate * float64(time.Second)), quietGap}
 	for i, peer := range l.Peers {
 		l.spawn(&l.listeners, func(*rand.Rand) { l.stay(peer, i) })
-		for _, channel := range l.Channels {
+		for n, channel := range l.Channels {
+			gap := gaps[n%2] * time.Duration(len(l.Peers))
 			l.spawn(&l.talkers, func(random *rand.Rand) { l.talk(random, peer, channel, gap) })
 		}
 	}

@@ -168,6 +168,15 @@ func (l *lane) burst(count int) {
 	}
 }
 
+// Touch saves one post in every channel, however quiet.
+func (l *Load) Touch() {
+	var posting sync.WaitGroup
+	for _, channel := range l.Channels {
+		l.spawn(&posting, func(random *rand.Rand) { l.newLane(random, pick(random, l.Peers), channel).post() })
+	}
+	posting.Wait()
+}
+
 // Burst has a peer of the Go package post count messages at once, which is ordinary use.
 func (l *Load) Burst(peer *Peer, channel string, count int) {
 	l.spawn(&l.talkers, func(random *rand.Rand) { l.newLane(random, peer, channel).burst(count) })

@@ -94,6 +94,7 @@ func clocks(r *rig) {
 		for _, b := range r.others(wrong)[:2] {
 			r.down(b, "beside the wrong clock", 4*time.Second, func() {})
 		}
+		r.rest(outage)
 		r.blackout(func() {})
 		r.rest(outage)
 		wrong.set(fault.Conditions{})

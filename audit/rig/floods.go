@@ -21,12 +21,12 @@ func floods(r *rig) {
 	}
 	phase("a burst of 1,000", 3*time.Second, func() { r.load.Burst(flooders[0], r.channels[0], 1000) })
 	// Polite senders in the same channels must go on unrefused.
-	phase("one sender floods", outage, func() { r.load.Flood(flooders[1], r.channels[2], 4000, 1000, outage) })
-	phase("one sender floods with large posts", outage, func() { r.load.Flood(flooders[2], r.channels[4], 300, 100_000, outage) })
-	defer r.note(record.Window{Kind: record.Overload, Channels: r.channels[6:7]})()
+	phase("one sender floods", outage, func() { r.load.Flood(flooders[1], r.channels[4], 4000, 1000, outage) })
+	phase("one sender floods with large posts", outage, func() { r.load.Flood(flooders[2], r.channels[8], 300, 100_000, outage) })
+	defer r.note(record.Window{Kind: record.Overload, Channels: r.channels[12:13]})()
 	phase("ten senders flood one channel, and a bridge is killed", 0, func() {
 		for _, flooder := range flooders {
-			r.load.Flood(flooder, r.channels[6], 400, 1000, 2*outage)
+			r.load.Flood(flooder, r.channels[12], 400, 1000, 2*outage)
 		}
 		r.rest(outage / 2)
 		r.down(r.busiest(), "disk kept", outage, func() {})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -77,7 +78,7 @@ func (n *node) wipe() { must(os.RemoveAll(n.Dir)) }
 
 // keepCopy copies the folder of a node that is not running, and returns the function that puts it back.
 func (n *node) keepCopy() (putBack func()) {
-	kept := need(os.MkdirTemp(n.Dir+"/..", "old-"))
+	kept := need(os.MkdirTemp(filepath.Dir(n.Dir), "old-"))
 	must(os.CopyFS(kept, os.DirFS(n.Dir)))
 	return func() {
 		n.wipe()

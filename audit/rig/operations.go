@@ -108,7 +108,6 @@ func force(r *rig) {
 	for _, b := range lost {
 		b.kill()
 	}
-	// Killing the survivors would keep them from reading what is queued, but also from being cleared.
 	signalAll(syscall.SIGCONT)(bridges[2:]...)
 	stalled()
 	defer r.note(record.Window{Kind: record.Stall, Channels: channels})()
@@ -125,25 +124,26 @@ func force(r *rig) {
 		r.operate("network", "replace", b.Name, heirs[i].Name)
 	}
 	r.awaitHealth()
+	r.load.Touch()
 }
 
-func restore(r *rig) {
-	for round := range 2 {
-		r.rest(2 * time.Second)
-		kept, command := r.shuffled()[:2], []string{"network", "force", "all", "--yes"}
-		backup := func(b *node) string { return filepath.Join(r.dir, fmt.Sprint("backup-", round, "-", b.Name)) }
-		forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
-		for _, b := range kept {
-			r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), backup(b))
-			command = append(command, "--survivor", b.Name)
-		}
-		r.rest(3 * time.Second)
+// backUp backs up two bridges, which cover every shard, and returns the function that restores them.
+func (r *rig) backUp() (restore func()) {
+	kept, command := r.shuffled()[:2], []string{"network", "force", "all", "--yes"}
+	folder := need(os.MkdirTemp(r.dir, "backup-"))
+	forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
+	for _, b := range kept {
+		r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), filepath.Join(folder, b.Name))
+		command = append(command, "--survivor", b.Name)
+	}
+	r.rest(3 * time.Second)
+	return func() {
 		r.blackout(func() {
 			for _, b := range r.bridges {
 				b.wipe()
 			}
 			for _, b := range kept {
-				must(os.CopyFS(b.Dir, os.DirFS(backup(b))))
+				must(os.CopyFS(b.Dir, os.DirFS(filepath.Join(folder, b.Name))))
 			}
 			r.operate(command...)
 			for _, b := range r.bridges {
@@ -152,7 +152,19 @@ func restore(r *rig) {
 		})
 		forced()
 		r.rest(outage)
+		r.load.Touch()
 	}
+}
+
+func restore(r *rig) {
+	r.backUp()()
+	r.backUp()()
+}
+
+func wrongBackup(r *rig) {
+	older, newer := r.backUp(), r.backUp()
+	older()
+	newer()
 }
 
 func retention(r *rig) {

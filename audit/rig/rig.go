@@ -112,6 +112,7 @@ func (s Scenario) Run(dir string, options Options) (*check.Report, error) {
 	failure := attempt(func() {
 		r.startNodes()
 		r.startLoad()
+		r.load.Touch()
 		time.Sleep(2 * time.Second)
 		s.play(r)
 		time.Sleep(2 * time.Second)
@@ -188,7 +189,9 @@ func (r *rig) netmap() *netmap.Map { return need(operate.Open(r.dir)).Map }
 func (r *rig) startLoad() {
 	m := r.netmap()
 	for shard := range uint32(shards) {
-		r.channels = append(r.channels, localnet.ChannelIn(m, shard, "audit/a"), localnet.ChannelIn(m, shard, "audit/b"))
+		for _, prefix := range []string{"audit/busy", "audit/quiet", "audit/lively", "audit/still"} {
+			r.channels = append(r.channels, localnet.ChannelIn(m, shard, prefix))
+		}
 	}
 	var peers []*load.Peer
 	for _, n := range r.peers {

@@ -38,6 +38,7 @@ var Scenarios = []Scenario{
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
 	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
+	{Name: "wrong-backup", About: "an old backup restored by mistake, and then the newer one", play: wrongBackup},
 	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},
 	Quick,
 }
