@@ -1,0 +1,42 @@
+# The mesh
+
+**Problem.** Every subscriber must get every message within 5 s, at about one copy each, from relays that are not trusted.
+
+| option | why it lost |
+| --- | --- |
+| GossipSub, a topic for each shard | Measured: 5.9 copies and 9,400 bytes a delivery, and silent loss from 60 posts a second on 500 nodes. It cannot see a gap. |
+| Flooding a shard with all that enters it | About 1.7 MB/s a peer, for the 7 KB/s that it wants. |
+| Bridges deliver everything | 36,000 messages a second from each of 192 bridges, against about 1,800. |
+| A signed list of all heads, flooded in place of a link to a bridge | About 13 KB/s a peer, twice what it reads. |
+| Random neighbours alone | With 20% bad relays and 4 neighbours, 16 peers in 10,000 have only bad ones. |
+
+We chose a tree for each channel with lazy edges, and a beat from the peer's own bridge that names the heads.
+[mesh-edges.md](mesh-edges.md) measures the number of eager edges.
+
+## Where it differs from the starting design
+
+- **Safety lives in one place.** The starting design had the mesh, the feed and the ring each fall back to history. We let
+  every one of them *jump* to the head when it is too far behind, and gave the subscription's cursor the only job of
+  filling holes. That removed all reordering buffers: a run that does not continue the chain is dropped.
+- **Lazy edges are silent.** They were to exchange heads periodically. The bridge's beat already names the heads, and
+  an idle peer's whole budget of 400 µs a second is about two wake-ups (we measure 279 µs with one). So a lazy neighbour
+  speaks only when asked.
+- **One lazy edge, not a few.** Each is a socket at both ends, and the next step of the ladder is the bridge anyway.
+- **Seals are paced**, at most one in 30 ms for a channel. The first message after a lull is not delayed. It shows as a
+  flat p99 of about 33 ms on one machine, where p50 is 3.6 ms. We took that for a cost that stops growing with the rate.
+- **A run from the peer's own bridge is not signature-checked.** TLS has already proved who sent it.
+- **Relays report their free places** to the bridge, which introduces each newcomer to the shallowest. We first planned to
+  have the bridge track every parent, but that picture is lost when a peer changes bridge and keeps its edges.
+
+## What failed
+
+- The first threshold for a mesh was four members of a channel on one bridge in one shard. A 40-member channel over four
+  shards and three seats then got only 42% of its deliveries from peers. It is now two.
+- The first rehearsal on real machines (4,000 peers) had 20 late deliveries, 5.2 to 6.2 s, each to a single peer just
+  after a bridge failed. Those peers had dialled their standby before they held a pass. The dead seat's members still
+  counted, so the shard looked full and refused the promotion. The simulator found the same fault in the same quarter of
+  an hour. No one-machine run had shown it, because there a Welcome never takes the second that starts the hedge.
+- In that run, with a fifth of the relays cut off, p99 stayed near 1 s for the whole cut. Each channel found its dead parent
+  separately, and only after two repairs.
+- A sender whose two bridges were both cut off from a leader that kept its quorum was stalled until the heal. A hedge now
+  goes by way of the seat that feeds the standby.
