@@ -87,10 +87,10 @@ func (f *Folder) SetAside() (string, error) {
 	}
 }
 
-// Space says how full the folder's disk is. The marks are a tenth of the disk, at most 1 GiB, and half that.
+// Space says how full the folder's disk is. The marks leave room for flushes and compactions.
 func (f *Folder) Space() savepb.Space {
 	usage, err := f.fs.GetDiskUsage(f.dir)
-	switch mark := min(usage.TotalBytes/10, 1<<30); {
+	switch mark := min(max(usage.TotalBytes/100, 1<<30), usage.TotalBytes/2); {
 	case err != nil || usage.AvailBytes >= mark:
 		return savepb.Space_SPACE_AMPLE
 	case usage.AvailBytes >= mark/2:
