@@ -129,7 +129,7 @@ func (s *session) takeSend(id wire.LinkID, send *wire.Send) {
 	if !attached {
 		return
 	}
-	if leader = cmp.Or(leader, s.feeds.Leader(shard)); s.standby {
+	if leader = cmp.Or(leader, s.feeds.Leader(shard)); s.standby || !s.hears(now, leader) {
 		// The way to the leader may be what is broken. The feed's seat provably reaches it.
 		leader = cmp.Or(s.feeds.Source(shard), leader)
 	}

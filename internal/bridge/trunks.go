@@ -14,6 +14,8 @@ import (
 const (
 	trunkQueueBytes = 64 << 20
 	trunkPing       = time.Second
+	// trunkDoubt is a ping's interval and its answer, with slack.
+	trunkDoubt = 1600 * time.Millisecond
 	// trunkSilence ends a link whose other end is frozen or cut off. A new one finds a healed path
 	// sooner than TCP's own retries.
 	trunkSilence = 3 * time.Second
@@ -73,6 +75,12 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	b.trunks.byName[name], b.trunks.byLink[t.link] = t, t
 	b.hub.Send(t.link, &wire.Hello{Version: wire.Version, Network: m.Network[:], Role: role, MapVersion: m.Version})
 	return t.link
+}
+
+// hears reports whether the feed link to a bridge is provably alive, and dials it if there is none.
+func (b *Bridge) hears(now time.Duration, bridge string) bool {
+	t := b.trunks.byLink[b.trunkTo(bridge, wire.Role_ROLE_FEED)]
+	return t != nil && t.up && now-t.heard <= trunkDoubt
 }
 
 func (b *Bridge) dialSelf() *link.Link {
