@@ -35,6 +35,7 @@ const (
 	ExactlyOnce Promise = "exactly-once"
 	Position    Promise = "position"
 	OnTime      Promise = "on-time"
+	Status      Promise = "status"
 	History     Promise = "history"
 	Heads       Promise = "heads"
 	Reset       Promise = "reset"

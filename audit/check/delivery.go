@@ -13,8 +13,10 @@ type reader struct {
 	// ready is when the stream first became so, and connected whether this connection has.
 	ready     record.Time
 	connected bool
-	place     map[string]uint64
-	held      map[string][]*saved
+	// asked is when this connection was asked for.
+	asked record.Time
+	place map[string]uint64
+	held  map[string][]*saved
 	// had outlasts a reset, after which a post may come again under a new ID.
 	had map[*record.Post]bool
 }
@@ -33,6 +35,12 @@ func (c *checker) checkStream(stream *record.Stream) {
 		case record.EventExpired:
 			c.checkExpiry(r.Name, c.channel(e.Channel), e.Seq, e.At)
 			r.place[e.Channel] = e.Seq
+		case record.EventCaughtUp:
+			if !slices.ContainsFunc(c.channel(e.Channel).during(r.asked, e.At), func(l *log) bool {
+				return r.place[e.Channel] >= l.ackedBefore(r.asked.Add(-c.slack))
+			}) {
+				c.breach(Position, "%s was told at %v that %s was caught up at #%d, short of its head", r.Name, e.At, e.Channel, r.place[e.Channel])
+			}
 		case record.EventClosed:
 			call := *e.Call
 			if r.connected {
@@ -47,10 +55,32 @@ func (c *checker) checkStream(stream *record.Stream) {
 	if len(events) == 0 || events[len(events)-1].Kind != record.EventEnd {
 		c.breach(Evidence, "the record of %s has no end", r.Name)
 	}
+	if r.Peer != "" {
+		c.checkStatus(r, events)
+	}
+}
+
+// checkStatus wants a subscriber to know, within the promised time, that silence may not mean that nothing is new.
+func (c *checker) checkStatus(r *reader, events []*record.Event) {
+	for _, w := range c.excuses(r.Peer, r.Channels...) {
+		due := w.From.Add(deliveryTime)
+		if !w.Silent || due > w.To {
+			continue
+		}
+		state := "connected"
+		for _, e := range events {
+			if e.Kind == record.EventStatus && e.At <= due {
+				state = e.State
+			}
+		}
+		if state == "connected" {
+			c.breach(Status, "%s on %s was still %s at %v, and no news could reach it since %v", r.Name, r.Peer, state, due, w.From)
+		}
+	}
 }
 
 func (c *checker) takeReady(r *reader, e *record.Event) {
-	r.connected = true
+	r.connected, r.asked = true, e.Asked
 	if r.ready != 0 {
 		return
 	}

@@ -81,12 +81,15 @@ func answers(q *record.Query, l *log, acked uint64) error {
 	return nil
 }
 
-// checkExpiry wants a retention under which the message that is said to have gone was old enough.
+// mayExpire reports whether a retention lets a message be gone at a time, and its send key with it.
+func (c *checker) mayExpire(m *saved, at record.Time) bool {
+	return m != nil && slices.ContainsFunc(c.windows(record.Retention), func(w *record.Window) bool {
+		return w.From <= at && m.Time.Add(w.Keep-clockError-c.slack) <= min(at, w.To)
+	})
+}
+
 func (c *checker) checkExpiry(what string, ch *channel, through uint64, at record.Time) {
-	m := ch.final().at(through)
-	if through > 0 && !slices.ContainsFunc(c.windows(record.Retention), func(w *record.Window) bool {
-		return m != nil && w.From <= at && m.Time.Add(w.Keep-clockError-c.slack) <= min(at, w.To)
-	}) {
+	if through > 0 && !c.mayExpire(ch.final().at(through), at) {
 		c.breach(Retention, "%s was told at %v that %s #%d has expired, which no retention allows", what, at, ch.name, through)
 	}
 }

@@ -41,7 +41,7 @@ func (c *checker) checkOrder(l *log) {
 		if m.post == nil {
 			continue
 		}
-		if first := places[m.post]; first != nil {
+		if first := places[m.post]; first != nil && !c.mayExpire(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
 		// Across a forced epoch a retry can save a post again, after its successors.
@@ -62,7 +62,7 @@ func (c *checker) checkOrigin(m *saved) {
 	switch margin := clockError + c.slack; {
 	case m.post.Want == record.Denied:
 		c.breach(Access, "%s has no grant, and posted %s #%d", m.User, m.Channel, m.Seq)
-	case m.post.Want == record.KeyReused:
+	case m.post.Want == record.KeyReused && !c.keyMayBeFree(m.post, m.Time):
 		c.breach(OneMessage, "the key %s took a second payload as %s #%d", m.Key, m.Channel, m.Seq)
 	case first < 0:
 		c.breach(NeverSaved, "%s was %s at %v, and is %s #%d", m.Key, m.post.Attempts[0].Outcome, m.post.Attempts[0].Ended, m.Channel, m.Seq)
@@ -72,14 +72,21 @@ func (c *checker) checkOrigin(m *saved) {
 	}
 }
 
+// keyMayBeFree reports whether every other message under a post's key may have expired, or been undone.
+func (c *checker) keyMayBeFree(post *record.Post, at record.Time) bool {
+	ch := c.channel(post.Channel)
+	return slices.ContainsFunc(ch.during(at, at), func(l *log) bool {
+		return !slices.ContainsFunc(l.messages, func(m *saved) bool { return m.Key == post.Key && m.post != post && !c.mayExpire(m, at) })
+	})
+}
+
 func (c *checker) checkPost(post *record.Post) {
 	what := "the send of " + post.Key + " to " + post.Channel
-	forced := c.windows(record.Forced, post.Channel)
 	for _, a := range post.Attempts {
 		want := record.OK
 		switch overloaded := post.Flood || c.touches(a.Call, c.windows(record.Overload, post.Channel)); {
-		case post.Want == record.KeyReused && c.touches(a.Call, forced):
-			want = a.Outcome
+		case post.Want == record.KeyReused && a.Outcome == record.OK && c.keyMayBeFree(post, a.Ended):
+			want = record.OK
 		case a.Outcome == record.Refused && overloaded:
 			want = record.Refused
 		case post.Want != "":

@@ -18,6 +18,10 @@ type Conditions struct {
 	// Mute holds up what the node writes to these addresses, and Deaf what it reads from them.
 	// A link between bridges obeys the conditions of the one that dialled.
 	Mute, Deaf []string
+	// RoundTrip holds back all that the node writes. A link keeps the one that it began with.
+	RoundTrip time.Duration
+	// BytesPerSecond, if set, caps what the node reads from each link.
+	BytesPerSecond int
 	// Skew is added to the wall clock.
 	Skew time.Duration
 	// SyncTime is added to every sync.

@@ -31,7 +31,7 @@ func (n *Node) dial(ctx context.Context, dialler *net.Dialer, address, far strin
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: c, node: n, far: far}, nil
+	return n.wrap(c, far), nil
 }
 
 func (n *Node) mute(far string) bool { return slices.Contains(n.get().Mute, far) }
@@ -50,7 +50,14 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil || c.RemoteAddr().(*net.TCPAddr).IP.Equal(bridgeHost) {
 		return c, err
 	}
-	return &conn{Conn: c, node: l.node, far: Peers}, nil
+	return l.node.wrap(c, Peers), nil
+}
+
+func (n *Node) wrap(c net.Conn, far string) net.Conn {
+	if delay := n.get().RoundTrip; delay > 0 {
+		c = newDistant(c, delay)
+	}
+	return &conn{Conn: c, node: n, far: far}
 }
 
 // conn behaves as TCP does over a cut: nothing is lost, nothing passes, and not even a close is heard.
@@ -76,6 +83,9 @@ func (c *conn) hold(cut func(string) bool, deadline *atomic.Pointer[time.Time]) 
 
 func (c *conn) Read(p []byte) (int, error) {
 	count, err := c.Conn.Read(p)
+	if rate := c.node.get().BytesPerSecond; rate > 0 {
+		time.Sleep(time.Duration(count) * time.Second / time.Duration(rate))
+	}
 	if held := c.hold(c.node.deaf, &c.readDeadline); held != nil {
 		return 0, held
 	}

@@ -93,5 +93,8 @@ func parseTail(text string) (kind string, data line) {
 	if _, err := fmt.Sscanf(text, "retention has removed %s up to #%d", &data.Channel, &data.Cursor.Seq); err == nil {
 		return record.EventExpired, data
 	}
+	if state, found := strings.CutPrefix(text, "the peer is "); found {
+		return record.EventStatus, line{State: state}
+	}
 	return "note", line{State: text}
 }

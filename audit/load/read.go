@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -90,7 +91,7 @@ func (l *Load) readAll() map[string]shardline.Cursor {
 	ctx, cancel := context.WithTimeout(context.Background(), settleTime)
 	defer cancel()
 	heads := map[string]shardline.Cursor{}
-	for i, channel := range l.Channels {
+	for i, channel := range slices.Concat(l.Channels, l.stocked) {
 		for turn, whole := i, 0; whole < 2 && ctx.Err() == nil; turn++ {
 			query := &record.Query{Channel: channel}
 			if l.ask(ctx, l.Peers[turn%len(l.Peers)], query); query.Outcome != record.OK {

@@ -87,13 +87,13 @@ func (l *Load) talk(random *rand.Rand, peer *Peer, channel string, gap time.Dura
 		if pipelines && random.IntN(40) == 0 {
 			lane.burst(2 + random.IntN(20))
 		} else {
-			lane.post()
+			lane.post(lane.size())
 		}
 	}
 }
 
-func (l *lane) post() {
-	d := l.draft(l.size())
+func (l *lane) post(size int) {
+	d := l.draft(size)
 	defer l.Out.Write(record.Entry{Post: &d.Post})
 	first := l.settling
 	if l.random.IntN(20) == 0 {
@@ -172,9 +172,23 @@ func (l *lane) burst(count int) {
 func (l *Load) Touch() {
 	var posting sync.WaitGroup
 	for _, channel := range l.Channels {
-		l.spawn(&posting, func(random *rand.Rand) { l.newLane(random, pick(random, l.Peers), channel).post() })
+		l.spawn(&posting, func(random *rand.Rand) { l.newLane(random, pick(random, l.Peers), channel).post(1000) })
 	}
 	posting.Wait()
+}
+
+// Stock has a peer save 6 MB in each of some new channels, which nobody follows.
+func (l *Load) Stock(peer *Peer, channels []string) {
+	var posting sync.WaitGroup
+	for _, channel := range channels {
+		l.spawn(&posting, func(random *rand.Rand) {
+			for lane := l.newLane(random, peer, channel); lane.count < 100; {
+				lane.post(60_000)
+			}
+		})
+	}
+	posting.Wait()
+	l.stocked = append(l.stocked, channels...)
 }
 
 // Burst has a peer of the Go package post count messages at once, which is ordinary use.

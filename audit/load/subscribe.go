@@ -60,6 +60,8 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		if s.cursors != nil {
 			s.cursors[message.Channel], _ = cursorOf(message.ID)
 		}
+	case record.EventCaughtUp:
+		event.Channel = data.Channel
 	case record.EventReset, record.EventExpired:
 		event.Channel, event.Seq = data.Channel, data.Cursor.Seq
 		s.cursors[data.Channel] = data.Cursor

@@ -151,12 +151,14 @@ type Stream struct {
 	Peer string `json:"peer,omitempty"`
 }
 
-// The kinds of Event that the checker looks at. The first four are the product's.
+// The kinds of Event that the checker looks at. The first six are the product's.
 const (
-	EventReady   = "ready"
-	EventMessage = "message"
-	EventReset   = "reset"
-	EventExpired = "expired"
+	EventReady    = "ready"
+	EventMessage  = "message"
+	EventReset    = "reset"
+	EventExpired  = "expired"
+	EventCaughtUp = "caught_up"
+	EventStatus   = "status"
 	// EventClosed has the Call of one connection.
 	EventClosed = "closed"
 	// EventEnd says that the stream was given the time to get all that was acknowledged before Due.
@@ -210,6 +212,8 @@ type Window struct {
 	Peers    []string      `json:"peers,omitempty"`
 	Bridge   string        `json:"bridge,omitempty"`
 	Keep     time.Duration `json:"keep,omitempty"`
+	// Silent marks a Stall or an Away in which no news can reach a subscriber, who must be told so.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // Covers reports whether the window names a channel, a peer, or the load of a peer named LOAD/PEER.

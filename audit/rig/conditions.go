@@ -61,6 +61,14 @@ func cuts(r *rig) {
 	}
 }
 
+func far(r *rig) {
+	for range 2 {
+		r.down(r.busiest(), "disk kept", outage, func() {})
+		r.freeze(r.busiest(), outage)
+		r.cut(r.busiest(), kindsOfCut[0], outage)
+	}
+}
+
 func (r *rig) suffer(b *node, what string, conditions fault.Conditions, lasts time.Duration) {
 	defer r.label("%s %s", b.Name, what)()
 	b.set(conditions)
@@ -160,7 +168,7 @@ func (r *rig) isolate(count int, lasts time.Duration) {
 		names = append(names, r.devices[i].Name)
 	}
 	defer r.label("%d peers cut off", count)()
-	defer r.note(record.Window{Kind: record.Away, Peers: names})()
+	defer r.note(record.Window{Kind: record.Away, Peers: names, Silent: true})()
 	for _, d := range r.devices {
 		far := only(slices.Contains(names, d.Name), fault.Peers)
 		d.faults.Set(fault.Conditions{Mute: far, Deaf: far})

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -8,14 +9,15 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/localnet"
 )
 
 // down kills a bridge, and lets change do something to its folder before it starts again.
 func (r *rig) down(b *node, what string, lasts time.Duration, change func()) {
 	defer r.label("%s killed, %s", b.Name, what)()
 	b.kill()
-	back := r.note(record.Window{Kind: record.Unwritable, Bridge: b.Name})
 	change()
+	back := r.note(record.Window{Kind: record.Unwritable, Bridge: b.Name})
 	r.rest(lasts)
 	back()
 	start(b)
@@ -59,6 +61,36 @@ func disks(r *rig) {
 	}
 }
 
+// stock saves more in every shard than a seat keeps of its log, so that whoever lacks it needs a snapshot.
+func (r *rig) stock() {
+	m := r.netmap()
+	for range 4 {
+		var channels []string
+		for shard := range uint32(shards) {
+			channels = append(channels, localnet.ChannelIn(m, shard, fmt.Sprintf("audit/stock%08x", r.random.Uint32())))
+		}
+		r.load.Stock(r.devices[0].Peer, channels)
+	}
+}
+
+func refills(r *rig) {
+	r.stock()
+	for i, b := range r.shuffled() {
+		r.down(b, "refills cut short", 0, func() {
+			if i%2 == 0 {
+				b.wipe()
+			}
+			r.stock()
+			for range 4 {
+				b.launch()
+				time.Sleep(time.Duration(r.random.Int64N(int64(700 * time.Millisecond))))
+				b.kill()
+			}
+		})
+	}
+	r.blackout(func() {})
+}
+
 // damage harms a bridge's files. If it then refuses to run, its folder is emptied, as the manual says.
 func (r *rig) damage(b *node, harm string) {
 	defer r.label("%s killed, %s", b.Name, harm)()
@@ -99,7 +131,7 @@ func twoDown(r *rig) {
 		first := r.busiest()
 		second := r.others(first)[0]
 		defer r.label("%s and %s %s", first.Name, second.Name, what)()
-		defer r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(first, second)})()
+		defer r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(first, second), Silent: true})()
 		harm(first, second)
 		r.rest(lasts)
 		heal(first, second)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardline/shardline/audit/fault"
 	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
 )
@@ -32,4 +33,37 @@ func floods(r *rig) {
 		r.down(r.busiest(), "disk kept", outage, func() {})
 		r.rest(outage / 2)
 	})
+}
+
+func throttled(r *rig) {
+	const lasts = 2 * outage
+	slow := r.devices[:len(r.devices)/3]
+	var names []string
+	for _, d := range slow {
+		names = append(names, d.Name)
+		d.faults.Set(fault.Conditions{BytesPerSecond: 20 << 10})
+	}
+	away, end := r.note(record.Window{Kind: record.Away, Peers: names}), r.label("%d peers throttled under ten times the load", len(slow))
+	for i := 0; i < len(r.channels); i += 2 {
+		name := fmt.Sprint("flooder-", i)
+		r.load.Flood(r.open(name, name, "audit/", i).Peer, r.channels[i], int(20*r.Rate)/len(r.channels), 1000, lasts)
+	}
+	r.rest(lasts)
+	for _, d := range slow {
+		d.faults.Set(fault.Conditions{})
+	}
+	away()
+	end()
+	r.rest(outage)
+
+	defer r.label("every sync takes 200 ms, and one sender posts 20 a second and then 1,000")()
+	for _, b := range r.bridges {
+		b.set(fault.Conditions{SyncTime: 200 * time.Millisecond})
+		defer b.set(fault.Conditions{})
+	}
+	eager := r.open("eager", "eager", "audit/", 0).Peer
+	r.load.Flood(eager, r.channels[1], 20, 1000, outage)
+	r.rest(outage)
+	r.load.Burst(eager, r.channels[1], 1000)
+	r.rest(outage)
 }

@@ -88,6 +88,7 @@ func (n *node) keepCopy() (putBack func()) {
 
 func (n *node) set(conditions fault.Conditions) {
 	n.alive()
+	conditions.RoundTrip = n.conditions.RoundTrip
 	n.conditions = &conditions
 	need(n.ask(http.MethodPost, fault.ConditionsPath, need(json.Marshal(conditions))))
 }

@@ -46,7 +46,22 @@ func (r *rig) awaitHealth() {
 	await("network check", func() error { return attempt(func() { r.operate("network", "check") }) })
 }
 
+func replaceInStall(r *rig) {
+	dead := r.busiest()
+	restarted := r.others(dead)[0]
+	defer r.label("%s killed and replaced, while %s restarts", dead.Name, restarted.Name)()
+	dead.kill()
+	r.rest(2 * time.Second)
+	defer r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(dead, restarted)})()
+	restarted.kill()
+	restarted.launch()
+	r.rest(outage)
+	r.operate("network", "replace", dead.Name, r.add().Name)
+	r.awaitHealth()
+}
+
 func replace(r *rig) {
+	r.stock()
 	dead := r.busiest()
 	live := r.others(dead)[0]
 	end := r.label("%s killed and replaced", dead.Name)
@@ -89,7 +104,11 @@ func drain(r *rig) {
 	}
 }
 
-func force(r *rig) {
+func force(r *rig) { r.force(syscall.SIGKILL) }
+
+func forceAlive(r *rig) { r.force(syscall.SIGSTOP) }
+
+func (r *rig) force(loss syscall.Signal) {
 	bridges := r.shuffled()
 	lost, m := bridges[:2], r.netmap()
 	channels, command := r.sharedBy(lost...), []string{"network", "force", "--yes"}
@@ -105,9 +124,7 @@ func force(r *rig) {
 	stalled := r.note(record.Window{Kind: record.Stall})
 	signalAll(syscall.SIGSTOP)(bridges[2:]...)
 	r.rest(4 * time.Second)
-	for _, b := range lost {
-		b.kill()
-	}
+	signalAll(loss)(lost...)
 	signalAll(syscall.SIGCONT)(bridges[2:]...)
 	stalled()
 	defer r.note(record.Window{Kind: record.Stall, Channels: channels})()
@@ -120,6 +137,11 @@ func force(r *rig) {
 	awaitReady(heirs...)
 	r.rest(3 * time.Second)
 	forced()
+	if loss == syscall.SIGSTOP {
+		signalAll(syscall.SIGCONT)(lost...)
+		r.rest(outage)
+	}
+	discardAll(lost)
 	for i, b := range lost {
 		r.operate("network", "replace", b.Name, heirs[i].Name)
 	}
@@ -172,7 +194,7 @@ func retention(r *rig) {
 	defer r.note(record.Window{Kind: record.Retention, Keep: keep})()
 	r.operate("network", "set", "--retention", keep.String())
 	r.rest(keep)
-	r.down(r.busiest(), "disk kept", 2*keep, func() {})
+	r.down(r.busiest(), "disk kept", 2*keep, r.stock)
 	b := r.busiest()
 	r.down(b, "disk emptied", time.Second, b.wipe)
 	r.freezePeers(2 * keep)

@@ -172,7 +172,7 @@ func (r *rig) equip(n *node) *node {
 	// Nobody uses the port for browsers, and another program may take it while the bridge is down.
 	n.Argv = slices.DeleteFunc(n.Argv, func(arg string) bool { return strings.HasPrefix(arg, "--web=") })
 	if r.conditions {
-		n.Argv[0], n.conditions = filepath.Join(r.Bin, "audit"), &fault.Conditions{}
+		n.Argv[0], n.conditions = filepath.Join(r.Bin, "audit"), &fault.Conditions{RoundTrip: r.roundTrip}
 	}
 	return n
 }

@@ -11,6 +11,8 @@ type Scenario struct {
 	play        func(*rig)
 	// conditions runs the bridges with a network, a disk and a clock that can be made to fail.
 	conditions bool
+	// roundTrip is that of every link to a bridge. It needs conditions.
+	roundTrip time.Duration
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int
 }
@@ -23,6 +25,8 @@ var Scenarios = []Scenario{
 	{Name: "mixed", About: "a seeded mix of single faults, one on the heels of another", play: mixed, conditions: true},
 	{Name: "absences", About: "a bridge cut off and a relay frozen for longer than every timer", play: absences, conditions: true},
 	{Name: "cuts", About: "a bridge cut off fully, one way, from one bridge, from all bridges or from all peers", play: cuts, conditions: true},
+	{Name: "far", About: "a bridge killed, frozen and cut off, over 300 ms round trips", play: far, conditions: true, roundTrip: 300 * time.Millisecond},
+	{Name: "refills", About: "bridges refilled from behind the end of the log, and killed half way", play: refills, conditions: true},
 	{Name: "disks", About: "bridges back with an empty, old or damaged disk", play: disks},
 	{Name: "clocks", About: "a bridge's clock wrong by 30 s or a day, stepping, or wrong from its start", play: clocks, conditions: true},
 	{Name: "full-disks", About: "one disk and then two nearly full, or failing every write", play: fullDisks, conditions: true},
@@ -34,9 +38,12 @@ var Scenarios = []Scenario{
 	{Name: "peers", About: "peers frozen, killed, and back with old or empty folders", play: peers, peerCount: 16},
 	{Name: "storm", About: "a fifth of the peers cut off, and healed at once", play: storm, deviceCount: 60},
 	{Name: "floods", About: "a burst of 1,000, one flooding sender, then a crowd of them", play: floods},
+	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
+	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
 	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
+	{Name: "force-alive", About: "the same, and the two bridges given up for lost wake again", play: forceAlive},
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
 	{Name: "wrong-backup", About: "an old backup restored by mistake, and then the newer one", play: wrongBackup},
 	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},

@@ -1,0 +1,201 @@
+package check_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/audit/check"
+	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/chain"
+)
+
+var zero = record.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+
+func at(seconds float64) record.Time { return zero.Add(time.Duration(seconds * float64(time.Second))) }
+
+func call(began float64, outcome record.Outcome) record.Call {
+	return record.Call{Peer: "p", Began: at(began), Ended: at(began + 0.1), Outcome: outcome}
+}
+
+func message(seq uint64, epoch uint32, seconds float64, key string) record.Message {
+	id := chain.NewID(chain.StampAt(at(seconds).Time()), 0, epoch, seq)
+	return record.Message{ID: id.String(), Channel: "c", Seq: seq, Time: record.TimeOf(id.Time()), User: "u", Key: key, Digest: "d"}
+}
+
+// story is a record in which message n is sent, acknowledged and delivered at second n.
+type story struct {
+	record.Record
+	messages []record.Message
+	events   []*record.Event
+	whole    *record.Query
+}
+
+func newStory() *story {
+	s := &story{events: []*record.Event{{Kind: record.EventReady, Asked: at(0), At: at(0.1)}}}
+	s.Streams = []*record.Stream{{Name: "s", Channels: []string{"c"}, Peer: "p"}}
+	s.whole = &record.Query{Call: call(100, record.OK), Channel: "c", CompleteUntil: at(100)}
+	s.Queries = []*record.Query{s.whole}
+	for n := range uint64(4) {
+		s.save(message(n+1, 0, float64(n+1), fmt.Sprint("k", n+1)))
+	}
+	return s
+}
+
+func (s *story) save(m record.Message) {
+	sent := m.Time.Sub(zero).Seconds()
+	s.Posts = append(s.Posts, &record.Post{
+		User: "u", Channel: "c", Key: m.Key, Digest: "d", Lane: "l", N: len(s.Posts),
+		Attempts: []record.Attempt{{Call: call(sent, record.OK), ID: m.ID, Seq: m.Seq, SavedBy: []string{"a", "b"}}},
+	})
+	s.messages, s.whole.Messages = append(s.messages, m), append(s.whole.Messages[:m.Seq-1], m)
+	s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(sent + 0.2), Message: &m})
+}
+
+func (s *story) ask(q record.Query, seqs ...int) {
+	q.Call, q.Channel = call(50, record.OK), "c"
+	for _, seq := range seqs {
+		q.Messages = append(q.Messages, s.messages[seq-1])
+	}
+	s.Queries = append(s.Queries, &q)
+}
+
+func (s *story) fail(outcome record.Outcome, hint time.Duration) *record.Post {
+	attempt := record.Attempt{Call: call(50, outcome)}
+	attempt.Hint = hint
+	s.Posts = append(s.Posts, &record.Post{User: "u", Channel: "c", Key: "failed", Digest: "d", Attempts: []record.Attempt{attempt}})
+	return s.Posts[len(s.Posts)-1]
+}
+
+func (s *story) window(kind record.WindowKind, from, to float64) *record.Window {
+	s.Windows = append(s.Windows, &record.Window{Kind: kind, From: at(from), To: at(to)})
+	return s.Windows[len(s.Windows)-1]
+}
+
+// fork gives seq 4 to another message in a new epoch, after any resets.
+func (s *story) fork(resets ...uint64) {
+	for _, seq := range resets {
+		s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: seq})
+	}
+	s.save(message(4, 1, 10, "k5"))
+}
+
+func (s *story) check() *check.Report {
+	s.Events = map[string][]*record.Event{"s": append(s.events, &record.Event{Kind: record.EventEnd, Due: at(100)})}
+	return check.Check(&s.Record, 0)
+}
+
+type tale struct {
+	name string
+	// broken is empty for a story that keeps every promise.
+	broken check.Promise
+	change func(*story)
+}
+
+var tales = []tale{
+	{"a clean run", "", func(*story) {}},
+	{"an empty record", check.Evidence, func(s *story) { *s = story{} }},
+
+	{"one copy", check.TwoCopies, func(s *story) { s.Posts[0].Attempts[0].SavedBy = []string{"a"} }},
+	{"one bridge named twice", check.TwoCopies, func(s *story) { s.Posts[0].Attempts[0].SavedBy = []string{"a", "a"} }},
+	{"a dead bridge named", check.TwoCopies, func(s *story) { s.window(record.Unwritable, 0, 2).Bridge = "b" }},
+	{"the last saved message lost", check.Survives, func(s *story) { s.whole.Messages = s.whole.Messages[:3] }},
+	{"a seq given twice", check.OneMessage, func(s *story) { s.save(message(4, 0, 5, "k5")) }},
+	{"a retry saved again", check.OneMessage, func(s *story) { s.save(message(5, 0, 5, "k4")) }},
+	{"a retry saved again while it is kept", check.OneMessage, func(s *story) {
+		s.save(message(5, 0, 9, "k4"))
+		s.window(record.Retention, 0, 99).Keep = 8 * time.Second
+	}},
+	{"a key that took two payloads", check.OneMessage, func(s *story) {
+		m := message(5, 0, 5, "k4")
+		m.Digest = "other"
+		s.save(m)
+		s.Posts[4].Digest, s.Posts[4].Want = m.Digest, record.KeyReused
+	}},
+	{"an altered payload", check.OneMessage, func(s *story) { s.events[2].Message.Digest = "x" }},
+	{"a forged message", check.Genuine, func(s *story) { s.Posts = s.Posts[1:] }},
+	{"IDs that go back", check.IDOrder, func(s *story) { s.save(message(5, 0, 3.5, "k5")) }},
+	{"a time from a wrong clock", check.IDOrder, func(s *story) { s.Posts[3].Attempts[0].Call = call(30, record.OK) }},
+	{"a sender's posts swapped", check.SenderOrder, func(s *story) { s.Posts[1].N, s.Posts[2].N = 2, 1 }},
+	{"refused, yet saved", check.NeverSaved, func(s *story) { s.Posts[1].Attempts[0].Outcome = record.Refused }},
+	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
+	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
+	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},
+	{"unknown in a stall", "", func(s *story) { s.fail(record.Unknown, time.Second); s.window(record.Stall, 45, 55) }},
+	{"unknown in another channel's stall", check.Available, func(s *story) {
+		s.fail(record.Unknown, time.Second)
+		s.window(record.Stall, 45, 55).Channels = []string{"other"}
+	}},
+	{"no answer in a stall", check.Answered, func(s *story) { s.fail(record.Hung, 0); s.window(record.Stall, 45, 55) }},
+	{"a post without a grant", check.Access, func(s *story) { s.Posts[0].Want = record.Denied }},
+	{"a read without a grant", check.Access, func(s *story) { s.ask(record.Query{Forbidden: true}) }},
+
+	{"a delivery skipped", check.ExactlyOnce, func(s *story) { s.events = slices.Delete(s.events, 2, 3) }},
+	{"the last delivery missing", check.ExactlyOnce, func(s *story) { s.events = s.events[:4] }},
+	{"a delivery repeated", check.ExactlyOnce, func(s *story) { s.events = append(s.events, s.events[4]) }},
+	{"deliveries swapped", check.ExactlyOnce, func(s *story) { s.events[2], s.events[3] = s.events[3], s.events[2] }},
+	{"a start past a later post", check.Position, func(s *story) {
+		s.events[0].Cursors, s.events = map[string]uint64{"c": 1}, slices.Delete(s.events, 1, 2)
+	}},
+	{"just on time", "", func(s *story) { s.events[4].At = at(8.99) }},
+	{"just late", check.OnTime, func(s *story) { s.events[4].At = at(9.01) }},
+	{"late under one fault", check.OnTime, func(s *story) { s.events[4].At = at(12); s.window(record.Fault, 3, 11) }},
+	{"held up by a stall", "", func(s *story) { s.events[4].At = at(15); s.window(record.Stall, 7, 11) }},
+	{"late even after a stall", check.OnTime, func(s *story) { s.events[4].At = at(17); s.window(record.Stall, 3, 11) }},
+	{"caught up too soon", check.Position, func(s *story) {
+		s.Streams[0].After, s.events[0].Asked = "start", at(3)
+		s.events = slices.Insert(s.events, 2, &record.Event{Kind: record.EventCaughtUp, At: at(3), Channel: "c"})
+	}},
+	{"an outage that passes for quiet", check.Status, func(s *story) { s.window(record.Stall, 20, 30).Silent = true }},
+	{"an outage that is told", "", func(s *story) {
+		s.window(record.Stall, 20, 30).Silent = true
+		s.events = append(s.events, &record.Event{Kind: record.EventStatus, At: at(22), State: "stale"})
+	}},
+
+	{"right ranges", "", func(s *story) {
+		s.ask(record.Query{After: s.messages[0].ID, Before: s.messages[3].ID}, 2, 3)
+		s.ask(record.Query{Since: s.messages[1].Time, Until: s.messages[3].Time, Descending: true}, 3, 2)
+		s.ask(record.Query{Limit: 2, More: true}, 1, 2)
+		s.ask(record.Query{Limit: 2, More: true, Descending: true}, 4, 3)
+	}},
+	{"a gap in history", check.History, func(s *story) { s.ask(record.Query{}, 1, 2, 4) }},
+	{"a repeat in history", check.History, func(s *story) { s.ask(record.Query{}, 1, 2, 2, 3, 4) }},
+	{"history without its start", check.History, func(s *story) { s.ask(record.Query{}, 2, 3, 4) }},
+	{"a stale answer", check.History, func(s *story) { s.ask(record.Query{}, 1, 2, 3) }},
+	{"an empty answer", check.History, func(s *story) { s.ask(record.Query{Descending: true}) }},
+	{"a stale screenful", check.History, func(s *story) { s.ask(record.Query{Limit: 2, More: true, Descending: true}, 3, 2) }},
+	{"a hidden cap", check.History, func(s *story) { s.ask(record.Query{Limit: 2, Descending: true}, 4, 3) }},
+	{"a bound ignored", check.History, func(s *story) { s.ask(record.Query{After: s.messages[2].ID}, 3, 4) }},
+	{"a false complete_until", check.History, func(s *story) {
+		s.ask(record.Query{CompleteUntil: at(61)}, 1, 2, 3, 4)
+		s.save(message(5, 0, 60, "k5"))
+	}},
+	{"a stale head", check.Heads, func(s *story) {
+		s.Heads = []*record.Heads{{Call: call(50, record.OK), Channels: []string{"c"}, Heads: s.messages[2:3]}}
+	}},
+	{"expired without retention", check.Retention, func(s *story) { s.ask(record.Query{ExpiredThrough: 2}, 3, 4) }},
+	{"expired too young", check.Retention, func(s *story) {
+		s.ask(record.Query{ExpiredThrough: 2}, 3, 4)
+		s.window(record.Retention, 0, 99).Keep = time.Minute
+	}},
+
+	{"a forced epoch", "", func(s *story) { s.fork(3); s.window(record.Forced, 3.5, 9) }},
+	{"an epoch that nobody forced", check.Reset, func(s *story) { s.fork(3) }},
+	{"a fork without a reset", check.Reset, func(s *story) { s.fork(); s.window(record.Forced, 3.5, 9) }},
+	{"a reset too far", check.Reset, func(s *story) { s.fork(2); s.window(record.Forced, 3.5, 9) }},
+	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
+}
+
+func TestTheCheckerFailsWhatItShouldAndNothingElse(t *testing.T) {
+	for _, tale := range tales {
+		t.Run(tale.name, func(t *testing.T) {
+			s := newStory()
+			tale.change(s)
+			report := s.check()
+			if tale.broken == "" && !report.Kept() || tale.broken != "" && len(report.Broken[tale.broken]) == 0 {
+				t.Errorf("want %q broken, and got:\n%v", tale.broken, report)
+			}
+		})
+	}
+}
