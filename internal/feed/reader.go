@@ -57,7 +57,6 @@ type cursor struct {
 	channel string
 	home    uint32
 	head    follow.Head
-	hint    *uint64
 }
 
 // home is the feed from one shard. Freshness is counted from when a probe was sent, and a seat
@@ -89,7 +88,7 @@ func (r *Reader) SetMap(m *netmap.Map) {
 		if m.Shards[shard].Epoch != old.Shards[shard].Epoch {
 			r.leaveSource(shard)
 			for c := range h.cursors.All {
-				c.head, c.hint = follow.Head{}, nil
+				c.head = follow.Head{}
 			}
 		}
 		if !m.HasSeat(h.source, shard) {
@@ -108,10 +107,9 @@ func (r *Reader) leaveSource(shard uint32) {
 	}
 }
 
-// Follow starts a channel's feed at its head, or a little before if a peer hints that it is
-// there. That spares a peer that has just failed over a detour through history.
-func (r *Reader) Follow(channel string, hint *uint64) {
-	c := &cursor{channel: channel, home: r.netmap.Home(channel), hint: hint}
+// Follow starts a channel's feed, from a few seconds back.
+func (r *Reader) Follow(channel string) {
+	c := &cursor{channel: channel, home: r.netmap.Home(channel)}
 	r.channels[channel] = c
 	r.homes[c.home].cursors.Put(channel, c)
 	r.ask(c.home, []*cursor{c})
@@ -135,18 +133,10 @@ func (r *Reader) ask(shard uint32, cursors []*cursor) {
 	for batch := range slices.Chunk(cursors, wire.MaxChannels) {
 		request := &wire.Follow{Shard: shard, Epoch: r.netmap.Shards[shard].Epoch}
 		for _, c := range batch {
-			request.Wants = append(request.Wants, c.want())
+			request.Wants = append(request.Wants, c.head.Want(c.channel, true))
 		}
 		r.effects.Tell(source, request)
 	}
-}
-
-// want is eager only with the bridge's own cursor. The source takes any other as a hint.
-func (c *cursor) want() *wire.Want {
-	if c.head.Known {
-		return c.head.Want(c.channel, true)
-	}
-	return &wire.Want{Channel: c.channel, After: c.hint}
 }
 
 // Run takes a run that a bridge sent, already parsed.

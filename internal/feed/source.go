@@ -32,6 +32,7 @@ type Source struct {
 	log       Log
 	followers ordered.Map[Follower, *follower]
 	channels  map[string]*ordered.Map[*tap, *tap]
+	lately    lately
 }
 
 type follower struct {
@@ -46,7 +47,7 @@ type tap struct {
 	follower *follower
 	channel  string
 	epoch    uint32
-	// placed is whether the follower holds all up to sent. Until then, sent is at most a hint.
+	// placed is whether the follower holds all up to sent. Until then, sent is where it is to begin.
 	placed bool
 	sent   uint64
 }
@@ -66,7 +67,9 @@ func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	s.remove(f.taps.Get(want.Channel))
 	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, sent: math.MaxUint64}
 	if want.After != nil {
-		t.placed, t.sent = want.Eager, *want.After
+		t.placed, t.sent = true, *want.After
+	} else if after, ok := s.lately.began(t.channel); ok {
+		t.sent = after
 	}
 	if s.channels[t.channel] == nil {
 		s.channels[t.channel] = &ordered.Map[*tap, *tap]{}
@@ -106,6 +109,7 @@ func (s *Source) remove(t *tap) {
 
 // Applied sends newly saved records to the channel's followers.
 func (s *Source) Applied(channel string, epoch uint32, run chain.Run) {
+	s.lately.note(channel, run)
 	taps := s.channels[channel]
 	if taps == nil {
 		return
@@ -121,6 +125,7 @@ func (s *Source) Applied(channel string, epoch uint32, run chain.Run) {
 
 // Rebuilt says that the log has changed other than by Applied.
 func (s *Source) Rebuilt() {
+	s.lately = lately{}
 	for f := range s.followers.All {
 		for t := range f.taps.All {
 			f.behind.Put(t, t)

@@ -107,14 +107,16 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 	if len(l.queue) == 0 && now >= l.forgetAt {
 		o.lanes.Delete(l.channel)
 	}
+	primary, _ := o.uplink.Links()
 	if len(l.queue) == 0 || l.link == 0 {
-		primary, _ := o.uplink.Links()
 		o.restart(l, primary)
 	}
 	if l.sent == 0 {
 		l.failed = false
 	}
-	for l.link != 0 && o.uplink.KnowsTime() && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
+	// An attempt that is lost on a silent link would hold later sends back until it had expired.
+	usable := l.link != 0 && o.uplink.KnowsTime() && (l.link != primary || !o.uplink.Silent())
+	for usable && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
 		if l.sent == 0 {
 			l.retryAt = now + o.hedgeTime(l)
 		}

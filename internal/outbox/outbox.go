@@ -29,6 +29,8 @@ const (
 type Uplink interface {
 	Links() (primary, standby wire.LinkID)
 	KnowsTime() bool
+	// Silent reports whether the primary has stopped answering.
+	Silent() bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
 }

@@ -35,6 +35,7 @@ type topic struct {
 	sealAt        time.Duration
 
 	members int
+	// eager are the members that the next seal is pushed to.
 	eager   ordered.Map[*membership, *membership]
 	circles ordered.Map[uint32, *circle]
 }
@@ -66,12 +67,15 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 				r.Effects.Send(peer.link, &wire.Joined{Channel: want.Channel, Problem: problem})
 				continue
 			}
-			m = r.enter(now, peer, want.Channel, want.After)
+			m = r.enter(now, peer, want.Channel)
 		}
 		m.placed, m.has, m.told, m.ticket = want.After != nil, want.GetAfter(), 0, nil
 		if r.setEager(m, want.Eager); m.eager {
 			r.Counters.Pushed += r.serve(m, &budget)
 			r.introduce(now, m)
+		} else if !m.topic.window.Head.Known {
+			// No beat can tell it the head yet, so it is served once, when the feed begins.
+			m.topic.eager.Put(m, m)
 		}
 		meshed = meshed || !m.eager
 	}
@@ -91,12 +95,12 @@ func (r *Roster) checkJoin(now time.Duration, peer *member, channel string) *wir
 	return peer.Rights.CheckRead(channel, r.Feeds.NetworkMs(now))
 }
 
-func (r *Roster) enter(now time.Duration, peer *member, channel string, after *uint64) *membership {
+func (r *Roster) enter(now time.Duration, peer *member, channel string) *membership {
 	t := r.topics.Get(channel)
 	if t == nil {
 		t = &topic{name: strings.Clone(channel), epoch: r.netmap.EpochOf(channel)}
 		r.topics.Put(t.name, t)
-		r.Feeds.Follow(t.name, after)
+		r.Feeds.Follow(t.name)
 	}
 	c := t.circles.Get(peer.Shard)
 	if c == nil {
@@ -115,7 +119,8 @@ func (r *Roster) leave(m *membership) {
 		return
 	}
 	t := m.topic
-	r.setEager(m, false)
+	t.eager.Delete(m)
+	m.circle.setRoot(m, false)
 	m.circle.relays.Delete(m)
 	m.circle.members--
 	m.given = nil
@@ -128,12 +133,13 @@ func (r *Roster) leave(m *membership) {
 }
 
 func (r *Roster) setEager(m *membership, eager bool) {
-	if m.eager = eager; eager {
+	if eager {
 		m.topic.eager.Put(m, m)
-	} else {
+	} else if m.eager {
 		m.topic.eager.Delete(m)
 		m.circle.setRoot(m, false)
 	}
+	m.eager = eager
 }
 
 func (r *Roster) restart(t *topic, epoch uint32) {
@@ -190,6 +196,9 @@ func (r *Roster) seal(now time.Duration, t *topic) {
 			r.Counters.Pushed += uint64(run.Len())
 		} else {
 			r.Counters.Pushed += r.serve(m, new(answerBytes))
+		}
+		if !m.eager {
+			t.eager.Delete(m)
 		}
 	}
 	r.trim(now, t)

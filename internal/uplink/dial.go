@@ -76,8 +76,9 @@ func (u *Uplink) dialGuest(now time.Duration) {
 	}
 	u.guest.link, u.guest.opened = u.Effects.Dial(address, identity.Key{}), now
 	if u.guest.failures < len(u.Seeds)-1 {
-		// Another seed is still untried, so a frozen one gets less time.
-		u.guest.opened -= welcomeTime - 2*hedgeTime
+		// Another seed is still untried, so a frozen one gets less time. That time doubles, or else
+		// a crowd at the doors would give up every place in the queue just before its turn.
+		u.guest.opened -= max(welcomeTime-2*hedgeTime<<min(u.guest.failures, 3), 0)
 	}
 	u.Effects.Send(u.guest.link, u.hello(wire.Role_ROLE_GUEST))
 }
@@ -169,11 +170,12 @@ func (u *Uplink) hangUp(c *conn) {
 
 // drop ends a link and plans its replacement, no sooner than wait. A standby takes over at once.
 func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
-	wasUp := c.welcomed
+	wasUp, tried := c.welcomed, now-c.opened
 	u.failedAt[c.bridge.Name] = now
 	u.hangUp(c)
 	if c.failures++; c.failures >= netmap.Seats {
-		wait += u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))
+		// A dial that timed out has waited already.
+		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)
 	}
 	c.dialAt = now + wait
 	switch {
@@ -187,6 +189,7 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 		u.Effects.Send(u.primary.link, &wire.Promote{})
 		fallthrough
 	case c == &u.primary:
+		u.doubting = false
 		u.Effects.PrimaryChanged(now, u.primary.link, u.Membership.Shard)
 	}
 }

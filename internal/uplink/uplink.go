@@ -185,6 +185,9 @@ func (u *Uplink) NetworkMs(now time.Duration) int64 { return (now + u.clock).Mil
 // KnowsTime reports whether a bridge has ever told the time.
 func (u *Uplink) KnowsTime() bool { return u.clock != 0 }
 
+// Silent reports whether the primary is in doubt.
+func (u *Uplink) Silent() bool { return u.doubting }
+
 // RTT returns the round trip to a bridge. It stands in for that to a neighbour too.
 func (u *Uplink) RTT() time.Duration { return u.rtt }
 

@@ -79,7 +79,8 @@ func (b *bridge) linkDown(e *end) {
 
 func (b *bridge) receive(from *end, message wire.Message) {
 	if !from.inbound {
-		b.trunks.byName.Get(from.far.host.name).heard = b.clock()
+		t := b.trunks.byName.Get(from.far.host.name)
+		t.heard, t.up = b.clock(), true
 	}
 	switch m := message.(type) {
 	case *wire.Hello:
@@ -154,6 +155,9 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 		b.startRead(from, m)
 	case *wire.ReadEnd:
 		b.history.cancel(from, m.Id)
+	case *wire.Promote:
+		from.role = wire.Role_ROLE_PRIMARY
+		b.roster.Receive(b.clock(), from.id, wire.Wrap(message))
 	default:
 		b.roster.Receive(b.clock(), from.id, wire.Wrap(message))
 	}
@@ -161,7 +165,11 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	g := b.world.channels[send.Channel].home
-	via := b.trunkTo(cmp.Or(g.leaderKnownTo(b), b.feeds.Leader(g.shard)))
+	seat := cmp.Or(g.leaderKnownTo(b), b.feeds.Leader(g.shard))
+	if from.role == wire.Role_ROLE_STANDBY || !b.hears(seat) {
+		seat = cmp.Or(b.feeds.Source(g.shard), seat)
+	}
+	via := b.trunkTo(seat)
 	if via == nil {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 		return
@@ -194,10 +202,13 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 func (b *bridge) save(from *end, send *wire.Send) {
 	g := b.world.channels[send.Channel].home
 	answer := func(ack *wire.Ack) {
-		ack.Attempt, ack.Route, ack.Shard, ack.Leader = send.Attempt, send.Route, g.shard, g.leaderKnownTo(b)
+		ack.Attempt, ack.Route, ack.Via, ack.Shard, ack.Leader = send.Attempt, send.Route, send.Via, g.shard, g.leaderKnownTo(b)
 		from.Send(ack)
 	}
-	switch {
+	switch leader := g.leaderKnownTo(b); {
+	case leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil:
+		send.Via = uint64(from.id)
+		b.Tell(leader, send)
 	case g.leader != b:
 		answer(&wire.Ack{Problem: errUnavailable})
 	case g.records[send.Key] == nil && b.region.random.Float64() < g.refusing:

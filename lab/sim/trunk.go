@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -12,6 +13,7 @@ import (
 const (
 	trunkPing    = time.Second
 	trunkSilence = 3 * time.Second
+	trunkDoubt   = 1600 * time.Millisecond
 	redialWait   = 100 * time.Millisecond
 )
 
@@ -20,6 +22,7 @@ type trunks struct{ byName ordered.Map[string, *trunk] }
 type trunk struct {
 	name                    string
 	end                     *end
+	up                      bool
 	heard, pinged, redialAt time.Duration
 }
 
@@ -36,6 +39,14 @@ func (b *bridge) trunkTo(name string) *end {
 	b.trunks.byName.Put(name, t)
 	t.end.Send(&wire.Hello{Role: wire.Role_ROLE_FEED, MapVersion: b.netmap.Version})
 	return t.end
+}
+
+func (b *bridge) hears(name string) bool {
+	if b.trunkTo(name) == nil {
+		return false
+	}
+	t := b.trunks.byName.Get(name)
+	return t.up && b.clock()-t.heard <= trunkDoubt
 }
 
 // Tell is part of both the roster's effects and the feeds'.
@@ -79,6 +90,8 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 		}
 	case *wire.Ack:
 		b.feeds.NoteLeader(m.Shard, m.Leader)
-		b.Send(wire.LinkID(m.Route), m)
+		back := cmp.Or(m.Via, m.Route)
+		m.Via = 0
+		b.Send(wire.LinkID(back), m)
 	}
 }
