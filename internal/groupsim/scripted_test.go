@@ -230,6 +230,27 @@ func TestAnAnswerFromBeforeAnothersTenureDoesNotCount(t *testing.T) {
 	})
 }
 
+func TestARollCallOutlastsARestartThatItWasNotToldOf(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		// c meets b's process, but gets no answer from it. b restarts while d has c's seat.
+		d := w.bridges[3]
+		w.intercept = func(_, to *bridge, e *savepb.Envelope) bool { return to == c && e.GetAnswer() != nil }
+		for _, restarted := range []*bridge{c, b} {
+			restarted.crash()
+			restarted.start()
+		}
+		w.confirm(b)
+		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
+		for _, other := range []*bridge{a, b, d} {
+			other.learn(w.layout)
+		}
+		b.crash()
+		b.start()
+		w.confirm(b)
+		w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
+	})
+}
+
 func TestAFollowerKnowsWhoElseHasHeldASeat(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		// Only a and d save a message, and both then lose their seats: d to c's old disk.

@@ -137,7 +137,13 @@ func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 
 func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	p := &r.peers[from]
-	if !r.roll.calling || p.boot != 0 && p.boot != boot || len(answer.Seats) != netmap.Seats {
+	if !r.roll.calling || len(answer.Seats) != netmap.Seats {
+		return
+	}
+	if p.boot != 0 && p.boot != boot {
+		// Either process could be the live one, if it started while another bridge had this seat.
+		// Only the live one can answer a new call.
+		r.beginRollCall()
 		return
 	}
 	p.boot, r.roll.answers[from] = boot, answer
