@@ -202,9 +202,14 @@ func (r *Reader) Tick(now time.Duration) {
 	if now < r.probeAt {
 		return
 	}
+	paused := now-r.probeAt > lateAfter
 	r.probeAt = now + probeEvery
 	var clocks []time.Duration
 	for shard := range uint32(len(r.homes)) {
+		if paused {
+			// The silence was this bridge's own, and what the source sent meanwhile waits to be read.
+			r.homes[shard].since = now
+		}
 		r.probeHome(now, shard)
 		if clock := r.homes[shard].clock; clock != 0 {
 			clocks = append(clocks, clock)

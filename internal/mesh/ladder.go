@@ -89,8 +89,10 @@ func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
 		if l.strikes++; l.strikes >= maxStrikes && ch.parent != nil {
 			n.abandon(now, ch, ch.parent)
 		}
-		if ch.lazy != nil {
-			pulls.add(ch.lazy.link, ch)
+		for _, other := range []*neighbour{ch.parent, ch.lazy} {
+			if other != nil {
+				n.ask(now, other, ch, pulls)
+			}
 		}
 		if ch.lazy != nil || ch.grafting != nil && !ch.fed {
 			l.step, l.next = askedNeighbour, now+lazyTime+rtt

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	shunTime = 10 * time.Second
+	shunTime    = 10 * time.Second
+	silenceTime = 500 * time.Millisecond
 	// idleTime is how long an inbound link may have no edge. The dialler closes its own sooner.
 	idleTime = 5 * time.Second
 )
@@ -26,6 +27,8 @@ type neighbour struct {
 	address  netip.AddrPort
 	edges    int
 	lastUsed time.Duration
+	// answerBy is set while it has been silent since a pull.
+	answerBy time.Duration
 }
 
 func (o *neighbour) contact() *wire.Contact {
@@ -58,6 +61,7 @@ func (n *Node) FromNeighbour(now time.Duration, link wire.LinkID, frame *wire.Fr
 	case from.inbound:
 		n.serve(now, from, frame)
 	default:
+		from.answerBy = 0
 		n.hear(now, from, frame)
 	}
 }
@@ -86,6 +90,31 @@ func (n *Node) LinkDown(now time.Duration, link wire.LinkID) {
 func (n *Node) disconnect(now time.Duration, other *neighbour) {
 	n.Effects.Close(other.link, nil)
 	n.LinkDown(now, other.link)
+}
+
+// ask pulls from a neighbour. One that says nothing at all is gone, for all its channels at once.
+func (n *Node) ask(now time.Duration, other *neighbour, ch *channel, pulls *pulls) {
+	pulls.add(other.link, ch)
+	if other.answerBy == 0 {
+		other.answerBy = now + silenceTime + 2*n.Uplink.RTT()
+		n.answerBy = min(n.answerBy, other.answerBy)
+	}
+}
+
+func (n *Node) dropSilent(now time.Duration) {
+	// A tick this late shows that the node itself was not listening.
+	paused := now-n.answerBy > silenceTime/2
+	n.answerBy = wire.Never
+	for other := range n.neighbours.All {
+		switch {
+		case other.answerBy == 0 || paused:
+			other.answerBy = 0
+		case now >= other.answerBy:
+			n.disconnect(now, other)
+		default:
+			n.answerBy = min(n.answerBy, other.answerBy)
+		}
+	}
 }
 
 func (n *Node) shun(now time.Duration, other *neighbour) { n.shunned[other.key.Hop()] = now + shunTime }

@@ -86,6 +86,8 @@ type Node struct {
 	// shunned holds peers that failed this one, by hop, and until when.
 	shunned                  map[uint64]time.Duration
 	inbound, children, bytes int
+	// answerBy is the earliest of the neighbours'.
+	answerBy time.Duration
 }
 
 type channel struct {
@@ -100,7 +102,9 @@ type channel struct {
 }
 
 // New returns a node that has joined nothing.
-func New(config Config) *Node { return &Node{Config: config, shunned: map[uint64]time.Duration{}} }
+func New(config Config) *Node {
+	return &Node{Config: config, shunned: map[uint64]time.Duration{}, answerBy: wire.Never}
+}
 
 // SetMap takes a newer map. Channels whose home has a new epoch start afresh.
 func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
@@ -230,6 +234,9 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 
 // Tick acts on the deadlines that have passed.
 func (n *Node) Tick(now time.Duration) {
+	if now >= n.answerBy {
+		n.dropSilent(now)
+	}
 	var pulls pulls
 	for ch := range n.waiting.All {
 		if ch.grafting != nil && now >= ch.graftBy {
@@ -247,7 +254,7 @@ func (n *Node) Tick(now time.Duration) {
 
 // Deadline returns when Tick is next due.
 func (n *Node) Deadline() time.Duration {
-	deadline := wire.Never
+	deadline := n.answerBy
 	for _, ch := range n.waiting.Values() {
 		deadline = min(deadline, ch.deadline())
 	}

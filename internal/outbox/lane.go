@@ -10,6 +10,7 @@ import (
 const (
 	// hedgeAfter is how long a lane may make no progress before the other link is tried.
 	hedgeAfter = 300 * time.Millisecond
+	maxAckTime = 2 * time.Second
 	// setbackWait is the pause after an answer such as "no leader".
 	setbackWait = 40 * time.Millisecond
 	// quickRounds is how many rounds in a row go at full pace, enough to outlast an election.
@@ -42,6 +43,10 @@ type lane struct {
 	failed bool
 	// rounds counts those since the last progress.
 	rounds int
+	// ackTime is how long an ack is given, once one has come after its hedge.
+	ackTime time.Duration
+	// stall is the last answer, if that was that the home cannot save.
+	stall *wire.Problem
 }
 
 func (l *lane) deadline() time.Duration {
@@ -57,17 +62,25 @@ func (l *lane) deadline() time.Duration {
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
 
 func (o *Outbox) hedgeTime(l *lane) time.Duration {
-	return (hedgeAfter + 3*o.uplink.RTT()) * l.slowdown()
+	return max(hedgeAfter+3*o.uplink.RTT(), l.ackTime) * l.slowdown()
+}
+
+// hedgedInVain undoes what a hedge did to a lane whose acks are only slow.
+func (l *lane) hedgedInVain(waited time.Duration) {
+	l.window, l.ackTime = fullWindow, min(2*waited, maxAckTime)
 }
 
 func (l *lane) progress(now, hedge time.Duration) {
-	l.rounds, l.window = 0, min(l.window+1, fullWindow)
+	l.rounds, l.window, l.stall = 0, min(l.window+1, fullWindow), nil
 	if !l.failed {
 		l.retryAt = now + hedge
 	}
 }
 
 func (l *lane) setback(now time.Duration, problem *wire.Problem) {
+	if problem.Code == wire.Code_CODE_UNAVAILABLE {
+		l.stall = problem
+	}
 	if !l.failed {
 		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(), min(problem.Retry(), time.Second))
 	}
@@ -75,7 +88,7 @@ func (l *lane) setback(now time.Duration, problem *wire.Problem) {
 
 func (o *Outbox) retry(l *lane) {
 	next, standby := o.uplink.Links()
-	if l.link == next && standby != 0 {
+	if standby != 0 && (l.link == next || o.uplink.PrefersStandby()) {
 		next = standby
 	}
 	l.rounds, l.window = l.rounds+1, hedgeWindow
@@ -115,7 +128,7 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 		l.failed = false
 	}
 	// An attempt that is lost on a silent link would hold later sends back until it had expired.
-	usable := l.link != 0 && o.uplink.KnowsTime() && (l.link != primary || !o.uplink.Silent())
+	usable := l.link != 0 && (l.link != primary || o.uplink.Answering())
 	for usable && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
 		if l.sent == 0 {
 			l.retryAt = now + o.hedgeTime(l)
@@ -138,7 +151,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send) {
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = send
+	o.attempts[frame.Attempt] = attempt{send, now}
 	send.attempts = append(send.attempts, frame.Attempt)
 	send.open++
 	send.expiresMs, send.flying = max(send.expiresMs, frame.ExpiresMs), true
@@ -146,11 +159,16 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send) {
 	o.links.Send(l.link, frame)
 }
 
-// giveUp ends all of a lane's sends as unknown, so that the caller can repeat them in order.
+// giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused
+// if the home turned every attempt of the first away, since the rest can only be saved behind it.
 func (o *Outbox) giveUp(now time.Duration, l *lane) {
 	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
+	refused := l.stall != nil && l.queue[0].open == 0
+	if refused {
+		problem = wire.Problemf(l.stall.Code, "%s", l.stall.Detail).WithRetry(time.Second)
+	}
 	o.settleFrom(l.queue[0], func(send *Send) *wire.Ack {
-		if send.open > 0 {
+		if send.open > 0 && !refused {
 			lapsesMs := send.expiresMs
 			if now < l.forgetAt {
 				lapsesMs = max(lapsesMs, l.ghost.LapsesMs)
@@ -159,7 +177,7 @@ func (o *Outbox) giveUp(now time.Duration, l *lane) {
 		}
 		return &wire.Ack{Problem: problem}
 	})
-	l.rounds = 0
+	l.rounds, l.stall = 0, nil
 }
 
 // settleFrom ends a send and all behind it.

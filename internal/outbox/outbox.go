@@ -28,9 +28,10 @@ const (
 // Uplink is what an outbox needs to know of the bridges.
 type Uplink interface {
 	Links() (primary, standby wire.LinkID)
-	KnowsTime() bool
-	// Silent reports whether the primary has stopped answering.
-	Silent() bool
+	// Answering is about the primary.
+	Answering() bool
+	PrefersStandby() bool
+	MayHavePosted(channel string) bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
 }
@@ -54,13 +55,18 @@ type Send struct {
 
 func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
 
+type attempt struct {
+	send *Send
+	at   time.Duration
+}
+
 // Outbox holds a peer's unsettled sends.
 type Outbox struct {
 	links  wire.Links
 	uplink Uplink
 
 	lanes       ordered.Map[string, *lane]
-	attempts    map[uint64]*Send
+	attempts    map[uint64]attempt
 	lastAttempt uint64
 	// sends and bytes count what is unsettled, and flying the bytes of the present rounds.
 	sends, bytes, flying int
@@ -68,7 +74,7 @@ type Outbox struct {
 
 // New returns an empty outbox.
 func New(links wire.Links, uplink Uplink) *Outbox {
-	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]*Send{}}
+	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]attempt{}}
 }
 
 // Add queues a send behind the channel's earlier ones.
@@ -91,7 +97,8 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 
 // Ack handles the answer to an attempt.
 func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
-	send := o.attempts[ack.Attempt]
+	made := o.attempts[ack.Attempt]
+	send := made.send
 	if send == nil {
 		return
 	}
@@ -101,10 +108,16 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		send.open--
 	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
+	if problem == nil && ack.Attempt < l.firstAttempt {
+		l.hedgedInVain(now - made.at)
+	}
 	switch {
-	case problem == nil || problem.Code == wire.Code_CODE_KEY_REUSED || problem.Permanent() && send.open == 0:
+	case problem == nil || problem.Permanent() && (send.open == 0 || o.anyBridgeWouldSay(problem, l)):
 		o.settle(send, ack)
 		l.progress(now, o.hedgeTime(l))
+	case problem.Permanent() && send == l.queue[0]:
+		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
+		o.giveUp(now, l)
 	case refusal && send.open == 0:
 		// Those behind it can only be saved behind it, so none of them ever will be.
 		o.settleFrom(send, func(*Send) *wire.Ack { return ack })
@@ -117,11 +130,17 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	o.fillAll(now)
 }
 
+// anyBridgeWouldSay reports whether a permanent problem must also befall the attempts still open.
+func (o *Outbox) anyBridgeWouldSay(problem *wire.Problem, l *lane) bool {
+	return problem.Code != wire.Code_CODE_DENIED || !o.uplink.MayHavePosted(l.channel)
+}
+
 // CheckLinks starts again the rounds that were on a link that is gone.
 func (o *Outbox) CheckLinks(now time.Duration) {
 	primary, standby := o.uplink.Links()
 	for l := range o.lanes.All {
 		if l.link == 0 || l.link != primary && l.link != standby {
+			l.rounds = 0
 			o.restart(l, primary)
 		}
 	}

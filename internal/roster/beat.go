@@ -39,9 +39,13 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	for peer := range r.slots[r.next].All {
 		r.beat(now, peer, &wire.Beat{TimeMs: networkMs, Stale: stale})
 	}
-	topics := r.topics.Values()
-	for i := r.next; i < len(topics); i += beatSlots {
-		r.trim(now, topics[i])
+	for i := r.next; i < r.topics.Len(); i += beatSlots {
+		t := r.topics.Values()[i]
+		if r.trim(now, t); t.members > 0 {
+			t.usedAt = now
+		} else if now-t.usedAt > lingerTime {
+			r.release(t)
+		}
 	}
 	if r.next = (r.next + 1) % beatSlots; r.next%int(censusEvery/slotTime) == 0 {
 		r.tellCounts(now)

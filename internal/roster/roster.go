@@ -149,7 +149,10 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 		r.join(now, peer, kind.Join.Wants)
 	case *wire.Frame_Leave:
 		for _, channel := range kind.Leave.Channels {
-			r.leave(peer.joined.Get(channel))
+			if m := peer.joined.Get(channel); m != nil {
+				r.leave(m)
+				r.release(m.topic)
+			}
 		}
 	case *wire.Frame_Standing:
 		r.noteStanding(now, peer.joined.Get(kind.Standing.Channel), kind.Standing)

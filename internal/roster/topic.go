@@ -15,6 +15,8 @@ const (
 	// while a busy channel costs each peer one wake-up and one signature check for many messages.
 	sealEvery = 30 * time.Millisecond
 	windowAge = 10 * time.Second
+	// lingerTime keeps a topic after its last member's link ends, since in a failover others follow.
+	lingerTime = 5 * time.Second
 	// memoryBytes bounds all windows together.
 	memoryBytes = 512 << 20
 	// answerBytes bounds the answer to one frame, so that it fits the link's queue. Channels past
@@ -35,6 +37,8 @@ type topic struct {
 	sealAt        time.Duration
 
 	members int
+	// usedAt is when it was last seen to have members.
+	usedAt time.Duration
 	// eager are the members that the next seal is pushed to.
 	eager   ordered.Map[*membership, *membership]
 	circles ordered.Map[uint32, *circle]
@@ -108,16 +112,13 @@ func (r *Roster) enter(now time.Duration, peer *member, channel string) *members
 		t.circles.Put(peer.Shard, c)
 	}
 	m := &membership{peer: peer, topic: t, circle: c, untilMs: peer.Rights.ReadUntil(channel), place: place{offerAt: now}}
-	t.members++
+	t.members, t.usedAt = t.members+1, now
 	c.members++
 	peer.joined.Put(t.name, m)
 	return m
 }
 
 func (r *Roster) leave(m *membership) {
-	if m == nil {
-		return
-	}
 	t := m.topic
 	t.eager.Delete(m)
 	m.circle.setRoot(m, false)
@@ -125,7 +126,12 @@ func (r *Roster) leave(m *membership) {
 	m.circle.members--
 	m.given = nil
 	m.peer.joined.Delete(t.name)
-	if t.members--; t.members == 0 {
+	t.members--
+}
+
+// release ends the feed of a topic that has no members.
+func (r *Roster) release(t *topic) {
+	if t.members == 0 {
 		r.restart(t, t.epoch)
 		r.topics.Delete(t.name)
 		r.Feeds.Unfollow(t.name)

@@ -147,6 +147,10 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 	}
 	full := problem.Code == wire.Code_CODE_SHARD_FULL && c == &u.primary && (c.hadPass || u.Membership.Pass == nil)
 	if !full {
+		if problem.Code == wire.Code_CODE_SHARD_FULL && u.Membership.Pass != nil {
+			// The next Hello will show the pass.
+			wait = 0
+		}
 		u.drop(now, c, wait)
 		return
 	}
@@ -176,6 +180,10 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	if c.failures++; c.failures >= netmap.Seats {
 		// A dial that timed out has waited already.
 		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)
+	}
+	if c == &u.guest && u.netmap != nil {
+		// A newer map is only a guess at why the seats fail, so it takes few of their handshakes.
+		wait = max(wait, seedEvery)
 	}
 	c.dialAt = now + wait
 	switch {

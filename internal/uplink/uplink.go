@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
@@ -68,6 +70,8 @@ type Uplink struct {
 	netmap                  *netmap.Map
 	grants                  []string
 	primary, standby, guest conn
+	// shown are the grants that have been shown lately, ended ones included.
+	shown []string
 	// placement is the shards still to try, the present one first.
 	placement []uint32
 	// failedAt orders the bridges for the next dial, by name.
@@ -140,8 +144,12 @@ func (u *Uplink) moveTo(shard uint32) {
 // SetGrants replaces the grants that a Hello shows, and presents the new ones on the open links.
 func (u *Uplink) SetGrants(grants []string) {
 	for _, grant := range grants {
+		if slices.Contains(u.grants, grant) {
+			continue
+		}
+		u.shown = append(u.shown[max(len(u.shown)+1-2*access.MaxGrants, 0):], grant)
 		for _, c := range []*conn{&u.primary, &u.standby} {
-			if c.link != 0 && !slices.Contains(u.grants, grant) {
+			if c.link != 0 {
 				u.Effects.Send(c.link, wire.Grant(grant))
 			}
 		}
@@ -185,8 +193,22 @@ func (u *Uplink) NetworkMs(now time.Duration) int64 { return (now + u.clock).Mil
 // KnowsTime reports whether a bridge has ever told the time.
 func (u *Uplink) KnowsTime() bool { return u.clock != 0 }
 
-// Silent reports whether the primary is in doubt.
-func (u *Uplink) Silent() bool { return u.doubting }
+// Answering reports whether the primary has welcomed the peer, and is not in doubt.
+func (u *Uplink) Answering() bool { return u.primary.welcomed && !u.doubting }
+
+// PrefersStandby reports whether the primary is stale, while the standby still answers.
+func (u *Uplink) PrefersStandby() bool {
+	return u.primary.stale > 0 && u.standby.answered && !u.standby.awaited
+}
+
+// MayHavePosted reports whether any grant that a bridge might hold names the channel for posting.
+func (u *Uplink) MayHavePosted(channel string) bool {
+	return slices.ContainsFunc(u.shown, func(token string) bool {
+		var grant access.Grant
+		_, _, err := jwt.NewParser().ParseUnverified(token, &grant)
+		return err == nil && grant.Post.Covers(channel)
+	})
+}
 
 // RTT returns the round trip to a bridge. It stands in for that to a neighbour too.
 func (u *Uplink) RTT() time.Duration { return u.rtt }

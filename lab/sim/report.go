@@ -83,8 +83,9 @@ func (r *Report) String() string {
 	line("a delivery", "%.3f copies, %.2f wake-ups; %.1f%% by peers, %.2f%% repaired",
 		f.PerDelivery(f.Copies), f.PerDelivery(f.WakeUps), 100*f.PerDelivery(f.FromPeers), 100*f.PerDelivery(f.Repairs))
 	line("a peer a second", "%.1f deliveries, %.1f wake-ups, %.3f dials", each(f.FromPeers+f.FromBridge, r.Peers), each(f.WakeUps, r.Peers), each(f.Dials, r.Peers))
-	line("a bridge a second", "%.0f pushes, %.0f from feeds, %.0f beats, %.0f from history",
-		each(f.Pushes, r.Bridges), each(f.FeedIntake, r.Bridges), each(f.Beats, r.Bridges), each(f.FromHistory, r.Bridges))
+	line("a bridge a second", "%.0f pushes, %.0f from feeds (%.1f twice), %.0f beats, %.0f from history",
+		each(f.Pushes, r.Bridges), each(f.FeedIntake, r.Bridges), each(f.FeedDuplicates, r.Bridges),
+		each(f.Beats, r.Bridges), each(f.FromHistory, r.Bridges))
 	line("failovers", "%d peers, %d feeds", f.Failovers, f.FeedMoves)
 	line("links a peer", "%s", spread(r.PeerLinks))
 	line("links a bridge", "%s", spread(r.BridgeLinks))
