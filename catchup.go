@@ -23,12 +23,20 @@ type fetched struct {
 	err   error
 }
 
-// startCatchUp fetches, in one request, all the lanes that the live windows cannot serve.
+// startCatchUp fetches, in one request, all the lanes that the live windows cannot serve. If too
+// many downloads are in progress it stops them, and their lanes join that request.
 func (s *Subscription) startCatchUp() {
-	if len(s.wanting) == 0 || s.catchUps == maxCatchUps {
+	if len(s.wanting) == 0 {
 		return
 	}
-	batch := s.wanting
+	if s.catchUps == 0 && (s.round == nil || s.round.Err() != nil) {
+		s.round, s.merge = context.WithCancel(s.ctx)
+	}
+	if s.catchUps == maxCatchUps || s.round.Err() != nil {
+		s.merge()
+		return
+	}
+	batch, round := s.wanting, s.round
 	s.wanting, s.catchUps = nil, s.catchUps+1
 	var request peer.Download
 	for _, l := range batch {
@@ -46,8 +54,9 @@ func (s *Subscription) startCatchUp() {
 		unfinished[i] = nil
 		return s.hand(fetched{lane: batch[i]})
 	}
+	request.SetAside = request.Done
 	go func() {
-		err := s.peer.node.Fetch(s.ctx, request)
+		err := s.peer.node.Fetch(round, request)
 		_ = s.hand(fetched{batch: slices.DeleteFunc(unfinished, func(l *lane) bool { return l == nil }), err: err})
 	}()
 }
@@ -69,8 +78,11 @@ func (s *Subscription) absorb(result fetched) {
 	case l == nil:
 		// A download that was stopped leaves its lanes to the next, from their cursors.
 		problem, _ := errors.AsType[*wire.Problem](result.err)
-		s.catchUps--
-		s.release(problem, result.batch...)
+		if s.catchUps--; errors.Is(result.err, context.Canceled) {
+			s.wanting = append(s.wanting, result.batch...)
+		} else {
+			s.release(problem, result.batch...)
+		}
 	case result.span.GetProblem() != nil:
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:

@@ -35,6 +35,9 @@ type Download struct {
 	Run func(query int, run chain.Run) error
 	// Done is optional, and is told when a range is whole.
 	Done func(query int) error
+	// SetAside is optional, and takes back a query whose home did not answer while others have
+	// pages to fetch. Without it the query is tried again after those.
+	SetAside func(query int) error
 }
 
 // part is a query that is not finished. Once its range is known, the query names what is left.
@@ -131,6 +134,9 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 		return errBadPage
 	}
 	setback, err := d.takeSpans(spans)
+	if err == nil && setback != nil && d.SetAside != nil {
+		err = d.setAside(spans)
+	}
 	for err == nil && d.Run != nil {
 		var g *page
 		if g, err = d.peer.nextPage(ctx, r); err == nil {
@@ -167,6 +173,21 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		}
 	}
 	return setback, nil
+}
+
+func (d *download) setAside(spans []*wire.Span) error {
+	if !slices.ContainsFunc(d.parts, func(t *part) bool { return t.after < t.through }) {
+		return nil
+	}
+	for i, t := range d.parts {
+		if spans[i].Problem != nil && !t.finished {
+			t.finished = true
+			if err := d.SetAside(t.index); err != nil {
+				return stopped{err}
+			}
+		}
+	}
+	return nil
 }
 
 func (d *download) takePage(g *page) error {
