@@ -17,8 +17,11 @@ type distant struct {
 	last chan struct{}
 }
 
-func newDistant(c net.Conn, delay time.Duration) *distant {
-	d := &distant{Conn: c, delay: delay, last: make(chan struct{})}
+func delay(c net.Conn, by time.Duration) net.Conn {
+	if by == 0 {
+		return c
+	}
+	d := &distant{Conn: c, delay: by, last: make(chan struct{})}
 	close(d.last)
 	return d
 }

@@ -18,7 +18,7 @@ type Conditions struct {
 	// Mute holds up what the node writes to these addresses, and Deaf what it reads from them.
 	// A link between bridges obeys the conditions of the one that dialled.
 	Mute, Deaf []string
-	// RoundTrip holds back all that the node writes. A link keeps the one that it began with.
+	// RoundTrip is that of a bridge's links, if every bridge has the same. A link keeps the one that it began with.
 	RoundTrip time.Duration
 	// BytesPerSecond, if set, caps what the node reads from each link.
 	BytesPerSecond int

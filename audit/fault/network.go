@@ -31,7 +31,7 @@ func (n *Node) dial(ctx context.Context, dialler *net.Dialer, address, far strin
 	if err != nil {
 		return nil, err
 	}
-	return n.wrap(c, far), nil
+	return &conn{Conn: delay(c, n.get().RoundTrip/2), node: n, far: far}, nil
 }
 
 func (n *Node) mute(far string) bool { return slices.Contains(n.get().Mute, far) }
@@ -47,17 +47,15 @@ func (n *Node) Listen(l net.Listener) net.Listener { return listener{l, n} }
 
 func (l listener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
-	if err != nil || c.RemoteAddr().(*net.TCPAddr).IP.Equal(bridgeHost) {
-		return c, err
+	if err != nil {
+		return nil, err
 	}
-	return l.node.wrap(c, Peers), nil
-}
-
-func (n *Node) wrap(c net.Conn, far string) net.Conn {
-	if delay := n.get().RoundTrip; delay > 0 {
-		c = newDistant(c, delay)
+	roundTrip := l.node.get().RoundTrip
+	if c.RemoteAddr().(*net.TCPAddr).IP.Equal(bridgeHost) {
+		return delay(c, roundTrip/2), nil
 	}
-	return &conn{Conn: c, node: n, far: far}
+	// A peer process cannot delay its half.
+	return &conn{Conn: delay(c, roundTrip), node: l.node, far: Peers}, nil
 }
 
 // conn behaves as TCP does over a cut: nothing is lost, nothing passes, and not even a close is heard.

@@ -126,7 +126,9 @@ func (l *Load) roam(random *rand.Rand, index int) {
 		stream.After, _ = l.someRange(random, pick(random, l.Channels))
 	}
 	for s := l.subscribe(stream); l.listening.Err() == nil; {
-		visit, leave := context.WithTimeout(l.listening, about(random, 700*time.Millisecond))
+		// Now and then a visit is long, so that it gets somewhere over a long round trip too.
+		stay := about(random, pick(random, []time.Duration{500 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}))
+		visit, leave := context.WithTimeout(l.listening, stay)
 		s.connect(visit, l.anyResumable(random))
 		leave()
 		pause(l.talking, pick(random, []time.Duration{0, 0, 0, 200 * time.Millisecond, 3 * time.Second}))
