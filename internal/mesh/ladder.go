@@ -17,8 +17,8 @@ const (
 	bridgeTime = 700 * time.Millisecond
 	// maxStrikes is how many repairs in a row cost a parent its place.
 	maxStrikes = 2
-	// awayTime without a beat is more than any failover takes, so the peer itself was cut off.
-	awayTime = 3 * time.Second
+	// awayTime without a fresh beat leaves a peer that changes its bridge no time for the ladder.
+	awayTime = 2 * time.Second
 )
 
 type step int
@@ -111,7 +111,7 @@ func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
 	}
 }
 
-// pullAll skips the ladder for a peer that has been away, and is late already.
+// pullAll skips the ladder for a peer that is late already.
 func (n *Node) pullAll() {
 	var pulls pulls
 	for ch := range n.channels.All {

@@ -219,7 +219,9 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 	case *wire.Frame_Run:
 		n.receive(now, nil, kind.Run)
 	case *wire.Frame_Beat:
-		n.beatAt = now
+		if len(kind.Beat.Stale) == 0 {
+			n.beatAt = now
+		}
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 	case *wire.Frame_Introduce:

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a lane may make no progress before the other link is tried.
+	// hedgeAfter is how long a lane may make no progress before both links are tried.
 	hedgeAfter = 300 * time.Millisecond
 	maxAckTime = 2 * time.Second
 	// setbackWait is the pause after an answer such as "no leader".
@@ -24,7 +24,7 @@ const (
 	hedgeWindow = 32
 )
 
-// lane is one channel's sends. They go in rounds: each attempts them in order over one link,
+// lane is one channel's sends. They go in rounds: each attempts them in order,
 // and a stall or a setback starts the next from the first that is unsettled.
 type lane struct {
 	channel string
@@ -39,6 +39,8 @@ type lane struct {
 	firstAttempt uint64
 	sent, window int
 	retryAt      time.Duration
+	// hedging is whether the round goes over both links, until one of them brings an ack.
+	hedging bool
 	// failed is whether an attempt of this round has been turned away.
 	failed bool
 	// rounds counts those since the last progress.
@@ -86,13 +88,12 @@ func (l *lane) setback(now time.Duration, problem *wire.Problem) {
 	}
 }
 
+// retry starts a round on both links. Taking them in turn would spend every other round on the
+// one that is broken.
 func (o *Outbox) retry(l *lane) {
-	next, standby := o.uplink.Links()
-	if standby != 0 && (l.link == next || o.uplink.PrefersStandby()) {
-		next = standby
-	}
-	l.rounds, l.window = l.rounds+1, hedgeWindow
-	o.restart(l, next)
+	primary, _ := o.uplink.Links()
+	l.rounds, l.window, l.hedging = l.rounds+1, hedgeWindow, true
+	o.restart(l, primary)
 }
 
 func (o *Outbox) restart(l *lane, link wire.LinkID) {
@@ -120,25 +121,42 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 	if len(l.queue) == 0 && now >= l.forgetAt {
 		o.lanes.Delete(l.channel)
 	}
-	primary, _ := o.uplink.Links()
 	if len(l.queue) == 0 || l.link == 0 {
+		primary, _ := o.uplink.Links()
 		o.restart(l, primary)
 	}
 	if l.sent == 0 {
 		l.failed = false
 	}
-	// An attempt that is lost on a silent link would hold later sends back until it had expired.
-	usable := l.link != 0 && (l.link != primary || o.uplink.Answering())
-	for usable && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
+	links := o.routes(l)
+	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
 		if l.sent == 0 {
 			l.retryAt = now + o.hedgeTime(l)
 		}
-		o.attempt(now, l, l.queue[l.sent])
+		send := l.queue[l.sent]
+		for _, link := range links {
+			o.attempt(now, l, send, link)
+		}
+		send.flying = true
+		o.flying += send.bytes()
 		l.sent++
 	}
 }
 
-func (o *Outbox) attempt(now time.Duration, l *lane, send *Send) {
+// routes leaves out a silent primary, since an attempt that is lost there would hold later sends
+// back until it had expired.
+func (o *Outbox) routes(l *lane) (links []wire.LinkID) {
+	primary, standby := o.uplink.Links()
+	if o.uplink.Answering() && (l.link == primary || l.hedging) {
+		links = append(links, primary)
+	}
+	if standby != 0 && (l.link == standby || l.hedging) {
+		links = append(links, standby)
+	}
+	return links
+}
+
+func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkID) {
 	o.lastAttempt++
 	frame := &wire.Send{
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
@@ -151,12 +169,11 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send) {
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send, now}
+	o.attempts[frame.Attempt] = attempt{send, link, now}
 	send.attempts = append(send.attempts, frame.Attempt)
 	send.open++
-	send.expiresMs, send.flying = max(send.expiresMs, frame.ExpiresMs), true
-	o.flying += send.bytes()
-	o.links.Send(l.link, frame)
+	send.expiresMs = max(send.expiresMs, frame.ExpiresMs)
+	o.links.Send(link, frame)
 }
 
 // giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused

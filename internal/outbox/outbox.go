@@ -30,7 +30,6 @@ type Uplink interface {
 	Links() (primary, standby wire.LinkID)
 	// Answering is about the primary.
 	Answering() bool
-	PrefersStandby() bool
 	MayHavePosted(channel string) bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
@@ -57,6 +56,7 @@ func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
 
 type attempt struct {
 	send *Send
+	link wire.LinkID
 	at   time.Duration
 }
 
@@ -110,6 +110,9 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		l.hedgedInVain(now - made.at)
+	}
+	if problem == nil && l.hedging {
+		l.link, l.hedging = made.link, false
 	}
 	switch {
 	case problem == nil || problem.Permanent() && (send.open == 0 || o.anyBridgeWouldSay(problem, l)):

@@ -196,11 +196,6 @@ func (u *Uplink) KnowsTime() bool { return u.clock != 0 }
 // Answering reports whether the primary has welcomed the peer, and is not in doubt.
 func (u *Uplink) Answering() bool { return u.primary.welcomed && !u.doubting }
 
-// PrefersStandby reports whether the primary is stale, while the standby still answers.
-func (u *Uplink) PrefersStandby() bool {
-	return u.primary.stale > 0 && u.standby.answered && !u.standby.awaited
-}
-
 // MayHavePosted reports whether any grant that a bridge might hold names the channel for posting.
 func (u *Uplink) MayHavePosted(channel string) bool {
 	return slices.ContainsFunc(u.shown, func(token string) bool {
