@@ -57,8 +57,16 @@ func (f *file) flush() error {
 	return err
 }
 
+func (f *file) syncTime() time.Duration {
+	c := f.node.get()
+	if c.SyncBytesPerSecond == 0 {
+		return c.SyncTime
+	}
+	return c.SyncTime + time.Duration(len(f.unsynced))*time.Second/time.Duration(c.SyncBytesPerSecond)
+}
+
 func (f *file) Sync() error {
-	for began := time.Now(); time.Since(began) < f.node.get().SyncTime; {
+	for began := time.Now(); time.Since(began) < f.syncTime(); {
 		time.Sleep(poll)
 	}
 	return errors.Join(f.flush(), f.File.SyncData())

@@ -26,6 +26,8 @@ type Conditions struct {
 	Skew time.Duration
 	// SyncTime is added to every sync.
 	SyncTime time.Duration
+	// SyncBytesPerSecond, if set, makes a sync take longer the more it has to write.
+	SyncBytesPerSecond int
 	// FreeBytes, if set, is what the disk says it has left.
 	FreeBytes uint64
 	// NoSpace fails every write.

@@ -48,8 +48,6 @@ type Load struct {
 	seeds       *rand.Rand
 	acked       map[string][]string
 	subscribers []*subscriber
-	// stocked are the channels that are only read at the end.
-	stocked []string
 }
 
 // Channels names a load's channels.

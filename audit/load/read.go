@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -91,7 +92,9 @@ func (l *Load) readAll() map[string]shardline.Cursor {
 	ctx, cancel := context.WithTimeout(context.Background(), settleTime)
 	defer cancel()
 	heads := map[string]shardline.Cursor{}
-	for i, channel := range slices.Concat(l.Channels, l.stocked) {
+	// A channel may have its only acks on other machines.
+	channels := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(l.Channels), maps.Keys(l.acked)))))
+	for i, channel := range channels {
 		for turn, whole := i, 0; whole < 2 && ctx.Err() == nil; turn++ {
 			query := &record.Query{Channel: channel}
 			if l.ask(ctx, l.Peers[turn%len(l.Peers)], query); query.Outcome != record.OK {

@@ -188,7 +188,6 @@ func (l *Load) Stock(peer *Peer, channels []string) {
 		})
 	}
 	posting.Wait()
-	l.stocked = append(l.stocked, channels...)
 }
 
 // Burst has a peer of the Go package post count messages at once, which is ordinary use.

@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/audit/fault"
 	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/localnet"
 )
 
 func floods(r *rig) {
@@ -66,4 +67,21 @@ func throttled(r *rig) {
 	r.rest(outage)
 	r.load.Burst(eager, r.channels[1], 1000)
 	r.rest(outage)
+}
+
+// overload stays within every budget of the map, so only the shards' own strain can refuse it.
+func overload(r *rig) {
+	const lasts = 2 * outage
+	for _, b := range r.bridges {
+		b.set(fault.Conditions{SyncBytesPerSecond: 5 << 20})
+		defer b.set(fault.Conditions{})
+	}
+	defer r.label("24 MB/s offered to disks that take 5")()
+	defer r.note(record.Window{Kind: record.Overload})()
+	for i := range 32 {
+		name := fmt.Sprint("flooder-", i)
+		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
+		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, 25, 30_000, lasts)
+	}
+	r.rest(lasts + outage)
 }

@@ -38,6 +38,7 @@ var Scenarios = []Scenario{
 	{Name: "peers", About: "peers frozen, killed, and back with old or empty folders", play: peers, peerCount: 16},
 	{Name: "storm", About: "a fifth of the peers cut off, and healed at once", play: storm, deviceCount: 60},
 	{Name: "floods", About: "a burst of 1,000, one flooding sender, then a crowd of them", play: floods},
+	{Name: "overload", About: "several times what the disks can take, in many channels", play: overload, conditions: true},
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
