@@ -13,6 +13,8 @@ type Scenario struct {
 	conditions bool
 	// roundTrip is that of every link to a bridge. It needs conditions.
 	roundTrip time.Duration
+	// refuses leaves out the command line, which would hide refusals by repeating the send itself.
+	refuses bool
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int
 }
@@ -38,7 +40,7 @@ var Scenarios = []Scenario{
 	{Name: "peers", About: "peers frozen, killed, and back with old or empty folders", play: peers, peerCount: 16},
 	{Name: "storm", About: "a fifth of the peers cut off, and healed at once", play: storm, deviceCount: 60},
 	{Name: "floods", About: "a burst of 1,000, one flooding sender, then a crowd of them", play: floods},
-	{Name: "overload", About: "several times what the disks can take, in many channels", play: overload, conditions: true},
+	{Name: "overload", About: "several times what the disks can take, in many channels", play: overload, conditions: true, refuses: true},
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
