@@ -19,9 +19,12 @@ const (
 	// Load is recent traffic in units of one small message. It decays with a time constant of a
 	// second, so it settles at the rate a second.
 	unitBytes = 4 << 10
-	// lightLoad is ordinary talk. Such a sender may use the reserve of a channel that others have drained.
+	// lightLoad is a person talking, who is the last to be refused under strain.
 	lightLoad = 8
-	reserve   = 1.0 / 8
+	// Up to ordinaryLoad, which holds 20 posts a second, a sender may use the reserve of a channel
+	// that others have drained.
+	ordinaryLoad = 32
+	reserve      = 1.0 / 8
 
 	// Past strainedDelay the heaviest are refused, and past maxDelay or maxQueueBytes everyone is.
 	strainedDelay = time.Second
@@ -110,9 +113,12 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	limits, size := g.Limits, float64(len(send.Payload))
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
-	share, ceiling := 1-reserve, g.ceiling
+	load, share, ceiling := 1+size/unitBytes, 1-reserve, g.ceiling
+	if user.load < ordinaryLoad-load || user.load < 1 {
+		share = 1
+	}
 	if user.load < lightLoad {
-		share, ceiling = 1, 2*ceiling
+		ceiling *= 2
 	}
 	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
 		return overloaded("the user is over the limit of messages a second", wait)
@@ -129,8 +135,8 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	user.messages.spent++
 	channel.messages.spent++
 	channel.bytes.spent += size
-	user.load += 1 + size/unitBytes
-	channel.load += 1 + size/unitBytes
+	user.load += load
+	channel.load += load
 	g.heaviest = max(g.heaviest, user.load, channel.load)
 	return nil
 }

@@ -100,6 +100,23 @@ func TestAFloodIsRefusedBeforeItsNeighbours(t *testing.T) {
 	}
 }
 
+func TestAFloodOfLargePostsLeavesRoomForOrdinaryUse(t *testing.T) {
+	g, large := NewGate(netmap.DefaultLimits()), &wire.Send{User: "mallory", Channel: "square", Payload: make([]byte, 100_000)}
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		_ = g.Admit(now, large, Strain{})
+		if now%(50*time.Millisecond) == 0 {
+			if problem := g.Admit(now, post("ada", "square"), Strain{}); problem != nil {
+				t.Fatalf("at 20 a second: %v", problem)
+			}
+		}
+	}
+	for range 20 {
+		if problem := g.Admit(time.Minute, post("bob", "square"), Strain{}); problem != nil {
+			t.Fatalf("in a burst of 20: %v", problem)
+		}
+	}
+}
+
 func TestPastItsBoundsTheShardRefusesEveryone(t *testing.T) {
 	for strain, code := range map[Strain]wire.Code{
 		{Bytes: maxQueueBytes + 1}:                  wire.Code_CODE_OVERLOADED,

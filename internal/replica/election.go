@@ -19,8 +19,10 @@ const (
 	electionTicks = 10
 	// touchTicks is how recent the last word from a seat must be for it to count as reachable.
 	touchTicks = 3
-	// steadyTicks is how long the first seat must be willing before it is handed the lead.
-	steadyTicks = 20
+	// steadyTicks is how long the first seat must be willing before it is handed the lead. By then
+	// the sends that a failover held up have got through.
+	steadyTicks = 50
+	retryTicks  = 40
 
 	// A write this slow makes a seat reluctant to lead. A leader waits longer, so that when all
 	// three disks stall, it has heard that before it would hand over.
@@ -64,7 +66,7 @@ func (r *Replica) loseLeader() {
 
 func (r *Replica) fitness() savepb.Fitness {
 	switch {
-	case !r.roll.cleared || r.vote.draining:
+	case !r.roll.cleared || r.vote.draining || r.space == savepb.Space_SPACE_EXHAUSTED:
 		return savepb.Fitness_FITNESS_UNFIT
 	case r.ticks < r.vote.slowUntil || r.space != savepb.Space_SPACE_AMPLE:
 		return savepb.Fitness_FITNESS_RELUCTANT
@@ -112,25 +114,27 @@ func (r *Replica) tickLeader() {
 	r.node.Tick()
 }
 
-// handOver passes the lead to a fitter seat that has kept up, or back to the first seat.
+// handOver passes the lead to a fitter seat that has kept up, or back to the first seat when
+// all three are there.
 func (r *Replica) handOver() {
 	if r.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	heir, best := Nobody, r.fitness()
+	whole := r.inTouch(r.others()[0]) && r.inTouch(r.others()[1])
 	r.eachFollower(func(seat int, progress tracker.Progress) {
 		p := &r.peers[seat]
 		if !r.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
 			progress.Match < r.vote.committed {
 			return
 		}
-		if p.last.Fitness > best || seat == 0 && p.steady >= steadyTicks {
+		if p.last.Fitness > best || seat == 0 && whole && p.steady >= steadyTicks {
 			heir, best = seat, p.last.Fitness
 		}
 	})
 	if heir != Nobody {
 		// Sends wait during a handover, so one that fails is not tried again soon.
-		r.peers[heir].steady = -2 * steadyTicks
+		r.peers[heir].steady = -retryTicks
 		r.node.TransferLeader(raftID(heir))
 	}
 }

@@ -94,19 +94,22 @@ func (r *Replica) SetSpace(space savepb.Space) {
 	}
 }
 
-// Full reports whether this seat, or both of the others, are short of disk.
+// Full reports whether a shortage of disk leaves fewer than two seats with room. A leader that is
+// short by itself goes on until it has handed over.
 func (r *Replica) Full() bool {
 	short, roomy := r.space != savepb.Space_SPACE_AMPLE, 0
-	othersShort := false
+	if !short {
+		roomy++
+	}
 	for _, seat := range r.others() {
 		switch {
 		case r.peers[seat].last.GetSpace() != savepb.Space_SPACE_AMPLE:
-			othersShort = true
+			short = true
 		case r.ticks-r.peers[seat].heardAt < quorumTicks:
 			roomy++
 		}
 	}
-	return short || othersShort && roomy == 0
+	return short && roomy < 2
 }
 
 // ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.

@@ -105,6 +105,10 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	if cursor := query.After; cursor.GetSeq() > 0 {
 		if after = cursor.Seq; !f.onChain(cursor) {
 			after = f.count(func(id chain.ID) bool { return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch })
+			if f.idAt(after).Epoch() != cursor.Epoch {
+				// The chain has nothing of the cursor's epoch, and so no record of where that one forked.
+				after = 0
+			}
 			span.ResetTo = chain.CursorAt(f.idAt(after))
 		}
 	}

@@ -266,6 +266,9 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 			after = id.Seq()
 		}
 	}
+	if after > 0 && after >= gone && ids[after-1].Epoch() != query.After.Epoch {
+		after = 0
+	}
 	if seq := query.After.GetSeq(); seq >= gone {
 		onChain := seq == 0 || seq == after && ids[seq-1].Epoch() == query.After.Epoch
 		if onChain != (span.ResetTo == nil) || !onChain && span.ResetTo.Seq != after {

@@ -26,7 +26,7 @@ const (
 type Fitness int32
 
 const (
-	// Not cleared, or draining.
+	// Not cleared, draining, or out of disk.
 	Fitness_FITNESS_UNFIT Fitness = 0
 	// Its disk is slow or nearly full.
 	Fitness_FITNESS_RELUCTANT Fitness = 1

@@ -1,0 +1,70 @@
+# Recovery
+
+## The problem
+Raft assumes that a disk never goes back. Operators restore old copies, and replace machines. A seat that has forgotten an
+entry or a vote makes etcd's Raft panic, or worse, elect a leader that lacks a saved message. A throwaway simulation made
+before this code had 1,972 of 2,000 runs of plain Raft fail.
+
+## Options
+| option | what decided it |
+| --- | --- |
+| Remove the member and add it under a new ID | Needs someone to know that the disk is old. Nobody does. |
+| A "clean shutdown" marker | It is restored along with the old disk. |
+| A roll call at every start | Chosen. One bridge down plus one restart then stalls the shard, which cannot be avoided: an honest disk looks like one that forgot. |
+
+Sessions are fenced by a nonce that the caller must echo, not by links, so that the rule is whole inside the core and a late
+call from a dead process cannot undo it. A leader resigns by stepping to the next term. Rebuilding its node would have had to
+wait for its writes.
+
+## Replacing a seat
+The plan was to log each newcomer's clearance, and refuse a map more than one seat from the logged one. On paper that failed
+twice: a bridge restored from before two finished replacements would refuse for ever, and a bridge that got its old seat back
+would pass for current. So nothing is logged. Each seat keeps, beside its vote, who has taken part in each seat and when it
+was itself last cleared, and the roll call compares all three records. That also stops a group with two empty disks, which
+the plan would have let through. It took three versions:
+
+1. *Any map that names another holder makes the old one a newcomer.* Safe, but a second replacement made too early could not be
+   taken back, since the old holder then counted as new too.
+2. *Only a holder whose Raft traffic was heard counts.* The simulation lost a message (2 of 6,000 runs). Followers do not talk to
+   each other, so only the leader knew of the holder, and the leader was replaced next.
+3. *A new holder claims its seat with both others, in a second round, once nothing else stands in its way.* Kept.
+
+The same runs found a bridge that slept through its own replacement and return, and was never told, since its messages were
+addressed to processes that had gone (1 of 6,000). A rule against answers given under an older map turned out to be needless:
+removing it broke nothing, because the first envelope from either seat starts the roll call again. It was deleted.
+
+## Evidence
+A run of 30,000 seeds found one more stall (2 runs): a caller that had missed a map ignored a restarted seat's answers for
+ever. It now calls again. After that, 50,000 runs passed, with 11 million entries and 272,000 snapshots.
+
+Each step was then removed in a copy of the tree, and `go test ./internal/groupsim` run there. Every removal fails it.
+
+| removed | random runs that fail, of 300 | a scripted case that fails |
+| --- | --- | --- |
+| The second answer | 64 | AnOldDiskWaitsForBothAnswers |
+| The check of the sender's process | 0 | LateWordFromADeadProcessDoesNotCount |
+| The check of the receiver's process | 10 | |
+| The nonce | 4 | LateWordFromADeadProcessDoesNotCount |
+| The leader's check of what it counts on | 145 | |
+| The sync before an answer | 0 | AnAnswerWaitsForTheDisk |
+| Taking the term; spending the vote | 0; 0 | AForgottenVoteIsNotCastAgain |
+| The floor | 54 | BelowItsFloorASeatNeitherStandsNorVotesForLess |
+| The floor, only for voting; only for standing | 8; 0 | the same |
+| Refusing a handover below the floor | 0 | BelowItsFloorASeatRefusesTheLead |
+| Calling again after 3 s | 0 | AFloorThatHasVanishedIsAskedForAgain |
+| Calling again after another's tenure | 0 | ABridgeThatSleptThroughItsReplacementCallsTheRoll |
+| The count of newcomers | 5 | ASecondReplacementWaitsAndCanBeTakenBack |
+| The claim round | 0 | AFollowerKnowsWhoElseHasHeldASeat |
+| Resigning when a seat changes hands | 32 | ASecondReplacementWaitsAndCanBeTakenBack |
+| The survivor's check that the epoch has not begun | 19 | |
+| The log's sync | 300 | most |
+
+Half of these slip past 300 random runs, so the scripted cases matter. Two of them prove less than the rest: the one for the
+sync checks the answer against the disk, without showing a loss, and the one for the handover forges an order that no leader
+here sends.
+
+With the sync removed from `store.Shard.Write`, four tests on Pebble fail: AnAckedMessageSurvivesPowerLoss,
+EitherBridgeInAnAckHasTheMessageSynced, FailedSyncsAreFatalAndNeverAcknowledged and TheLogKeepsOnlyItsLatestTail.
+
+The simulation models the disk, and passes a snapshot whole. Pebble and the streamed transfer are tested only by
+`internal/group` and `internal/store`.
