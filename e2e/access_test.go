@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -113,6 +114,22 @@ func TestAnExpiredGrantEndsASubscriptionAndARenewedOneDoesNot(t *testing.T) {
 	last := reader.Deliveries()[len(reader.Deliveries())-1]
 	if late := last.Time.Sub(expiry); late > 2*time.Second {
 		t.Errorf("the reader got a message saved %v after its grant had expired", late)
+	}
+}
+
+func TestTheIssuerKeyCanBeChanged(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	issuer, next, early := filepath.Join(c.Dir, "issuer.pem"), filepath.Join(c.Dir, "next.pem"), c.Options("early")
+	oldKey, newKey := strings.TrimSpace(cluster.Run(t, "key", issuer)), strings.TrimSpace(cluster.Run(t, "key", next))
+	wantFailure(t, cluster.Try(t, "", "network", "set", "--issuer", newKey, "--dir", c.Dir), "nothing was changed")
+	c.Operate("network", "set", "--issuer", oldKey, "--issuer", newKey)
+	must(os.Rename(next, issuer))
+	must(c.Open(early).Close())
+	c.Operate("network", "set", "--issuer", newKey)
+	cluster.Must(c.Open(c.Options("late")).Send(patient(t), "talk", nil))
+	if _, err := shardline.Open(patient(t), early); err == nil || !strings.Contains(err.Error(), "grant") {
+		t.Errorf("a grant from the old issuer: got %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/e2e/cluster"
+	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/httpapi"
 )
 
@@ -173,4 +175,34 @@ func TestRefusedAndUnsettledRequestsCarryHints(t *testing.T) {
 		t.Errorf("the repeat has left %d messages", len(messages))
 	}
 	ledger.Check(c.Peers[0])
+}
+
+func TestAHistoryThatIsCutShortHasNoEndLine(t *testing.T) {
+	t.Parallel()
+	// The range is larger than all the buffers between the bridge and the reader.
+	const count = 400
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Operate("network", "set", "--channel-byte-burst", fmt.Sprint(2*count*128<<10))
+	client, ctx := c.Peers[0].Client, patient(t)
+	for range count {
+		must(apiclient.Retry(ctx, func() error {
+			_, err := client.Send(ctx, "large", "", []byte(strings.Repeat("x", 128<<10)))
+			return err
+		}))
+	}
+	var got uint64
+	_, err := client.History(ctx, url.Values{"channel": {"large"}}, func(line []byte) error {
+		if got++; decoded[httpapi.Message](line).Seq != got {
+			t.Errorf("line %d is another message", got)
+		}
+		for _, bridge := range c.Bridges {
+			if got == 1 {
+				bridge.Kill()
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, apiclient.ErrCutShort) || ctx.Err() != nil {
+		t.Errorf("after %d messages of %d, the answer ended with %v", got, count, err)
+	}
 }

@@ -203,7 +203,7 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 	healed := totalsOf(survivors)
 	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
 	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
-	if size-len(survivors) < 4 || share < 0.8 || healed.roots > size/10 {
+	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
 		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
 }

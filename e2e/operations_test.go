@@ -43,6 +43,22 @@ func TestADeadBridgeIsReplacedUnderLoad(t *testing.T) {
 	t.Log("slowest delivery:", ledger.Check(c.Peers...))
 }
 
+func TestReplacingADeadBridgeEndsTheStallOfASecondRestart(t *testing.T) {
+	t.Parallel()
+	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2})
+	dead, restarted := c.Bridges[0], c.Bridges[1]
+	dead.Kill()
+	// These are saved on the two that are left, and nowhere else.
+	ledger.AwaitPosts(20)
+	restarted.Kill()
+	restarted.Launch()
+	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
+	c.Operate("network", "replace", dead.Name, c.AddBridge("spare").Name)
+	ledger.AwaitPosts(20)
+	stop()
+	ledger.Check(c.Peers...)
+}
+
 func TestSeatsMoveToAddedBridgesUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 4, Bridges: 3, Peers: 4})

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +48,7 @@ func peerCommand() *cobra.Command {
 	logger := LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if os.Getenv("GOMAXPROCS") == "" {
-			// Each message is a few microseconds of work, and waking a second thread for it costs more.
+			// A peer handles one message at a time, and waking a second thread for it only costs CPU.
 			runtime.GOMAXPROCS(1)
 		}
 		f.options.Shard = IfSet(cmd, "shard", shard)
@@ -76,6 +77,10 @@ func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.
 	if options.Listener, err = Listen("listen", f.listen); err != nil {
 		return nil, err
 	}
+	waiting := time.AfterFunc(3*time.Second, func() {
+		logger.Warn("no bridge has welcomed the peer yet; still trying", "bridges", options.Bridges)
+	})
+	defer waiting.Stop()
 	return shardline.Open(ctx, options)
 }
 

@@ -17,7 +17,10 @@ import (
 	"github.com/shardline/shardline/internal/httpapi"
 )
 
-const reconnectTime = 500 * time.Millisecond
+const (
+	reconnectTime = 500 * time.Millisecond
+	redrawTime    = 100 * time.Millisecond
+)
 
 func tailCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,6 +48,7 @@ type tail struct {
 	place    string
 	bar      *progressbar.ProgressBar
 	barShown bool
+	drawn    time.Time
 }
 
 func (t *tail) run(ctx context.Context, peer apiclient.Client, peerDir string) error {
@@ -121,9 +125,10 @@ func (t *tail) note(format string, args ...any) {
 }
 
 func (t *tail) drawProgress(progress shardline.Progress) {
-	if progress.Total == 0 || !isTerminal(os.Stderr) {
+	if progress.Total == 0 || progress.Done < progress.Total && time.Since(t.drawn) < redrawTime || !isTerminal(os.Stderr) {
 		return
 	}
+	t.drawn = time.Now()
 	if t.bar == nil {
 		t.bar = progressbar.NewOptions64(int64(progress.Total), progressbar.OptionSetWriter(os.Stderr),
 			progressbar.OptionSetDescription("catching up"), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish())

@@ -77,7 +77,7 @@ func movesBetween(old, next *netmap.Map) (moves []Move) {
 }
 
 // checkMoves needs both of the seats that stay, since the newcomer recovers from them and they are
-// the quorum until it has.
+// the quorum until it has. One that only waits for the dead seat's answer gets the newcomer's.
 func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 	var reasons []error
 	note := func(reason string) {
@@ -91,7 +91,7 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 		}
 		note(survey.Absent(m, move.To))
 		for _, name := range m.Shards[move.Shard].Seats {
-			if name != move.From {
+			if name != move.From && !survey.heldUpBy(m, name, move.Shard, move.From) {
 				note(survey.Uncleared(m, name, move.Shard))
 			}
 		}

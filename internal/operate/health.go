@@ -6,6 +6,9 @@ import (
 	"github.com/shardline/shardline/internal/netmap"
 )
 
+// inRollCall is what a seat reports that it waits for, between its start and both others' answers.
+const inRollCall = "an answer from both other seats"
+
 // Absent says why a bridge is not running on the given map, or returns "".
 func (s Survey) Absent(m *netmap.Map, name string) string {
 	switch report := s.Of(name); {
@@ -25,9 +28,15 @@ func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
 	case seat == nil || seat.Epoch != m.Shards[shard].Epoch:
 		return fmt.Sprintf("%s has not taken its seat in shard %d", name, shard)
 	case !seat.Cleared:
-		return fmt.Sprintf("%s is not cleared in shard %d: %s", name, shard, seat.Waiting)
+		return fmt.Sprintf("%s is not cleared in shard %d: it waits for %s", name, shard, seat.Waiting)
 	}
 	return ""
+}
+
+// heldUpBy reports whether a seat is uncleared because it has restarted while another is down.
+func (s Survey) heldUpBy(m *netmap.Map, name string, shard uint32, down string) bool {
+	seat := s.Of(name).Seat(shard)
+	return s.Of(down).Status == nil && s.Absent(m, name) == "" && seat != nil && seat.Waiting == inRollCall
 }
 
 // Leader returns the bridge that leads a shard by its own account, or "".

@@ -101,7 +101,11 @@ func TestASeatMovesOnlyWhileTheOtherTwoAreCleared(t *testing.T) {
 	}
 	move := []Move{{From: "b0", To: "b3"}}
 	for cause, spoil := range map[string]func(Survey){
-		"":                       func(s Survey) { s[0].Status = nil },
+		"":                  func(s Survey) { s[0].Status = nil },
+		"b1 is not cleared": func(s Survey) { s[1].Status.Shards[0].Cleared, s[1].Status.Shards[0].Waiting = false, inRollCall },
+		"b2 is not cleared in shard 0: it waits for the log": func(s Survey) {
+			s[0].Status, s[2].Status.Shards[0].Cleared, s[2].Status.Shards[0].Waiting = nil, false, "the log"
+		},
 		"b1 does not answer":     func(s Survey) { s[1].Status = nil },
 		"b2 is not cleared":      func(s Survey) { s[2].Status.Shards[0].Cleared = false },
 		"b2 holds map version 1": func(s Survey) { s[2].Status.MapVersion = 1 },

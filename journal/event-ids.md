@@ -1,0 +1,18 @@
+# The id of a server-sent event
+
+**Problem.** `Last-Event-ID` must resume a stream of many channels exactly, on any peer, and the id is repeated in every
+message event.
+
+| option | size for each channel | why not |
+| --- | --- | --- |
+| A session number kept by the peer | none | It dies with the peer, and is no good on another. |
+| The last message's ID | none | Channels have different homes, so a later event can carry an earlier ID. |
+| Names and cursors | the name, and about 3 bytes | It is longer than the message at a few dozen channels. |
+| A short hash of each name, and cursors | 5 to 7 bytes | It would survive a change of channels, but a collision would resume at a wrong place unseen. |
+| **One digest of the sorted names, and cursors** | 1 to 3 bytes | |
+
+The sizes are arithmetic; only the last was built. A request that resumes names its channels again, so the id needs only
+to prove that they are the same set. If they are not, the answer is `400`, and `POST /v1/events` takes a place for each.
+`ready` carries an id too: without it, a client cut off before its first message would start again from a later "now".
+
+The price is that a stream of 2,000 busy channels spends about 6 KB on each id.

@@ -1,0 +1,31 @@
+# The size and threads of a peer process
+
+**Problem.** A peer in five channels should stay under 20 MB resident. `shardline peer` measured 26 MB
+(`go test ./e2e -run '^$' -bench PeerProcess`).
+
+**Wrong guess.** I expected the heap, or the start-up work of Pebble and Prometheus. `smaps` showed 3.6 MB of private
+memory at the start and 21 MB of mapped files, nearly all of it the program's own text and read-only data. The kernel
+maps whole large folios on a fault, so almost the entire binary counts as resident, used or not. It is shared between
+processes: the proportional size was 5.3 MB.
+
+| option | resident |
+| --- | --- |
+| The whole program, idle | 24.6 MB |
+| Without cgo, idle | 23.4 MB |
+| A copy written in 4 KB pieces, so that its folios are small, idle | 21.0 MB |
+| The whole program, in five channels | 26 MB |
+| `shardline-peer`, which links no store, Raft or metrics, in five channels | 14 MB |
+
+**Choice.** A second program from the same commands. Small folios, or unmapping the text after the start, would change
+the figure and save no memory. `up` still runs its peers from the whole program, since `go run` builds only one.
+
+**Threads.** CPU for each delivery, streamed over HTTP at 20 messages a second, with the settings run side by side:
+
+| `GOMAXPROCS` | quieter machine | busy machine | private memory, quieter run |
+| --- | --- | --- | --- |
+| 1 | 233 µs | 236 µs | 5.7 MB |
+| 2 | 229 µs | 315 µs | 5.5 MB |
+| 32 | 257 µs | | 7.6 MB |
+
+One thread is never much worse, so it is the default. In a profile the seal's check is 38% of the CPU and the HTTP
+stream 23%, over half of which is the write itself.
