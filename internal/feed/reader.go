@@ -68,8 +68,11 @@ type home struct {
 	source  string
 	since   time.Duration
 	freshAt time.Duration
-	rtt     time.Duration
-	leader  string
+	// trustedAt stands in for freshAt while a new seat's first runs are on their way. It is granted
+	// once, so that a bridge that keeps changing seats is still called stale.
+	trustedAt time.Duration
+	rtt       time.Duration
+	leader    string
 	// clock is the home's group time less the driver's, or 0.
 	clock time.Duration
 }
@@ -174,7 +177,9 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) {
 		}
 	case from == h.source || asked <= max(h.freshAt, h.since) && h.source != "":
 	case h.late(now) || from == r.name && now-h.since > homingTime:
-		r.leaveSource(fresh.Shard)
+		if r.leaveSource(fresh.Shard); h.freshAt >= h.since {
+			h.trustedAt = asked
+		}
 		h.source, h.since, h.rtt = from, now, min(now-asked, maxRTT)
 		r.ask(fresh.Shard, h.cursors.Values())
 		r.probe(now, fresh.Shard, from)
@@ -239,7 +244,7 @@ func (r *Reader) probe(now time.Duration, shard uint32, seat string) {
 // Stale lists the homes of which there has been no news lately.
 func (r *Reader) Stale(now time.Duration) (shards []uint32) {
 	for shard := range uint32(len(r.homes)) {
-		if r.Lag(now, shard) > staleAfter+r.homes[shard].answerTime() {
+		if h := &r.homes[shard]; now-max(h.freshAt, h.trustedAt) > staleAfter+h.answerTime() {
 			shards = append(shards, shard)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 const (
 	// hedgeAfter is how long a lane may make no progress before both links are tried.
 	hedgeAfter = 300 * time.Millisecond
-	maxAckTime = 2 * time.Second
+	// ackRoundTrips lead to the bridge, the leader and its quorum.
+	ackRoundTrips = 3
 	// setbackWait is the pause after an answer such as "no leader".
 	setbackWait = 40 * time.Millisecond
 	// quickRounds is how many rounds in a row go at full pace, enough to outlast an election.
@@ -45,8 +46,6 @@ type lane struct {
 	failed bool
 	// rounds counts those since the last progress.
 	rounds int
-	// ackTime is how long an ack is given, once one has come after its hedge.
-	ackTime time.Duration
 	// stall is the last answer, if that was that the home cannot save.
 	stall *wire.Problem
 }
@@ -63,13 +62,8 @@ func (l *lane) deadline() time.Duration {
 
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
 
-func (o *Outbox) hedgeTime(l *lane) time.Duration {
-	return max(hedgeAfter+3*o.uplink.RTT(), l.ackTime) * l.slowdown()
-}
-
-// hedgedInVain undoes what a hedge did to a lane whose acks are only slow.
-func (l *lane) hedgedInVain(waited time.Duration) {
-	l.window, l.ackTime = fullWindow, min(2*waited, maxAckTime)
+func (o *Outbox) hedgeTime(now time.Duration, l *lane) time.Duration {
+	return (o.patience(now) + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
 }
 
 func (l *lane) progress(now, hedge time.Duration) {
@@ -111,6 +105,7 @@ func (o *Outbox) land(send *Send) {
 }
 
 func (o *Outbox) fillAll(now time.Duration) {
+	o.starved = false
 	for l := range o.lanes.All {
 		o.fill(now, l)
 	}
@@ -129,9 +124,13 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 		l.failed = false
 	}
 	links := o.routes(l)
-	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) && o.flying < flightBytes {
+	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) {
+		if o.flying >= o.limit {
+			o.starved = true
+			return
+		}
 		if l.sent == 0 {
-			l.retryAt = now + o.hedgeTime(l)
+			l.retryAt = now + o.hedgeTime(now, l)
 		}
 		send := l.queue[l.sent]
 		for _, link := range links {
@@ -177,9 +176,13 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 }
 
 // giveUp ends all of a lane's sends, so that the caller can repeat them in order. They are refused
-// if the home turned every attempt of the first away, since the rest can only be saved behind it.
+// if the bridges are the cause and no attempt of the first is open, since the rest can only be
+// saved behind it.
 func (o *Outbox) giveUp(now time.Duration, l *lane) {
 	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
+	if l.stall == nil && o.starved && o.patience(now) > hedgeAfter {
+		l.stall = wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridges answer more slowly than this peer sends")
+	}
 	refused := l.stall != nil && l.queue[0].open == 0
 	if refused {
 		problem = wire.Problemf(l.stall.Code, "%s", l.stall.Detail).WithRetry(time.Second)

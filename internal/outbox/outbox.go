@@ -18,8 +18,6 @@ const (
 	// maxSends and maxBytes bound the unsettled sends.
 	maxSends = 1 << 15
 	maxBytes = 64 << 20
-	// flightBytes keeps the attempts of all channels well inside a link's queue.
-	flightBytes = 2 << 20
 	// sendOverhead stands for a send's fields besides the payload.
 	sendOverhead = 512
 	retryHint    = 250 * time.Millisecond
@@ -68,13 +66,22 @@ type Outbox struct {
 	lanes       ordered.Map[string, *lane]
 	attempts    map[uint64]attempt
 	lastAttempt uint64
-	// sends and bytes count what is unsettled, and flying the bytes of the present rounds.
-	sends, bytes, flying int
+	// sends and bytes count what is unsettled.
+	sends, bytes int
+	pace
+	// starved is whether a lane waits for room in flight.
+	starved bool
+	seen    linkState
+}
+
+type linkState struct {
+	primary, standby wire.LinkID
+	answering        bool
 }
 
 // New returns an empty outbox.
 func New(links wire.Links, uplink Uplink) *Outbox {
-	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]attempt{}}
+	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]attempt{}, pace: pace{limit: flightBytes}}
 }
 
 // Add queues a send behind the channel's earlier ones.
@@ -108,8 +115,10 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		send.open--
 	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
+	o.answered(now, now-made.at-ackRoundTrips*o.uplink.RTT())
 	if problem == nil && ack.Attempt < l.firstAttempt {
-		l.hedgedInVain(now - made.at)
+		// The hedge was in vain.
+		l.window = fullWindow
 	}
 	if problem == nil && l.hedging {
 		l.link, l.hedging = made.link, false
@@ -117,7 +126,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	switch {
 	case problem == nil || problem.Permanent() && (send.open == 0 || o.anyBridgeWouldSay(problem, l)):
 		o.settle(send, ack)
-		l.progress(now, o.hedgeTime(l))
+		l.progress(now, o.hedgeTime(now, l))
 	case problem.Permanent() && send == l.queue[0]:
 		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
 		o.giveUp(now, l)
@@ -130,7 +139,9 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		}
 		l.setback(now, problem)
 	}
-	o.fillAll(now)
+	if o.fill(now, l); o.starved && o.flying < o.limit {
+		o.fillAll(now)
+	}
 }
 
 // anyBridgeWouldSay reports whether a permanent problem must also befall the attempts still open.
@@ -141,6 +152,11 @@ func (o *Outbox) anyBridgeWouldSay(problem *wire.Problem, l *lane) bool {
 // CheckLinks starts again the rounds that were on a link that is gone.
 func (o *Outbox) CheckLinks(now time.Duration) {
 	primary, standby := o.uplink.Links()
+	state := linkState{primary, standby, o.uplink.Answering()}
+	if state == o.seen {
+		return
+	}
+	o.seen = state
 	for l := range o.lanes.All {
 		if l.link == 0 || l.link != primary && l.link != standby {
 			l.rounds = 0

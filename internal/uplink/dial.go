@@ -14,6 +14,9 @@ const (
 	maxBackoff = 1500 * time.Millisecond
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
 	standbySpread = 2 * time.Second
+	// Two moves within restlessTime suggest that all the bridges are overloaded. The next standby
+	// then waits, so that the handshakes of peers that keep moving don't deepen the overload.
+	restlessTime = 5 * time.Second
 	// hedgeTime is how long a first bridge may take before a second is dialled beside it.
 	hedgeTime = time.Second
 	// welcomeTime bounds a dial with its handshake and Welcome.
@@ -194,6 +197,11 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	case c == &u.primary && u.standby.welcomed:
 		u.primary, u.standby = u.standby, conn{dialAt: c.dialAt + u.jitter(standbySpread)}
 		u.primary.heard, u.primary.awaited = now, false
+		if u.movedAt != 0 && now-u.movedAt < restlessTime {
+			u.restUntil = now + standbySpread + u.jitter(standbySpread)
+			u.standby.dialAt = max(u.standby.dialAt, u.restUntil)
+		}
+		u.movedAt = now
 		u.Effects.Send(u.primary.link, &wire.Promote{})
 		fallthrough
 	case c == &u.primary:

@@ -78,7 +78,9 @@ type Uplink struct {
 	failedAt map[string]time.Duration
 	// doubting is whether the primary was silent at the last Tick.
 	doubting bool
-	rtt      time.Duration
+	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
+	movedAt, restUntil time.Duration
+	rtt                time.Duration
 	// clock is network time less the driver's.
 	clock time.Duration
 }

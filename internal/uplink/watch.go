@@ -69,10 +69,12 @@ func (u *Uplink) outdoneAt() time.Duration {
 // Tick acts on the deadlines that have passed.
 func (u *Uplink) Tick(now time.Duration) {
 	if now >= u.outdoneAt() {
+		// The new primary may be the one that has failed, and not have noticed yet.
 		u.drop(now, &u.primary, 0)
+		u.hastenStandby(now)
 	}
 	if now >= u.doubtAt() && !u.doubting {
-		u.standby.dialAt = min(u.standby.dialAt, now)
+		u.hastenStandby(now)
 	}
 	u.doubting = now >= u.doubtAt()
 	standby, primary := u.watchAt()
@@ -89,6 +91,10 @@ func (u *Uplink) Tick(now time.Duration) {
 		u.ping(now, &u.standby)
 	}
 	u.dialDue(now)
+}
+
+func (u *Uplink) hastenStandby(now time.Duration) {
+	u.standby.dialAt = min(u.standby.dialAt, max(now, u.restUntil))
 }
 
 // Deadline returns when Tick is next due.
@@ -130,7 +136,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		u.ping(now, &u.primary)
 		u.ping(now, &u.standby)
 	case c.stale > 0 && u.standby.failures == 0:
-		u.standby.dialAt = min(u.standby.dialAt, now)
+		u.hastenStandby(now)
 	}
 	u.doubting = u.doubting && now >= u.doubtAt()
 }

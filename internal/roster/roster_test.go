@@ -1,0 +1,114 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// rig is a roster in one shard, with a record of what it did.
+type rig struct {
+	*Roster
+	now      time.Duration
+	closed   map[wire.LinkID]*wire.Problem
+	denied   []string
+	followed map[string]bool
+}
+
+func (r *rig) Send(_ wire.LinkID, m wire.Message) {
+	if joined, ok := m.(*wire.Joined); ok {
+		r.denied = append(r.denied, joined.Channel)
+	}
+}
+func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
+func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
+func (r *rig) Tell(string, wire.Message)                     {}
+func (r *rig) Follow(channel string)                         { r.followed[channel] = true }
+func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
+func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
+func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func newRig(limits netmap.Limits) *rig {
+	r := &rig{closed: map[wire.LinkID]*wire.Problem{}, followed: map[string]bool{}}
+	m := &netmap.Map{Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}, Limits: limits}
+	r.Roster = New(Config{Name: "a", Effects: r, Feeds: r, Notary: access.Notary{Key: identity.Generate()}, Rand: rand.New(rand.NewPCG(1, 0))}, m)
+	return r
+}
+
+func (r *rig) wait(d time.Duration) {
+	for end := r.now + d; r.Deadline() < end; r.Tick(r.now) {
+		r.now = r.Deadline()
+	}
+}
+
+func grant(channel string, seconds int64) *access.Grant {
+	g := &access.Grant{Read: access.Scope{Channels: []string{channel}}}
+	g.ExpiresAt = jwt.NewNumericDate(time.Unix(seconds, 0))
+	return g
+}
+
+func (r *rig) admit(link wire.LinkID, primary, returning bool) {
+	rights, _ := access.Rights{}.With(grant("club", 1000), 0)
+	r.Admit(r.now, link, Arrival{Key: identity.Key{byte(link)}, Rights: rights, Returning: returning}, primary)
+}
+
+func (r *rig) join(link wire.LinkID, channel string) {
+	r.Receive(r.now, link, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: channel, Eager: true}}}))
+}
+
+func TestAFullShardTurnsAwayOnlyNewcomers(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 100})
+	r.Census(0, "b", &wire.Census{Members: 100})
+	r.admit(1, true, false)
+	r.admit(2, true, true)
+	if len(r.closed) != 1 || r.closed[1].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Errorf("closed %v", r.closed)
+	}
+}
+
+func TestAFullBridgeShedsStandbysFirst(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 2})
+	r.admit(1, true, true)
+	r.admit(2, false, true)
+	r.admit(3, true, true)
+	r.admit(4, true, true)
+	if len(r.closed) != 2 || r.closed[2].Retry() == 0 || r.closed[4].Retry() == 0 || r.Links() != 2 {
+		t.Errorf("closed %v, and kept %d links", r.closed, r.Links())
+	}
+}
+
+func TestAMembershipEndsWithItsGrant(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	r.admit(1, true, false)
+	r.join(1, "secret")
+	if err := r.Grant(0, 1, grant("secret", 3)); err != nil || len(r.denied) != 1 {
+		t.Fatalf("without a grant %v were denied: %v", r.denied, err)
+	}
+	r.join(1, "secret")
+	if r.wait(2 * time.Second); r.Subscribers("secret") != 1 {
+		t.Fatal("the grant did not let it join")
+	}
+	if r.wait(3 * time.Second); r.Subscribers("secret") != 0 || len(r.denied) != 2 {
+		t.Errorf("after the grant's end %v were denied", r.denied)
+	}
+}
+
+func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	r.admit(1, true, false)
+	r.join(1, "club")
+	r.LinkDown(1)
+	if r.wait(lingerTime / 2); !r.followed["club"] {
+		t.Error("the feed ended at once")
+	}
+	if r.wait(lingerTime); r.followed["club"] {
+		t.Error("the feed was never ended")
+	}
+}
