@@ -19,6 +19,9 @@ import (
 	"github.com/shardline/shardline/lab/record"
 )
 
+// repliedSteps is room for every reply, so that none holds up an exit after an interrupt.
+const repliedSteps = 4
+
 // child is a node process.
 type child struct {
 	name    string
@@ -58,7 +61,7 @@ func spawn(command []string, name string, threads int, setup node.Setup) (*child
 	if err := cmd.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("starting %s: %w", name, err), control.Close())
 	}
-	c := &child{name: name, process: cmd.Process, control: control, replies: make(chan node.Reply, 1), exited: make(chan struct{})}
+	c := &child{name: name, process: cmd.Process, control: control, replies: make(chan node.Reply, repliedSteps), exited: make(chan struct{})}
 	c.tell(setup)
 	go c.listen(cmd)
 	return c, nil

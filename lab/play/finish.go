@@ -76,6 +76,9 @@ func (m *machine) meetOthers(ctx context.Context, watcher *observer, stage strin
 
 // gather gives each peer process an order, and returns the replies of those that still run.
 func (m *machine) gather(ctx context.Context, order func([]node.Script) node.Order) (replies []node.Reply) {
+	if ctx.Err() != nil {
+		return nil
+	}
 	for i, process := range m.peers {
 		process.tell(order(m.plan.casts[i]))
 	}
