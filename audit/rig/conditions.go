@@ -87,6 +87,13 @@ func slowDisks(r *rig) {
 	}
 }
 
+func hiccups(r *rig) {
+	for _, b := range r.shuffled() {
+		r.suffer(b, "takes 1s to sync", fault.Conditions{SyncTime: time.Second}, time.Second)
+	}
+	r.slowDisk(day, 2*outage)
+}
+
 func (r *rig) skew(by, lasts time.Duration) {
 	r.suffer(r.busiest(), fmt.Sprint("has its clock off by ", by), fault.Conditions{Skew: by}, lasts)
 }

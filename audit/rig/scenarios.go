@@ -35,6 +35,7 @@ var Scenarios = []Scenario{
 	{Name: "kills", About: "each bridge killed and restarted", play: kills},
 	{Name: "freezes", About: "each bridge frozen and woken", play: freezes},
 	{Name: "slow-disks", About: "a leader's syncs slow, then stuck", play: slowDisks, conditions: true},
+	{Name: "hiccups", About: "a leader's disk stuck just after every disk was slow for a moment", play: hiccups, conditions: true},
 	{Name: "two-down", About: "two bridges of a shard killed, then frozen", play: twoDown},
 	{Name: "power", About: "all bridges lose power at once; one does while the third is frozen", play: power, conditions: true},
 	{Name: "peers", About: "peers frozen, killed, and back with old or empty folders", play: peers, peerCount: 16},

@@ -1,0 +1,55 @@
+# The audit
+
+**Problem.** The lab and `e2e` check what their authors thought of, with the product's own types. The audit had to judge
+the product from a record alone, also when records come from several machines and when an operator has undone messages.
+
+## What is the truth?
+
+| Option | Why not, or why |
+| --- | --- |
+| The last full history of each channel | It is the product's word. It also fails under retention and after a restore. |
+| A model that predicts `seq` from the sends | Concurrent senders leave the order open, so this needs a search. |
+| The union of all that anyone saw (chosen) | Every ack, event and answer is held against it, the last read too. Two stories for one `seq` show at once. Each epoch is laid over the log that it grew from. |
+
+## How to make faults
+
+TCP proxies cannot tell which bridge dialled, and do nothing for disks or clocks. In-process bridges cannot be killed or
+frozen. So `audit bridge` runs the product's bridge in a process of its own with an injected dialler, listener, clock and
+file system. The file system holds unsynced writes in memory, which makes SIGKILL a power cut.
+
+## Can it fail?
+
+Besides the doctored records in `check_test.go`, three broken products were tried:
+
+| Change to the product | Scenario | Result |
+| --- | --- | --- |
+| The log is not synced | `quick` | `survives`, `one-message`, `history`, `exactly-once` and three more |
+| A read skips the quorum's confirmation | `freezes` | `history` 10 times, `heads` 6 times |
+| One send key in seven is forgotten | `quick` | `one-message` 26 times |
+
+## What it found
+
+No single fault lost, repeated or reordered a message. The findings came from state that one fault leaves for the next.
+
+| Finding | Scenario |
+| --- | --- |
+| A second restore left subscribers on a fork, without a word (187 cases in one run) | `wrong-backup` |
+| Catch-ups in a stalled shard held every slot, so a healthy channel never came | `stall_test.go` |
+| A leader with a stuck disk kept the lead for up to 30 s if both followers had lately been slow | `slow-disks` with seed 2, then `hiccups` |
+| `network replace` refused to end the stall that the manual says it ends | `replace-stall` |
+| A leader cut from two bridges: 5.6 s. Over 300 ms round trips: up to 6.5 s | `cuts`, `far` |
+| One nearly full disk refused polite sends; a flooder of large posts got its neighbours refused | `full-disks`, `floods` |
+| A send without a grant ended unknown after 12 s when its bridge failed | `freezes` |
+| A burst of 1,000 took 7 s once acks took over 300 ms | `throttled` |
+| Overloaded disks kept accepted sends waiting for 5 to 8 s | `overload` |
+
+## Where the audit itself was wrong
+
+- It wanted a send key to hold for ever. The promise is for as long as the message is kept.
+- It timed the second delivery of a post that a restore had given a new ID, or undone and brought back, and it took a
+  reset's fork from the last epoch alone.
+- It delayed only the dialler's writes. Each bridge sends Raft's messages on the link that it dialled, so a stated 300 ms
+  was 600 ms. Roaming subscribers also left too soon to get anything over such links.
+- `shardline send` repeats a refused send by itself, which under overload looked like one slow attempt.
+- At first every channel was busy, which hides a lost last message, and no log was long enough to need a snapshot.
+- The first try at the stalled catch-ups passed, because its downloads were small enough to finish.
