@@ -14,8 +14,9 @@ const outOfReach = 1 << 30
 // shards at every size. With unlimited, no budget for users or channels binds.
 func (s *Site) Map(shards int, unlimited bool) (*netmap.Map, error) {
 	limits := netmap.DefaultLimits()
-	// Each machine also runs peers of its own for a while: an observer, and the backlog's senders.
-	limits.ShardPeers = min(limits.ShardPeers, max((5*s.Peers+4*shards-1)/(4*shards), (s.Peers+s.Machines()+Loaders)/shards+1))
+	// The lab's own peers, an observer a machine and the backlog's senders, must fit even a full network.
+	needed := (min(s.Peers, shards*limits.ShardPeers)+s.Machines()+Loaders)/shards + 1
+	limits.ShardPeers = max(min((5*s.Peers+4*shards-1)/(4*shards), limits.ShardPeers), needed)
 	if unlimited {
 		limits.UserMessageRate, limits.UserMessageBurst = outOfReach, outOfReach
 		limits.ChannelMessageRate, limits.ChannelMessageBurst = outOfReach, outOfReach

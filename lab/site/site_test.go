@@ -41,3 +41,19 @@ func TestEveryNodeHasAnAddressThatLeadsBackToIt(t *testing.T) {
 		}
 	}
 }
+
+func TestShardCapLeavesRoomForTheLabsOwnPeers(t *testing.T) {
+	for _, test := range []struct{ peers, shards, bridges, want int }{
+		{2_000, 4, 4, 625},
+		{36_000, 4, 4, 10_000},
+		{10_000, 1, 3, 10_010},
+	} {
+		m, err := (&Site{Peers: test.peers, Bridges: test.bridges, Port: 7000}).Map(test.shards, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m.Limits.ShardPeers != test.want {
+			t.Errorf("%+v: the cap is %d", test, m.Limits.ShardPeers)
+		}
+	}
+}
