@@ -61,6 +61,7 @@ type Desk struct {
 	flights  map[apply.Name][]*flight
 	proposed []proposal
 	bytes    int
+	drain    drain
 	replies  []Reply
 }
 
@@ -78,6 +79,7 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 // none while a leader is settling in or handing over.
 func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	status := d.follow()
+	d.drain.observe(now, d.bytes)
 	if !status.Open {
 		if d.replica.Leads() {
 			return 0, nil
@@ -95,7 +97,7 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	var batch []*flight
 	taken := 0
 	for size := 0; taken < len(requests) && size < replica.MaxBatchBytes; taken++ {
-		strain.Bytes = d.bytes
+		strain.Bytes, strain.Delay = d.bytes, max(strain.Delay, d.drain.time(d.bytes))
 		f, err := d.take(now, requests[taken], judge, strain)
 		if err != nil {
 			d.propose(batch)
@@ -183,6 +185,7 @@ func (d *Desk) Applied(changes *apply.Changes) {
 		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
 		holders := d.holders(p.index)
 		for i, f := range p.flights {
+			d.drain.bytes += f.requests[0].Bytes()
 			d.land(f, changes.Outcomes[p.index][i], holders)
 		}
 	}

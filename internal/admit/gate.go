@@ -41,7 +41,8 @@ const (
 
 // Strain is the state of the shard when a send arrives.
 type Strain struct {
-	// Delay is how long the oldest unanswered send has waited, and Bytes the size of them all.
+	// Delay is how long the oldest unanswered send has waited, or a new one would. Bytes is the
+	// size of them all.
 	Delay time.Duration
 	Bytes int
 	// Backlog is how far behind the slowest bridge is in serving its peers.

@@ -70,6 +70,8 @@ type Bridge struct {
 	history   *history.Server
 	metrics   *metrics
 	callBacks chan struct{}
+	// checkers leaves a quarter of the processors free of signature checks.
+	checkers  chan struct{}
 	failed    context.Context
 	fail      context.CancelCauseFunc
 	closeOnce func() error
@@ -97,7 +99,7 @@ func Start(config Config) (*Bridge, error) {
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
 		sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
-		trunks: newTrunks(), askers: map[wire.LinkID]identity.Key{},
+		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
 	b.failed, b.fail = context.WithCancelCause(context.Background())

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"sync"
@@ -27,6 +26,7 @@ type session struct {
 
 	mu    sync.Mutex
 	reads map[uint64]reading
+	sends sendQueue
 }
 
 type reading struct {
@@ -66,7 +66,7 @@ func (b *Bridge) checkArrival(l *link.Link, hello *wire.Hello) (arrival roster.A
 func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Send:
-		s.takeSend(id, kind.Send)
+		s.queueSend(id, kind.Send)
 	case *wire.Frame_Read:
 		s.startRead(id, kind.Read)
 	case *wire.Frame_Credit:
@@ -98,57 +98,6 @@ func (s *session) takeGrant(id wire.LinkID, token string) {
 	if err != nil {
 		s.config.Logger.Debug("ignored a grant", "peer", s.link.Remote, "error", err)
 	}
-}
-
-func (s *session) checkSend(send *wire.Send) *wire.Problem {
-	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
-	if behind := send.Behind; err == nil && behind != nil {
-		err = chain.CheckName("send key", behind.Key)
-	}
-	switch {
-	case err != nil:
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
-	case len(send.Payload) > chain.MaxPayloadBytes:
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
-	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
-		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
-	case !s.link.Remote.Verify(chain.SendStatement(s.notary.Network, send), send.Signature):
-		return wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
-	}
-	return nil
-}
-
-// takeSend passes an attempt to the home's leader. The bridge keeps nothing of it: the route
-// comes back in the ack, and the peer repeats what gets lost.
-func (s *session) takeSend(id wire.LinkID, send *wire.Send) {
-	problem, shard := s.checkSend(send), s.netmap.Load().Home(send.Channel)
-	leader := s.host.Leader(shard)
-	now := s.hub.Lock()
-	defer s.hub.Unlock()
-	rights, attached := s.roster.Rights(id)
-	if !attached {
-		return
-	}
-	if leader = cmp.Or(leader, s.feeds.Leader(shard)); s.standby || !s.hears(now, leader) {
-		// The way to the leader may be what is broken. The feed's seat provably reaches it.
-		leader = cmp.Or(s.feeds.Source(shard), leader)
-	}
-	if problem = cmp.Or(problem, rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))); problem == nil {
-		if via := s.trunkTo(leader, wire.Role_ROLE_FEED); via != 0 {
-			s.hub.Send(via, &wire.Send{
-				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-				ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
-			})
-			return
-		}
-		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
-	}
-	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
-}
-
-func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
-	b.metrics.countSend(ack.Problem)
-	b.hub.Send(peer, ack)
 }
 
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {

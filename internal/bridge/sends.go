@@ -1,0 +1,117 @@
+package bridge
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// A link's sends are refused while their queue is older or larger than this. Without a queue
+// they would wait unseen in the socket until they had expired.
+const (
+	sendQueueTime  = time.Second
+	sendQueueBytes = 4 << 20
+	sendOverhead   = 512
+)
+
+// sendQueue holds a link's sends until their signatures are checked. Links take turns at that, so
+// one that floods waits, and is refused, before the others.
+type sendQueue struct {
+	waiting []queuedSend
+	bytes   int
+}
+
+type queuedSend struct {
+	*wire.Send
+	hedge   bool
+	arrived time.Time
+}
+
+func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
+	s.mu.Lock()
+	q := &s.sends
+	full := len(q.waiting) > 1 && (q.bytes > sendQueueBytes || time.Since(q.waiting[0].arrived) > sendQueueTime)
+	if !full {
+		q.waiting, q.bytes = append(q.waiting, queuedSend{send, s.standby, time.Now()}), q.bytes+len(send.Payload)+sendOverhead
+		if len(q.waiting) == 1 {
+			go s.workSends(id)
+		}
+	}
+	s.mu.Unlock()
+	if full {
+		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+		s.hub.Lock()
+		defer s.hub.Unlock()
+		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(sendQueueTime + rand.N(sendQueueTime))})
+	}
+}
+
+// workSends empties the queue. A send stays in it while it is taken, so only one goroutine runs.
+func (s *session) workSends(id wire.LinkID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for q := &s.sends; len(q.waiting) > 0; {
+		send := q.waiting[0]
+		s.mu.Unlock()
+		s.takeSend(id, send)
+		s.mu.Lock()
+		q.waiting[0], q.waiting, q.bytes = queuedSend{}, q.waiting[1:], q.bytes-len(send.Payload)-sendOverhead
+	}
+}
+
+func (s *session) checkSend(send *wire.Send) *wire.Problem {
+	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
+	if behind := send.Behind; err == nil && behind != nil {
+		err = chain.CheckName("send key", behind.Key)
+	}
+	switch {
+	case err != nil:
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	case len(send.Payload) > chain.MaxPayloadBytes:
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
+	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
+	case !s.link.Remote.Verify(chain.SendStatement(s.notary.Network, send), send.Signature):
+		return wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
+	}
+	return nil
+}
+
+// takeSend passes an attempt to the home's leader. The bridge keeps nothing of it: the route
+// comes back in the ack, and the peer repeats what gets lost.
+func (s *session) takeSend(id wire.LinkID, send queuedSend) {
+	s.checkers <- struct{}{}
+	problem := s.checkSend(send.Send)
+	<-s.checkers
+	shard := s.netmap.Load().Home(send.Channel)
+	leader := s.host.Leader(shard)
+	now := s.hub.Lock()
+	defer s.hub.Unlock()
+	rights, attached := s.roster.Rights(id)
+	if !attached {
+		return
+	}
+	if leader = cmp.Or(leader, s.feeds.Leader(shard)); send.hedge || !s.hears(now, leader) {
+		// The way to the leader may be what is broken. The feed's seat provably reaches it.
+		leader = cmp.Or(s.feeds.Source(shard), leader)
+	}
+	if problem = cmp.Or(problem, rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))); problem == nil {
+		if via := s.trunkTo(leader, wire.Role_ROLE_FEED); via != 0 {
+			s.hub.Send(via, &wire.Send{
+				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
+				ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
+			})
+			return
+		}
+		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
+	}
+	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
+}
+
+func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
+	b.metrics.countSend(ack.Problem)
+	b.hub.Send(peer, ack)
+}
