@@ -102,6 +102,9 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	o.fill(now, l)
 }
 
+// Sending reports whether any send is unsettled.
+func (o *Outbox) Sending() bool { return o.sends > 0 }
+
 // Ack handles the answer to an attempt.
 func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	made := o.attempts[ack.Attempt]

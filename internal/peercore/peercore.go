@@ -32,6 +32,8 @@ func (e uplinkEffects) PrimaryChanged(now time.Duration, link wire.LinkID, shard
 
 func (e uplinkEffects) Follows(home uint32) bool { return e.core.Mesh.Follows(home) }
 
+func (e uplinkEffects) Sending() bool { return e.core.Outbox.Sending() }
+
 // New builds a peer. It sets the config's Effects itself.
 func New(config uplink.Config, effects mesh.Effects, checker mesh.Checker) *Core {
 	c := &Core{}

@@ -12,6 +12,9 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	// maxBackoff is short because a sender must be back within 5 s of a partition's end.
 	maxBackoff = 1500 * time.Millisecond
+	// maxLeisure is how much longer a peer with nothing to send waits after dials that time out.
+	// When a partition heals, the senders then come back ahead of the crowd.
+	maxLeisure = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
 	standbySpread = 2 * time.Second
 	// Two moves within restlessTime suggest that all the bridges are overloaded. The next standby
@@ -39,6 +42,10 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		return c.dialAt
 	case c == &u.guest || u.netmap == nil || len(u.grants) == 0:
 		return wire.Never
+	case u.leisure > 0 && !u.Effects.Sending():
+		if c == &u.primary {
+			return c.dialAt + u.leisure
+		}
 	case c == &u.primary || u.primary.welcomed:
 		return c.dialAt
 	case u.primary.link != 0:
@@ -125,7 +132,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.measure((now - c.opened) / 3)
 		c.welcomed, c.pinged, c.failures = true, now, 0
 	}
-	u.User, u.Refusal = welcome.User, nil
+	u.User, u.Refusal, u.leisure = welcome.User, nil, 0
 	u.setClock(now, c, welcome.TimeMs)
 	switch {
 	case c == &u.primary:
@@ -184,8 +191,13 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 		// A dial that timed out has waited already.
 		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)
 	}
-	if c == &u.guest && u.netmap != nil {
-		// A newer map is only a guess at why the seats fail, so it takes few of their handshakes.
+	if c == &u.primary {
+		if u.leisure = 0; c.failures > 1 && !wasUp && tried >= hedgeTime && !u.standby.welcomed {
+			u.leisure = 1 + u.jitter(maxLeisure)
+		}
+	}
+	if c == &u.guest && u.netmap != nil && tried > hedgeTime {
+		// Silence is more likely a partition than an old map, and the seats will need the handshakes.
 		wait = max(wait, seedEvery)
 	}
 	c.dialAt = now + wait

@@ -35,6 +35,8 @@ type Effects interface {
 	PrimaryChanged(now time.Duration, link wire.LinkID, shard uint32)
 	// Follows reports whether a joined channel has its home in a shard.
 	Follows(home uint32) bool
+	// Sending reports whether a send is unsettled.
+	Sending() bool
 }
 
 // Membership is a peer's place in a shard, with the pass that lets it back in.
@@ -76,6 +78,8 @@ type Uplink struct {
 	placement []uint32
 	// failedAt orders the bridges for the next dial, by name.
 	failedAt map[string]time.Duration
+	// leisure is set while the primary's dials time out.
+	leisure time.Duration
 	// doubting is whether the primary was silent at the last Tick.
 	doubting bool
 	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
