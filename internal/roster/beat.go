@@ -27,6 +27,9 @@ type beats struct {
 // Backlog returns how late the beats have been running, which is how far the bridge is behind its work.
 func (r *Roster) Backlog() time.Duration { return r.backlog }
 
+// slotAt leaves a gap between slots that are overdue, so that catching up starves no link.
+func (b *beats) slotAt() time.Duration { return max(b.beatAt, b.tickedAt+time.Millisecond) }
+
 func (r *Roster) beatNextSlot(now time.Duration) {
 	// One long pause of the bridge moves the figure only a little. Lateness must last to count.
 	r.backlog += (min(now-r.beatAt, 4*time.Second) - r.backlog) / (2 * beatSlots)

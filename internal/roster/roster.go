@@ -189,13 +189,13 @@ func (r *Roster) Tick(now time.Duration) {
 	if now >= r.sealAt {
 		r.sealDue(now)
 	}
-	if now >= r.beatAt {
+	if now >= r.slotAt() {
 		r.beatNextSlot(now)
 	}
 }
 
 // Deadline returns when Tick is next due.
-func (r *Roster) Deadline() time.Duration { return min(r.sealAt, r.beatAt) }
+func (r *Roster) Deadline() time.Duration { return min(r.sealAt, r.slotAt()) }
 
 // Links returns the number of peers attached, standbys included.
 func (r *Roster) Links() int { return len(r.members) }

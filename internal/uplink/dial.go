@@ -36,6 +36,10 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 	switch {
 	case c.welcomed:
 		return wire.Never
+	case c.link != 0 && c == &u.guest && c.failures < len(u.Seeds)-1:
+		// Another seed is still untried, so a frozen one gets less time. That time doubles, or else
+		// a crowd at the doors would give up every place in the queue just before its turn.
+		return c.opened + min(2*hedgeTime<<min(c.failures, 3), welcomeTime)
 	case c.link != 0:
 		return c.opened + welcomeTime
 	case c == &u.guest && (u.netmap == nil || u.primary.failures >= lostFailures):
@@ -76,20 +80,18 @@ func (u *Uplink) hello(role wire.Role) *wire.Hello {
 	return hello
 }
 
-// dialGuest asks a seed, or any bridge of the old map, for the current one.
+// dialGuest asks the seeds and the bridges of the old map, in turn, for the current one.
 func (u *Uplink) dialGuest(now time.Duration) {
 	var address string
-	if u.netmap != nil && (len(u.Seeds) == 0 || u.Rand.IntN(2) == 0) {
-		address = u.netmap.Bridges[u.Rand.IntN(len(u.netmap.Bridges))].Address
-	} else {
-		address = u.Seeds[(int(u.Self.Signer()>>1)+u.guest.failures)%len(u.Seeds)]
+	switch first, tries := int(u.Self.Signer()>>2), u.guest.failures; {
+	case u.netmap == nil:
+		address = u.Seeds[(first+tries)%len(u.Seeds)]
+	case len(u.Seeds) > 0 && tries%2 == 0:
+		address = u.Seeds[(first+tries/2)%len(u.Seeds)]
+	default:
+		address = u.netmap.Bridges[(first+tries/2)%len(u.netmap.Bridges)].Address
 	}
 	u.guest.link, u.guest.opened = u.Effects.Dial(address, identity.Key{}), now
-	if u.guest.failures < len(u.Seeds)-1 {
-		// Another seed is still untried, so a frozen one gets less time. That time doubles, or else
-		// a crowd at the doors would give up every place in the queue just before its turn.
-		u.guest.opened -= max(welcomeTime-2*hedgeTime<<min(u.guest.failures, 3), 0)
-	}
 	u.Effects.Send(u.guest.link, u.hello(wire.Role_ROLE_GUEST))
 }
 

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -21,19 +24,16 @@ func (w *world) checkSends(r *Report) {
 		life   int
 	}
 	savedAs := map[*post]chain.ID{}
-	disordered := 0
-	for _, c := range w.channels {
+	for _, name := range slices.Sorted(maps.Keys(w.channels)) {
+		c := w.channels[name]
 		latest := map[author]int{}
 		for _, m := range c.epochs[c.home.Epoch] {
 			by := author{m.sender, m.life}
 			if m.number < latest[by] {
-				disordered++
+				r.violate("post %d of %s was saved in %s after its post %d", m.number, m.sender.name, name, latest[by]-1)
 			}
 			latest[by], savedAs[m.post] = m.number+1, m.run.Record(m.run.Through()).ID()
 		}
-	}
-	if disordered > 0 {
-		r.violate("%d messages were saved twice or out of their sender's order", disordered)
 	}
 	for _, p := range w.posts {
 		id, isSaved := savedAs[p]

@@ -101,6 +101,25 @@ func overload(w *world) func() {
 	return func() { set(0) }
 }
 
+// stutter overloads the homes while one bridge after another pauses, so that a hedge is refused
+// while the first attempt is still on its way.
+func stutter(w *world) func() {
+	relieve, next := overload(w), 0
+	var pause func()
+	pause = func() {
+		if b := w.bridges[next%len(w.bridges)]; relieve != nil && b.running() {
+			b.frozen, next = true, next+1
+			w.at(w.now+time.Second/2, b.thaw)
+			w.at(w.now+time.Second, pause)
+		}
+	}
+	pause()
+	return func() {
+		relieve()
+		relieve = nil
+	}
+}
+
 // publish hands the next map to one running bridge, which passes it on.
 func (w *world) publish(edit func(*netmap.Map)) {
 	draft := *w.current()

@@ -35,6 +35,7 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "calm", target: calmTarget, calm: true, script: func(*world) {}},
 	{Name: "steady", target: calmTarget, churn: true, script: func(*world) {}},
 	{Name: "churn", target: relaysTarget, script: heavyChurn},
+	{Name: "overload-stutter", script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 
