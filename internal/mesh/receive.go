@@ -38,11 +38,9 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	n.bytes += ch.window.Bytes()
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {
-		if e.eager {
-			n.push(ch, e)
-		}
+		n.push(ch, e)
 	}
-	if ch.parent != nil && from != ch.parent {
+	if ch.parent != nil && from == nil {
 		// The parent need not send what a repair has brought.
 		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
 	}
