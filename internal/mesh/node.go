@@ -24,12 +24,12 @@ const (
 	FanOut = 8
 	// leafFanOut keeps places for relays, without which a tree could not grow.
 	leafFanOut  = 6
-	maxLazy     = 16
+	maxLazy     = 32
 	maxChildren = 48
 	// MaxInbound and MaxOutbound bound the links to other peers.
 	MaxInbound  = 96
 	MaxOutbound = 32
-	maxContacts = 4
+	maxContacts = 8
 	memoryBytes = 16 << 20
 	windowAge   = 5 * time.Second
 )

@@ -9,7 +9,7 @@ import (
 
 const (
 	// eagerEdges is how many neighbours push each channel: the parent, the lazy one and the extras.
-	eagerEdges = 2
+	eagerEdges = 6
 	// openGraftTime is the wait for a neighbour whose link is open, while nobody pushes.
 	openGraftTime = 250 * time.Millisecond
 	// dialGraftTime is the wait for one that must be dialled, while the bridge pushes.
