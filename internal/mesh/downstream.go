@@ -168,7 +168,7 @@ func (n *Node) push(ch *channel, e *edge) {
 
 func (n *Node) expireEdges(now time.Duration, ch *channel) {
 	networkMs := n.Uplink.NetworkMs(now)
-	n.pruneWhere(now, ch, func(e *edge) bool { return e.expiresMs <= networkMs || !ch.window.Holds(e.has) })
+	n.pruneWhere(now, ch, func(e *edge) bool { return e.expiresMs <= networkMs || e.eager && !ch.window.Holds(e.has) })
 }
 
 func (n *Node) pruneWhere(now time.Duration, ch *channel, unwanted func(*edge) bool) {

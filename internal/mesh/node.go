@@ -24,12 +24,12 @@ const (
 	FanOut = 8
 	// leafFanOut keeps places for relays, without which a tree could not grow.
 	leafFanOut  = 6
-	maxLazy     = 32
+	maxLazy     = 16
 	maxChildren = 48
 	// MaxInbound and MaxOutbound bound the links to other peers.
 	MaxInbound  = 96
 	MaxOutbound = 32
-	maxContacts = 8
+	maxContacts = 4
 	memoryBytes = 16 << 20
 	windowAge   = 5 * time.Second
 )

@@ -38,9 +38,11 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	n.bytes += ch.window.Bytes()
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {
-		n.push(ch, e)
+		if e.eager {
+			n.push(ch, e)
+		}
 	}
-	if ch.parent != nil && from == nil {
+	if ch.parent != nil && from != ch.parent {
 		// The parent need not send what a repair has brought.
 		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
 	}

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// eagerEdges is how many neighbours push each channel: the parent, the lazy one and the extras.
-	eagerEdges = 6
 	// openGraftTime is the wait for a neighbour whose link is open, while nobody pushes.
 	openGraftTime = 250 * time.Millisecond
 	// dialGraftTime is the wait for one that must be dialled, while the bridge pushes.
@@ -26,7 +24,6 @@ type upstream struct {
 	path []uint64
 	// lazy is asked for repairs, and is the first choice for a new parent.
 	lazy     *neighbour
-	extras   []*neighbour
 	grafting *neighbour
 	graftBy  time.Duration
 	// contacts have not been tried yet.
@@ -37,7 +34,7 @@ type upstream struct {
 }
 
 func (u *upstream) uses(other *neighbour) bool {
-	return other == u.parent || other == u.lazy || other == u.grafting || slices.Contains(u.extras, other)
+	return other == u.parent || other == u.lazy || other == u.grafting
 }
 
 func (u *upstream) depth() int { return len(u.path) + 1 }
@@ -49,7 +46,7 @@ func (n *Node) introduced(now time.Duration, offer *wire.Introduce) {
 	}
 	renewed := offer.Ticket.ExpiresMs != ch.ticket.GetExpiresMs()
 	ch.ticket, ch.referrals = offer.Ticket, 0
-	for _, other := range append([]*neighbour{ch.parent, ch.lazy}, ch.extras...) {
+	for _, other := range []*neighbour{ch.parent, ch.lazy} {
 		if other != nil && renewed {
 			n.sendGraft(ch, other, other == ch.parent)
 		}
@@ -67,18 +64,13 @@ func (n *Node) sendGraft(ch *channel, other *neighbour, eager bool) {
 
 // seek fills whichever edge the channel lacks from its contacts: a parent first, then a lazy one.
 func (n *Node) seek(now time.Duration, ch *channel) {
-	for len(ch.contacts) > 0 && ch.grafting == nil && (ch.parent == nil || ch.lazy == nil || len(ch.extras) < eagerEdges-2) {
+	for len(ch.contacts) > 0 && ch.grafting == nil && (ch.parent == nil || ch.lazy == nil) {
 		other := n.reach(now, ch.contacts[0])
 		ch.contacts = ch.contacts[1:]
 		switch {
-		case other == nil || other == ch.parent || slices.Contains(ch.extras, other):
+		case other == nil || other == ch.parent:
 		case ch.parent == nil:
 			n.graft(now, ch, other, dialGraftTime+4*n.Uplink.RTT())
-		case other == ch.lazy:
-		case ch.lazy != nil:
-			ch.extras = append(ch.extras, other)
-			other.edges++
-			n.sendGraft(ch, other, false)
 		default:
 			ch.lazy = other
 			other.edges++
@@ -164,16 +156,11 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 		ch.lazy = nil
 	case ch.grafting:
 		ch.grafting = nil
-	case ch.parent:
+	default:
 		ch.parent = nil
 		if ch.lazy != nil {
 			n.graft(now, ch, ch.lazy, openGraftTime+2*n.Uplink.RTT())
 		}
-	default:
-		ch.extras = slices.DeleteFunc(ch.extras, func(extra *neighbour) bool { return extra == other })
-	}
-	if ch.lazy == nil && len(ch.extras) > 0 {
-		ch.lazy, ch.extras = ch.extras[0], ch.extras[1:]
 	}
 	if ch.parent == nil && ch.grafting == nil {
 		ch.fed = true
@@ -184,7 +171,7 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 
 // dropEdges ends all of a channel's edges, in both directions.
 func (n *Node) dropEdges(now time.Duration, ch *channel) {
-	for _, other := range append([]*neighbour{ch.parent, ch.lazy, ch.grafting}, ch.extras...) {
+	for _, other := range []*neighbour{ch.parent, ch.lazy, ch.grafting} {
 		if other != nil {
 			other.edges--
 			n.Effects.Send(other.link, &wire.Prune{Channel: ch.name})

@@ -150,17 +150,13 @@ func (m *Map) MayDial(address string) bool {
 	})
 }
 
-// Placement returns every shard in the order that a peer tries them: the homes of its channels,
-// which come smallest first, then the rest in the peer's rendezvous order.
-func (m *Map) Placement(peer identity.Key, channels []string) []uint32 {
+// Placement returns every shard in the order that a peer tries them: its rendezvous order.
+func (m *Map) Placement(peer identity.Key, _ []string) []uint32 {
 	rank := make([]uint64, len(m.Shards))
 	order := make([]uint32, len(m.Shards))
 	for shard := range order {
 		sum := sha256.Sum256(binary.BigEndian.AppendUint32(peer[:], uint32(shard)))
 		order[shard], rank[shard] = uint32(shard), binary.BigEndian.Uint64(sum[:])|1<<63
-	}
-	for preference, channel := range slices.Backward(channels) {
-		rank[m.Home(channel)] = uint64(preference)
 	}
 	slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(rank[a], rank[b]) })
 	return order

@@ -15,7 +15,7 @@ const (
 	rootShare = 160
 	// sampleSize bounds the relays that one introduction looks at.
 	sampleSize = 96
-	spares     = 6
+	spares     = 2
 	// maxRoom is the most places that a relay is believed to have.
 	maxRoom = 8
 
