@@ -227,4 +227,3 @@ func (r *rig) open(name, user, prefix string, index int) *device {
 	d.Peer, r.closers = load.Library(name, peer), append(r.closers, peer)
 	return d
 }
-
