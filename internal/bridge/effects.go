@@ -55,7 +55,7 @@ func (e effects) CallBack(id wire.LinkID, address string, key identity.Key) {
 		if <-b.callBacks; err == nil {
 			l.Close()
 		}
-		now := e.Lock()
+		now := e.LockBehind()
 		defer e.Unlock()
 		b.roster.CalledBack(now, id, err == nil)
 	})

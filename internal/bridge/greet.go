@@ -51,7 +51,7 @@ func (b *Bridge) greet(l *link.Link) {
 
 // networkTime returns the time that grants are judged by, once a home has told it.
 func (b *Bridge) networkTime() (time.Time, bool) {
-	now := b.hub.Lock()
+	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
 	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
 }

@@ -23,7 +23,7 @@ type homes struct {
 // call asks the seat that feeds this bridge with a shard, and waits for its one answer.
 func (b *Bridge) call(ctx context.Context, shard uint32, role wire.Role, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
 	answer := make(chan *wire.Frame, 1)
-	b.hub.Lock()
+	b.hub.LockBehind()
 	b.trunks.lastCall++
 	id, t := b.trunks.lastCall, b.trunks.byLink[b.trunkTo(b.feeds.Source(shard), role)]
 	if t == nil {
@@ -41,7 +41,7 @@ func (b *Bridge) call(ctx context.Context, shard uint32, role wire.Role, request
 			return frame, frame.GetReadEnd().GetProblem()
 		}
 	case <-ctx.Done():
-		b.hub.Lock()
+		b.hub.LockBehind()
 		if t != nil {
 			delete(t.calls, id)
 		}

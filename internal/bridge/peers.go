@@ -42,7 +42,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
 	}
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
-	now := b.hub.Lock()
+	now := b.hub.LockBehind()
 	id := b.hub.Add(l)
 	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
 	b.hub.Unlock()
@@ -79,7 +79,7 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		s.takeGrant(id, kind.Grant)
 	default:
 		s.standby = s.standby && frame.GetPromote() == nil
-		now := s.hub.Lock()
+		now := s.hub.LockBehind()
 		defer s.hub.Unlock()
 		s.roster.Receive(now, id, frame)
 	}
@@ -91,7 +91,7 @@ func (s *session) takeGrant(id wire.LinkID, token string) {
 	at, _ := s.networkTime()
 	grant, err := access.ParseGrant(token, s.netmap.Load(), s.link.Remote, at)
 	if err == nil {
-		now := s.hub.Lock()
+		now := s.hub.LockBehind()
 		err = s.roster.Grant(now, id, grant)
 		s.hub.Unlock()
 	}
@@ -112,7 +112,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
-		now := s.hub.Lock()
+		now := s.hub.LockBehind()
 		defer s.hub.Unlock()
 		rights, attached := s.roster.Rights(id)
 		if !attached {

@@ -43,7 +43,7 @@ func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	s.mu.Unlock()
 	if full {
 		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
-		s.hub.Lock()
+		s.hub.LockBehind()
 		defer s.hub.Unlock()
 		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(sendQueueTime + rand.N(sendQueueTime))})
 	}
@@ -88,7 +88,7 @@ func (s *session) takeSend(id wire.LinkID, send queuedSend) {
 	<-s.checkers
 	shard := s.netmap.Load().Home(send.Channel)
 	leader := s.host.Leader(shard)
-	now := s.hub.Lock()
+	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	rights, attached := s.roster.Rights(id)
 	if !attached {

@@ -37,6 +37,8 @@ type Hub struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// crowd lines up the callers of LockBehind.
+	crowd   sync.Mutex
 	mu      sync.Mutex
 	slots   map[wire.LinkID]*slot
 	lastID  wire.LinkID
@@ -81,6 +83,14 @@ func (h *Hub) Go(task func()) {
 func (h *Hub) Lock() time.Duration {
 	h.mu.Lock()
 	return time.Since(h.start)
+}
+
+// LockBehind is Lock for work of which there can be thousands at once. Only one such caller waits
+// for the lock itself, so the timer and the callers of Lock never queue behind them all.
+func (h *Hub) LockBehind() time.Duration {
+	h.crowd.Lock()
+	defer h.crowd.Unlock()
+	return h.Lock()
 }
 
 // Unlock sets the timer, releases the lock and writes the frames that were queued.
@@ -188,7 +198,7 @@ func (h *Hub) Serve(id wire.LinkID, l *link.Link, handle Handler) {
 }
 
 func (h *Hub) down(id wire.LinkID, err error) {
-	now := h.Lock()
+	now := h.LockBehind()
 	defer h.Unlock()
 	if h.Has(id) && h.ctx.Err() == nil {
 		delete(h.slots, id)
