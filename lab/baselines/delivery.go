@@ -125,7 +125,8 @@ func peakRate(ctx context.Context, b *bench, under system, seed int64) ([]float6
 		if err != nil {
 			return false, err
 		}
-		fmt.Fprintf(b.log, "  %.0f posts/s: max %.0f ms, %d lost or late, %d refusals\n", rate, played.DeliveryMS.Max, played.lostOrLate(), played.Sends.Refusals)
+		fmt.Fprintf(b.log, "  %.0f posts/s: max %.0f ms, %d lost, %d late, %d refusals\n",
+			rate, played.DeliveryMS.Max, played.Broken["lost"], played.Broken["late"], played.Sends.Refusals)
 		return played.verdict == nil && played.lostOrLate()+played.Sends.Refusals == 0, nil
 	})
 	if err != nil {
