@@ -1,0 +1,28 @@
+# Placing a peer by its smallest channel, or by hash
+
+**Problem.** A peer that lives in the home shard of its smallest channel meets its club there, so one mesh serves the club
+and fewer bridges need its feed. Placing by hash needs no hint and fills shards evenly. The first is the design; this
+measures what it buys.
+
+**Options.** The product at 6ebcdf1, and 1f8bb4e, which ignores the channels.
+`shardline-lab simulate --peers 50000 --regions 4 --warmup 25s --duration 15s --scenario S`: 16 shards, 12 bridges, one
+seed.
+
+| | smallest channel, `steady` | hash, `steady` | smallest channel, `churn` | hash, `churn` |
+| --- | --- | --- | --- | --- |
+| Deliveries by peers | 96.9% | 96.6% | 96.5% | 96.1% |
+| A bridge's pushes a second | 892 | 978 | 983 | 1,071 |
+| A bridge's feed intake a second | 235 | 249 | 228 | 242 |
+| Copies; wake-ups a delivery | 1.000; 1.14 | 1.000; 1.14 | 1.001; 1.14 | 1.001; 1.13 |
+| p99; max | 41 ms; 45 ms | 41 ms; 45 ms | 328 ms; 1.52 s | 311 ms; 1.47 s |
+| Memberships that a bridge pushes to | 48,145 | 68,475 | 47,706 | 67,316 |
+| Peers a shard | 2,687–3,900 | 3,071–3,240 | 2,687–3,853 | 3,007–3,188 |
+| Cold start, slowest peer | 16.1 s | 13.3 s | 15.4 s | 13.3 s |
+
+**Result.** Placement by channel takes 30% off the memberships that bridges serve themselves, but only 9% off their
+pushes and 6% off their feeds. I had expected far more. Large channels make most deliveries and span every shard either
+way, and a club in one shard is still split among three bridges. With 12 bridges nearly all of them need nearly every
+feed. It costs uneven shards and a cold start about 2 to 3 s longer, since a full shard refers newcomers on.
+
+It stays. The saving should grow with the number of shards, where a scattered club has one member on each bridge, but the
+hash was not run at a million peers.
