@@ -118,7 +118,10 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		send.open--
 	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
-	o.answered(now, now-made.at-ackRoundTrips*o.uplink.RTT())
+	if problem == nil || refusal || problem.Code == wire.Code_CODE_EXPIRED {
+		// Other answers are late because of an election, which says nothing of the queues.
+		o.answered(now, now-made.at-ackRoundTrips*o.uplink.RTT())
+	}
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		// The hedge was in vain.
 		l.window = fullWindow
