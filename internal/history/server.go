@@ -27,6 +27,7 @@ const (
 type Reader interface {
 	Send(message wire.Message)
 	Drained(ctx context.Context) error
+	Unacknowledged() int
 }
 
 // Server answers a bridge's reads.
@@ -34,7 +35,8 @@ type Server struct {
 	cache *cache
 	start time.Time
 	// turns leaves half the processors to saves and live delivery, and serves readers in order.
-	turns chan struct{}
+	turns  chan struct{}
+	flight flight
 
 	mu   sync.Mutex
 	gate crowd.Gate
@@ -42,7 +44,10 @@ type Server struct {
 
 // NewServer returns a server with an empty cache.
 func NewServer(home Home) *Server {
-	return &Server{cache: newCache(home), start: time.Now(), turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+	return &Server{
+		cache: newCache(home), start: time.Now(), turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		flight: flight{lastSent: map[Reader]time.Time{}},
+	}
 }
 
 // Credit is what a reader has allowed to be sent to it.
@@ -203,6 +208,7 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	}
 	request.Credit.bytes.Add(-int64(run.Bytes()))
 	s.turns <- struct{}{}
+	s.flight.enter(request.To, run.Bytes())
 	request.To.Send(&wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)})
 	<-s.turns
 	return nil

@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // direct reads and writes a TCP socket with raw system calls. The socket never blocks, so the
@@ -65,6 +67,12 @@ func (d *direct) read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return d.in.count, nil
+}
+
+func (d *direct) unacknowledged() (bytes int) {
+	// A closed socket has none.
+	_ = d.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	return bytes
 }
 
 // tryWrite returns how much the kernel took. An error shows again when the rest is written.

@@ -12,4 +12,5 @@ type direct struct{}
 
 func newDirect(net.Conn) *direct         { return nil }
 func (*direct) read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+func (*direct) unacknowledged() int      { return 0 }
 func (*direct) tryWrite([]byte) int      { return 0 }

@@ -131,6 +131,15 @@ func (l *Link) Send(message wire.Message) {
 // Drained waits until the kernel has taken all that was flushed. Bulk senders pace themselves by it.
 func (l *Link) Drained(ctx context.Context) error { return l.socket.drained(ctx) }
 
+// Unacknowledged returns the bytes that were flushed and that the other end's kernel has not yet
+// taken, as far as this one tells.
+func (l *Link) Unacknowledged() int {
+	if l.socket.direct == nil {
+		return l.socket.backlog()
+	}
+	return l.socket.backlog() + l.socket.direct.unacknowledged()
+}
+
 // Read returns the next frame. Its strings and bytes share one buffer, so clone a small part
 // that is kept for long.
 func (l *Link) Read() (*wire.Frame, error) {
