@@ -61,14 +61,11 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 	var calls sync.WaitGroup
 	for shard, indices := range byHome {
 		calls.Go(func() {
-			frame, problem := h.bridge.call(ctx, shard, wire.Role_ROLE_FEED, func(id uint64) wire.Message {
-				request := &wire.Locate{Id: id, Shard: shard}
-				for _, i := range indices {
-					request.Queries = append(request.Queries, queries[i])
-				}
-				return request
-			})
-			found := frame.GetSpans().GetSpans()
+			own := make([]*wire.Query, len(indices))
+			for n, i := range indices {
+				own[n] = queries[i]
+			}
+			found, problem := h.bridge.locateAt(ctx, shard, own)
 			for n, i := range indices {
 				if n < len(found) && (found[n].Problem != nil || found[n].Epoch == m.Shards[shard].Epoch) {
 					spans[i] = found[n]
@@ -80,6 +77,22 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 	}
 	calls.Wait()
 	return spans
+}
+
+func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) ([]*wire.Span, *wire.Problem) {
+	b.hub.Lock()
+	source := b.feeds.Source(shard)
+	b.hub.Unlock()
+	if source == b.name {
+		// On the feed link, the answer would wait behind the first runs of channels just joined.
+		ctx, cancel := context.WithTimeout(ctx, callTime)
+		defer cancel()
+		return b.host.Locate(ctx, shard, queries)
+	}
+	frame, problem := b.call(ctx, shard, wire.Role_ROLE_FEED, func(id uint64) wire.Message {
+		return &wire.Locate{Id: id, Shard: shard, Queries: queries}
+	})
+	return frame.GetSpans().GetSpans(), problem
 }
 
 func (h homes) Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
