@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -19,6 +20,9 @@ const (
 	// pageMessages aligns pages, so that readers with different cursors share them.
 	pageMessages = 128
 	cacheBytes   = 512 << 20
+	// loneBytes is as far as the cache grows for one read alone. Nobody is there to share its pages,
+	// and fresh memory costs more than reading them does.
+	loneBytes = 32 << 20
 	// pageOverhead stands for a cached page's memory besides its records.
 	pageOverhead = 512 + 40*pageMessages
 	maxLoads     = 64
@@ -61,6 +65,8 @@ type page struct {
 type cache struct {
 	home  Home
 	loads chan struct{}
+	// readers counts the reads that are taking pages.
+	readers atomic.Int32
 
 	mu    sync.Mutex
 	pages *simplelru.LRU[pageKey, *page]
@@ -107,11 +113,15 @@ func (c *cache) load(key pageKey, p *page) {
 	if cached, _ := c.pages.Peek(key); cached != p {
 		return
 	}
+	limit := cacheBytes
+	if c.readers.Load() <= 1 {
+		limit = max(c.bytes, loneBytes)
+	}
 	p.bytes = p.Bytes() + pageOverhead
 	if c.bytes += p.bytes; p.problem != nil {
 		c.pages.Remove(key)
 	}
-	for c.bytes > cacheBytes {
+	for c.bytes > limit {
 		c.pages.RemoveOldest()
 	}
 }

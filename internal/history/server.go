@@ -112,6 +112,8 @@ func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 		defer s.withGate(func(g *crowd.Gate) (time.Duration, bool) { g.Leave(time.Since(s.start), entered); return 0, false })
 	}
 	request.To.Send(&wire.Spans{Id: request.Id, Spans: spans})
+	s.cache.readers.Add(1)
+	defer s.cache.readers.Add(-1)
 	ahead := plan{descending: ranges.descending, left: slices.Clone(ranges.left)}
 	for loading := 0; ; loading-- {
 		for reads, _ := s.Load(); loading < min(lookAhead, 2+sharedLookAhead/(reads+1)); loading++ {
