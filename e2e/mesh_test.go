@@ -218,7 +218,7 @@ func TestAFullShardRefersNewcomersOn(t *testing.T) {
 	inHome := 0
 	for i := range comers {
 		if i == room {
-			// The seats exchange their counts once a second.
+			// The seats need a moment to exchange their counts.
 			time.Sleep(3 * time.Second)
 		}
 		options := c.Options(fmt.Sprint("user-", i))

@@ -59,6 +59,21 @@ func TestUpPrintsCommandsThatWorkAndReportsDeaths(t *testing.T) {
 	ledger.Check(c.Peers...)
 }
 
+func TestUpRemovesAnEarlierListOfNodes(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Stop()
+	list := filepath.Join(c.Dir, localnet.NodesFile)
+	cluster.Must(os.Stat(list))
+	// With a file in place of its folder a bridge cannot start, so no new list is written.
+	c.Bridges[0].Wipe()
+	cluster.WriteFile(c.Bridges[0].Dir, "")
+	wantFailure(t, cluster.Try(t, "", "up", "--dir", c.Dir), c.Bridges[0].Name)
+	if _, err := os.Stat(list); !os.IsNotExist(err) {
+		t.Errorf("the list of an earlier run is still there: %v", err)
+	}
+}
+
 func containing(text, part string) error {
 	if !strings.Contains(text, part) {
 		return fmt.Errorf("no %q in:\n%s", part, text)

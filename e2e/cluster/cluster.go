@@ -49,6 +49,7 @@ func Up(t testing.TB, size Size) *Cluster {
 // Start runs `up` again after Stop. Nodes keep their pointers.
 func (c *Cluster) Start() {
 	c.t.Helper()
+	// `up` removes it too, but perhaps not before the first look below.
 	_ = os.Remove(filepath.Join(c.Dir, localnet.NodesFile))
 	c.up = Must(localnet.Launch([]string{
 		Binary(c.t), "up", "--dir", c.Dir,

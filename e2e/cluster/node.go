@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -110,19 +108,4 @@ func (n *Node) Get(path string) (string, error) {
 		err = fmt.Errorf("%s %s: %s %s", n.Name, path, response.Status, body)
 	}
 	return string(body), err
-}
-
-// Sockets counts the process's open sockets. It skips the test where /proc does not show them.
-func (n *Node) Sockets() (count int) {
-	n.t.Helper()
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID))
-	if len(descriptors) == 0 {
-		n.t.Skip("counting sockets needs /proc")
-	}
-	for _, descriptor := range descriptors {
-		if target, _ := os.Readlink(descriptor); strings.HasPrefix(target, "socket:") {
-			count++
-		}
-	}
-	return count
 }

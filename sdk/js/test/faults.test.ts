@@ -107,7 +107,7 @@ test("a newcomer whose shard is full joins the next", async () => {
     const client = await network.client(`member ${i}`, { channels: ["club"] });
     await say(client, "club", ["hello"]);
     shards.push(client.status.shard);
-    // The seats exchange their counts once a second.
+    // The seats need a moment to exchange their counts.
     await sleep(1200);
   }
   expect(shards[1]).toBe(shards[0]);
@@ -118,12 +118,16 @@ test("a shard that is forced back resets the cursor to the last common message",
   const client = await network.client("witness");
   const heard = listen(client, "rewound");
   await heard.ready;
-  const kept = await say(client, "rewound", numbered("kept", 3));
+  // Every bridge applies these before its next sync, so they must keep their IDs.
+  const applied = await say(client, "rewound", numbered("kept", 2));
+  for (const { name } of network.bridges) await expect.poll(() => network.head(name, "rewound")).toBe(applied.length);
+  const kept = [...applied, ...(await say(client, "rewound", numbered("kept", 3, applied.length)))];
+  const keptTexts = numbered("kept", kept.length);
   const survivor = kept.at(-1)?.savedBy[0];
   const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
   await network.kill(survivor);
   await say(client, "rewound", numbered("lost", 2));
-  await expect.poll(() => heard.texts.length).toBe(5);
+  await expect.poll(() => heard.texts.length).toBe(kept.length + 2);
   for (const name of others) await network.kill(name);
   network.launch(survivor);
   await network.until(survivor, "livez");
@@ -133,13 +137,12 @@ test("a shard that is forced back resets the cursor to the last common message",
   for (const name of others) network.launch(name);
   await forced;
   await say(client, "rewound", numbered("new", 3));
-  const final = [...numbered("kept", 3), ...numbered("new", 3)];
+  const final = [...keptTexts, ...numbered("new", 3)];
   expect(await network.texts("rewound")).toEqual(final);
   // A message that the survivor held without knowing it to be committed is saved anew, under another ID.
   const common = (await client.history("rewound")).messages.filter(({ id }, i) => id === kept[i]?.id).length;
-  await expect
-    .poll(() => heard.texts)
-    .toEqual([...numbered("kept", 3), ...numbered("lost", 2), ...final.slice(common)]);
+  expect(common).toBeGreaterThanOrEqual(applied.length);
+  await expect.poll(() => heard.texts).toEqual([...keptTexts, ...numbered("lost", 2), ...final.slice(common)]);
   expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
     { kind: "reset", cursor: { seq: common, epoch: 0 } },
   ]);

@@ -80,6 +80,18 @@ test("no change to a run's content or seal passes", async () => {
   await map.check(frame);
 });
 
+// The decoder forgives some changes to a tag or a length, which leave every field as it was.
+test("a frame with any one bit flipped is refused, or decodes to the same run", async () => {
+  for (const vector of vectors.runs) {
+    const frame = bytes(vector.frame);
+    const original = decode(frame);
+    for (let bit = 0; bit < 8 * frame.length; bit++) {
+      const flipped = frame.map((byte, i) => (i === bit >> 3 ? byte ^ (1 << (bit % 8)) : byte));
+      if (await check(flipped).catch(() => undefined)) expect(decode(flipped), `bit ${bit}`).toEqual(original);
+    }
+  }
+});
+
 test("fuzz: a garbled frame is refused, or gives the original messages", async () => {
   const random = seeded(1);
   const pick = (below: number) => Math.floor(random() * below);

@@ -143,6 +143,12 @@ export class Network {
     return (await (await fetch(`${this.node(name).admin}/status`)).json()).map_version;
   }
 
+  /** The newest `seq` of a channel that a bridge has applied. */
+  async head(name: string | undefined, channel: string): Promise<number> {
+    const response = await fetch(`${this.node(name).admin}/status?${new URLSearchParams({ channel })}`);
+    return (await response.json()).channel.head;
+  }
+
   async stop(): Promise<void> {
     await Promise.all(this.clients.map((client) => client.close()));
     const running = [this.up, ...this.restarted].filter((child) => child.exitCode === null && !child.signalCode);
