@@ -11,6 +11,8 @@ const (
 	// flightTime is how long a page counts. Past that it waits for a slow reader, not for the bridge's link.
 	flightTime = 500 * time.Millisecond
 	flightPoll = time.Millisecond
+	// fewReaders are held back well enough by their own credit.
+	fewReaders = 3
 )
 
 // flight bounds the pages that are in the network, over all readers. Each reader's credit suits
@@ -24,8 +26,8 @@ type flight struct {
 	bytes int
 }
 
-// enter waits until there is room for a page.
-func (f *flight) enter(to Reader, bytes int) {
+// enter waits until there is room for a page, and returns how many readers share the network.
+func (f *flight) enter(to Reader, bytes int) (readers int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.bytes >= flightBytes {
@@ -35,6 +37,24 @@ func (f *flight) enter(to Reader, bytes int) {
 	}
 	f.lastSent[to] = time.Now()
 	f.bytes += bytes
+	return len(f.lastSent)
+}
+
+// Observe takes the round trip of a probe of a home.
+func (s *Server) Observe(home uint32, rtt time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace.Observe(time.Since(s.start), home, rtt)
+}
+
+// makeWay waits until a page may go.
+func (s *Server) makeWay(to Reader, bytes int) {
+	if s.flight.enter(to, bytes) > fewReaders {
+		s.mu.Lock()
+		wait := s.pace.Take(time.Since(s.start), bytes)
+		s.mu.Unlock()
+		time.Sleep(wait)
+	}
 }
 
 func (f *flight) count() {

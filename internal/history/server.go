@@ -40,6 +40,7 @@ type Server struct {
 
 	mu   sync.Mutex
 	gate crowd.Gate
+	pace crowd.Pace
 }
 
 // NewServer returns a server with an empty cache.
@@ -210,7 +211,7 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	}
 	request.Credit.bytes.Add(-int64(run.Bytes()))
 	s.turns <- struct{}{}
-	s.flight.enter(request.To, run.Bytes())
+	s.makeWay(request.To, run.Bytes())
 	request.To.Send(&wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)})
 	<-s.turns
 	return nil

@@ -40,6 +40,8 @@ type headcount struct {
 	recent     int
 	recentFrom time.Duration
 	told       report
+	// settleAt is how far ahead the arrivals have booked their meshes.
+	settleAt time.Duration
 }
 
 type report struct {
@@ -147,6 +149,7 @@ func (r *Roster) promote(now time.Duration, peer *member) {
 	r.Effects.Send(peer.link, &wire.Welcome{
 		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
 	})
+	r.bookSettling(now, peer)
 	r.callBack(now, peer)
 }
 

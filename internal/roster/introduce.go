@@ -28,6 +28,12 @@ const (
 	// doubtTime is how long a relay that has lost or refused a child comes after all others.
 	doubtTime = 10 * time.Second
 
+	// A crowd's call backs and meshes cost more handshakes than its return does, and can wait while
+	// the bridge pushes. A shard's first settleBurst arrivals go at once, and then one each settleEvery.
+	settleEvery = 30 * time.Millisecond
+	settleBurst = 100
+	maxSettle   = 8 * time.Second
+
 	ticketLife = 10 * time.Minute
 	callAgain  = 20 * time.Second
 )
@@ -65,6 +71,13 @@ func (c *circle) setRoot(m *membership, root bool) {
 	} else {
 		c.roots--
 	}
+}
+
+// bookSettling gives a new member the time from which it is called back and introduced.
+func (r *Roster) bookSettling(now time.Duration, peer *member) {
+	count := r.count(peer.Shard)
+	count.settleAt = min(max(count.settleAt, now)+settleEvery, now+maxSettle+settleBurst*settleEvery)
+	peer.callAt = count.settleAt - settleBurst*settleEvery
 }
 
 func (r *Roster) callBack(now time.Duration, peer *member) {
@@ -122,8 +135,9 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
+	r.callBack(now, m.peer)
 	// A relay's place waits for its call back and for its first report.
-	unsettled := m.peer.calling && m.peer.calls == 0 || m.peer.reachable && !relay
+	unsettled := m.peer.calls == 0 && (m.peer.calling || now < m.peer.callAt) || m.peer.reachable && !relay
 	if !m.eager && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
 		// It came from another bridge with its edges, which need tickets to last.
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})

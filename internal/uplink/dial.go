@@ -14,7 +14,9 @@ const (
 	maxBackoff = 1500 * time.Millisecond
 	// maxLeisure is how much longer a peer with nothing to send waits after dials that time out.
 	// When a partition heals, the senders then come back ahead of the crowd.
-	maxLeisure = 10 * time.Second
+	maxLeisure = 1500 * time.Millisecond
+	// crowdSpread replaces standbySpread for such a peer.
+	crowdSpread = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
 	standbySpread = 2 * time.Second
 	// Two moves within restlessTime suggest that all the bridges are overloaded. The next standby
@@ -134,6 +136,10 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.measure((now - c.opened) / 3)
 		c.welcomed, c.pinged, c.failures = true, now, 0
 	}
+	spread := standbySpread
+	if u.leisure > 0 {
+		spread = crowdSpread
+	}
 	u.User, u.Refusal, u.leisure = welcome.User, nil, 0
 	u.setClock(now, c, welcome.TimeMs)
 	switch {
@@ -143,7 +149,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 			// It was dialled as a hedge, and a full shard would refuse it just when it is needed.
 			u.hangUp(&u.standby)
 		}
-		u.standby.dialAt = max(u.standby.dialAt, now+u.jitter(standbySpread))
+		u.standby.dialAt = max(u.standby.dialAt, now+u.jitter(spread))
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
 	}
