@@ -29,6 +29,10 @@ const (
 	slowFollowerTicks = 4
 	slowLeaderTicks   = 6
 	reluctantTicks    = 300
+	// With a write stuck for stuckTicks, a leader hands over even to a reluctant seat, if that has
+	// had no slow write for recoveredTicks. When every disk is overloaded, none has.
+	stuckTicks     = 10
+	recoveredTicks = 20
 )
 
 // election has the timers that Raft would otherwise draw from a global generator. Only a leader
@@ -74,8 +78,17 @@ func (r *Replica) fitness() savepb.Fitness {
 	return savepb.Fitness_FITNESS_WILLING
 }
 
+func (r *Replica) recovered() bool {
+	return r.fitness() == savepb.Fitness_FITNESS_RELUCTANT && r.space == savepb.Space_SPACE_AMPLE &&
+		r.ticks >= r.vote.slowUntil-reluctantTicks+recoveredTicks
+}
+
 func (r *Replica) inTouch(seat int) bool {
 	return r.peers[seat].last != nil && r.ticks-r.peers[seat].heardAt <= touchTicks
+}
+
+func (r *Replica) writeTakes(ticks int) bool {
+	return len(r.writing) > 0 && r.ticks-r.writing[0].issuedAt >= ticks
 }
 
 func (r *Replica) tickElection() {
@@ -83,7 +96,7 @@ func (r *Replica) tickElection() {
 	if r.Leads() {
 		slow = slowLeaderTicks
 	}
-	if len(r.writing) > 0 && r.ticks-r.writing[0].issuedAt >= slow {
+	if r.writeTakes(slow) {
 		r.vote.slowUntil = r.ticks + reluctantTicks
 	}
 	switch {
@@ -110,7 +123,7 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.handOver()
-	r.vote.committed = r.node.BasicStatus().GetCommit()
+	r.vote.committed = r.Committed()
 	r.node.Tick()
 }
 
@@ -128,7 +141,8 @@ func (r *Replica) handOver() {
 			progress.Match < r.vote.committed {
 			return
 		}
-		if p.last.Fitness > best || seat == 0 && whole && p.steady >= steadyTicks {
+		relieves := heir == Nobody && p.last.Recovered && r.writeTakes(stuckTicks)
+		if p.last.Fitness > best || relieves || seat == 0 && whole && p.steady >= steadyTicks {
 			heir, best = seat, p.last.Fitness
 		}
 	})

@@ -13,7 +13,7 @@ func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
-	e.BacklogMs = uint32(r.ownBacklog().Milliseconds())
+	e.BacklogMs, e.Recovered = uint32(r.ownBacklog().Milliseconds()), r.recovered()
 	return Message{to, e}
 }
 

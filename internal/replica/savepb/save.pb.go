@@ -616,6 +616,8 @@ type Envelope struct {
 	Fitness   Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
 	Space     Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
 	BacklogMs uint32  `protobuf:"varint,10,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// It is reluctant only for a slow write that is some seconds past.
+	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -726,6 +728,13 @@ func (x *Envelope) GetBacklogMs() uint32 {
 		return x.BacklogMs
 	}
 	return 0
+}
+
+func (x *Envelope) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
 }
 
 func (x *Envelope) GetKind() isEnvelope_Kind {
@@ -1188,7 +1197,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x01(\v2\x18.shardline.save.v1.MarksH\x00R\x05marks\x12\x12\n" +
 	"\x03run\x18\x05 \x01(\fH\x00R\x03run\x12/\n" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03endB\x06\n" +
-	"\x04kind\"\x84\x04\n" +
+	"\x04kind\"\xa2\x04\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1203,7 +1212,8 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\n" +
-	" \x01(\rR\tbacklogMs\x12\x14\n" +
+	" \x01(\rR\tbacklogMs\x12\x1c\n" +
+	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +
