@@ -45,7 +45,7 @@ func (e effects) Deliver(now time.Duration, channel string, run chain.Run) {
 	e.bridge.roster.Deliver(now, channel, run)
 }
 
-func (e effects) Backlog() time.Duration { return e.bridge.roster.Backlog() }
+func (e effects) Backlog(home uint32) time.Duration { return e.bridge.roster.Backlog(home) }
 
 func (e effects) CallBack(id wire.LinkID, address string, key identity.Key) {
 	b := e.bridge

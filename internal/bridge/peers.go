@@ -118,6 +118,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		if !attached {
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 		}
+		s.roster.Reading(id, channel)
 		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
 	}}
 	go func() {

@@ -30,8 +30,8 @@ type Effects interface {
 	Tell(bridge string, message wire.Message)
 	// Deliver hands on a run that follows the channel's last, or else jumps ahead.
 	Deliver(now time.Duration, channel string, run chain.Run)
-	// Backlog is how far the bridge is behind in serving its peers.
-	Backlog() time.Duration
+	// Backlog is how far the bridge is behind in serving its peers a home's channels.
+	Backlog(home uint32) time.Duration
 }
 
 // Counters count payloads that came over feeds.
@@ -238,7 +238,7 @@ func (r *Reader) probeHome(now time.Duration, shard uint32) {
 }
 
 func (r *Reader) probe(now time.Duration, shard uint32, seat string) {
-	r.effects.Tell(seat, &wire.Probe{Shard: shard, Stamp: uint64(now), BacklogMs: uint32(max(r.effects.Backlog(), 0).Milliseconds())})
+	r.effects.Tell(seat, &wire.Probe{Shard: shard, Stamp: uint64(now), BacklogMs: uint32(max(r.effects.Backlog(shard), 0).Milliseconds())})
 }
 
 // Stale lists the homes of which there has been no news lately.

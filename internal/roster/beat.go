@@ -21,18 +21,16 @@ type beats struct {
 	beatAt time.Duration
 	// resumedAt is when the bridge last came out of a pause, during which it could hear nobody.
 	tickedAt, resumedAt time.Duration
-	backlog             time.Duration
+	// lateness is how late the beats have been running, which is how far the bridge is behind its work.
+	lateness time.Duration
 }
-
-// Backlog returns how late the beats have been running, which is how far the bridge is behind its work.
-func (r *Roster) Backlog() time.Duration { return r.backlog }
 
 // slotAt leaves a gap between slots that are overdue, so that catching up starves no link.
 func (b *beats) slotAt() time.Duration { return max(b.beatAt, b.tickedAt+time.Millisecond) }
 
 func (r *Roster) beatNextSlot(now time.Duration) {
 	// One long pause of the bridge moves the figure only a little. Lateness must last to count.
-	r.backlog += (min(now-r.beatAt, 4*time.Second) - r.backlog) / (2 * beatSlots)
+	r.lateness += (min(now-r.beatAt, 4*time.Second) - r.lateness) / (2 * beatSlots)
 	r.beatAt = max(r.beatAt+slotTime, now-2*wire.BeatEvery)
 	if now-r.tickedAt > wire.BeatEvery {
 		r.resumedAt, r.beatAt = now, now
@@ -44,6 +42,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	}
 	for i := r.next; i < r.topics.Len(); i += beatSlots {
 		t := r.topics.Values()[i]
+		t.review()
 		if r.trim(now, t); t.members > 0 {
 			t.usedAt = now
 		} else if now-t.usedAt > lingerTime {

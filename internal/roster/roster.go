@@ -71,6 +71,8 @@ type Roster struct {
 	unsealed ordered.Map[*topic, *topic]
 	sealAt   time.Duration
 	bytes    int
+	// swampedUntil is, by home, how long a swamped channel counts.
+	swampedUntil map[uint32]time.Duration
 
 	beats
 }
@@ -93,7 +95,7 @@ type member struct {
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, sealAt: wire.Never,
+		Config: config, netmap: m, sealAt: wire.Never, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 	}
 }

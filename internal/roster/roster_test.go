@@ -2,12 +2,14 @@ package roster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
@@ -110,5 +112,41 @@ func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
 	}
 	if r.wait(lingerTime); r.followed["club"] {
 		t.Error("the feed was never ended")
+	}
+}
+
+func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
+	const peers = 30
+	for name, c := range map[string]struct {
+		perSecond []uint64
+		repairing wire.LinkID
+		swamped   bool
+	}{
+		"most repair a flood":             {[]uint64{1500, 1500}, 16, true},
+		"a third repair a flood":          {[]uint64{5000, 5000, 5000}, 10, false},
+		"all repair at an ordinary rate":  {slices.Repeat([]uint64{40}, 100), peers, false},
+		"all repair some ordinary bursts": {[]uint64{500, 500, 20, 1000, 20, 1000}, peers, false},
+	} {
+		r, head, swamped := newRig(netmap.DefaultLimits()), uint64(0), false
+		for link := range wire.LinkID(peers) {
+			r.admit(link+1, true, false)
+			r.join(link+1, "club")
+		}
+		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
+		for _, messages := range c.perSecond {
+			r.wait(time.Second)
+			head += messages
+			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
+			for link := range c.repairing {
+				r.Receive(r.now, link+1, wire.Wrap(&wire.Ping{}))
+				r.Reading(link+1, "club")
+			}
+			if swamped = swamped || r.Backlog(0) > time.Second; r.Backlog(1) > time.Millisecond {
+				t.Errorf("%s: another home is told of a backlog", name)
+			}
+		}
+		if r.wait(time.Second); swamped != c.swamped || r.Backlog(0) > time.Millisecond {
+			t.Errorf("%s: swamped is %v, and %v is left afterwards", name, swamped, r.Backlog(0))
+		}
 	}
 }

@@ -42,6 +42,7 @@ type topic struct {
 	// eager are the members that the next seal is pushed to.
 	eager   ordered.Map[*membership, *membership]
 	circles ordered.Map[uint32, *circle]
+	repairs
 }
 
 // membership is one peer in one channel.
@@ -56,6 +57,8 @@ type membership struct {
 	placed    bool
 	has, told uint64
 	eager     bool
+	// repairedIn is the topic's round that its last repair counts for.
+	repairedIn int
 	place
 }
 
@@ -221,6 +224,7 @@ func (r *Roster) pull(now time.Duration, peer *member, heads []*wire.Head) {
 	for _, head := range heads {
 		if m := peer.joined.Get(head.Channel); m != nil && r.stillAllowed(m, networkMs) {
 			m.has = max(m.has, head.Seq)
+			r.noteRepair(m)
 			r.Counters.Pulled += r.serve(m, &budget)
 		}
 	}

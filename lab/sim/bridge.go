@@ -245,7 +245,7 @@ func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run) {
 	b.roster.Deliver(now, channel, run)
 }
 
-func (b *bridge) Backlog() time.Duration { return b.roster.Backlog() }
+func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
 
 // CallBack completes roster.Effects.
 func (b *bridge) CallBack(link wire.LinkID, address string, _ identity.Key) {
