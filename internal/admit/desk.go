@@ -79,7 +79,7 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 // none while a leader is settling in or handing over.
 func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	status := d.follow()
-	d.drain.observe(now, d.bytes)
+	d.drain.advance(now)
 	if !status.Open {
 		if d.replica.Leads() {
 			return 0, nil
@@ -90,14 +90,14 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 		return len(requests), nil
 	}
 	judge := apply.Judge{Find: d.ledger.Find, Now: d.replica.Now(), Cutoff: chain.Stamp(d.replica.Progress().Cutoff)}
-	strain := Strain{Backlog: d.replica.Backlog(), DiskFull: d.replica.Full()}
+	strain := Strain{Saved: int(d.drain.perSecond), Backlog: d.replica.Backlog(), DiskFull: d.replica.Full()}
 	if len(d.proposed) > 0 {
 		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
 	}
 	var batch []*flight
 	taken := 0
 	for size := 0; taken < len(requests) && size < replica.MaxBatchBytes; taken++ {
-		strain.Bytes, strain.Delay = d.bytes, max(strain.Delay, d.drain.time(d.bytes))
+		strain.Bytes = d.bytes
 		f, err := d.take(now, requests[taken], judge, strain)
 		if err != nil {
 			d.propose(batch)
@@ -138,7 +138,7 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		return nil, err
 	}
 	if !outcome.Decided() {
-		outcome.Problem = d.gate.Admit(now, send, strain)
+		outcome = apply.Outcome{Problem: d.gate.Admit(now, send, strain), TimeMs: d.unsavedThroughMs()}
 	}
 	if outcome.Decided() {
 		d.reply(request, outcome, nil)
@@ -147,6 +147,18 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 	f := &flight{Send: send, requests: []Request{request}}
 	d.flights[name], d.bytes = append(d.flights[name], f), d.bytes+request.Bytes()
 	return f, nil
+}
+
+// unsavedThroughMs returns a time up to which a send that the ledger lacks has not been saved. It
+// is committed time, so it holds even if this leader has been deposed.
+func (d *Desk) unsavedThroughMs() int64 {
+	progress := d.replica.Progress()
+	through := chain.Stamp(progress.Stamp).UnixMilli()
+	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
+		// Retention may have removed it already.
+		return 0
+	}
+	return through
 }
 
 func (d *Desk) inFlight(name apply.Name, salt []byte) *flight {
@@ -185,7 +197,7 @@ func (d *Desk) Applied(changes *apply.Changes) {
 		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
 		holders := d.holders(p.index)
 		for i, f := range p.flights {
-			d.drain.bytes += f.requests[0].Bytes()
+			d.drain.perSecond += float64(f.requests[0].Bytes())
 			d.land(f, changes.Outcomes[p.index][i], holders)
 		}
 	}

@@ -26,11 +26,12 @@ const (
 	ordinaryLoad = 32
 	reserve      = 1.0 / 8
 
+	// Past queueDelay a queue is standing, and the rate at which it is saved is all that the disks can do.
+	queueDelay = 400 * time.Millisecond
 	// Past strainedDelay the heaviest are refused, and past maxDelay or maxQueueBytes everyone is.
 	strainedDelay = time.Second
 	maxDelay      = 2 * time.Second
 	maxQueueBytes = 32 << 20
-	adjustEvery   = 100 * time.Millisecond
 	// ordinaryBytes holds a burst of 1,000 posts. A shorter queue that waits is waiting for a
 	// stall to pass, which refusing would not hasten.
 	ordinaryBytes = 2 << 20
@@ -41,13 +42,19 @@ const (
 
 // Strain is the state of the shard when a send arrives.
 type Strain struct {
-	// Delay is how long the oldest unanswered send has waited, or a new one would. Bytes is the
-	// size of them all.
+	// Delay is how long the oldest unanswered send has waited, and Bytes the size of them all.
 	Delay time.Duration
 	Bytes int
+	// Saved is the bytes saved in about the last second.
+	Saved int
 	// Backlog is how far behind the slowest bridge is in serving its peers.
 	Backlog  time.Duration
 	DiskFull bool
+}
+
+// queues reports whether more than an ordinary burst waits, and would take over that long to save.
+func (s Strain) queues(seconds int) bool {
+	return s.Delay > queueDelay && s.Bytes > seconds*max(s.Saved, ordinaryBytes)
 }
 
 // bucket is a token bucket, kept as what has been spent so that its zero value is full.
@@ -83,12 +90,8 @@ type Gate struct {
 	Limits netmap.Limits
 
 	users, channels *simplelru.LRU[string, *account]
-	// ceiling is the most load that one user or channel may have. It falls while the shard is
-	// strained, so that the heaviest are refused first, and rises out of reach afterwards.
-	ceiling    float64
-	heaviest   float64
-	adjustedAt time.Duration
-	refusals   int
+	ceiling         ceiling
+	refusals        int
 }
 
 // NewGate returns a Gate with full budgets.
@@ -96,7 +99,7 @@ func NewGate(limits netmap.Limits) *Gate {
 	// NewLRU fails only for a size below 1.
 	users, _ := simplelru.NewLRU[string, *account](maxAccounts, nil)
 	channels, _ := simplelru.NewLRU[string, *account](maxAccounts, nil)
-	return &Gate{Limits: limits, users: users, channels: channels, ceiling: math.Inf(1)}
+	return &Gate{Limits: limits, users: users, channels: channels, ceiling: newCeiling()}
 }
 
 // Admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
@@ -104,22 +107,16 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if strain.DiskFull {
 		return wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 	}
-	if strain.Bytes < ordinaryBytes {
-		strain.Delay = 0
-	}
-	g.adjust(now, strain)
-	if strain.Delay > maxDelay || strain.Bytes > maxQueueBytes {
+	g.ceiling.adjust(now, strain)
+	if strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2) || strain.Bytes > maxQueueBytes {
 		return overloaded("the channel's shard is saving all that it can", g.spread(strain))
 	}
 	limits, size := g.Limits, float64(len(send.Payload))
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
-	load, share, ceiling := 1+size/unitBytes, 1-reserve, g.ceiling
+	load, share := 1+size/unitBytes, 1-reserve
 	if user.load < ordinaryLoad-load || user.load < 1 {
 		share = 1
-	}
-	if user.load < lightLoad {
-		ceiling *= 2
 	}
 	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
 		return overloaded("the user is over the limit of messages a second", wait)
@@ -130,7 +127,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
-	if max(user.load, channel.load) > ceiling {
+	if g.ceiling.refuses(now, user.load, channel.load, load, strain) {
 		return overloaded("the shard is behind, and this user or channel is among its busiest", g.spread(strain))
 	}
 	user.messages.spent++
@@ -138,7 +135,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	channel.bytes.spent += size
 	user.load += load
 	channel.load += load
-	g.heaviest = max(g.heaviest, user.load, channel.load)
+	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
 }
 
@@ -153,19 +150,6 @@ func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Dur
 	a.bytes.refill(seconds * float64(byteRate))
 	a.at, a.load = now, a.load*math.Exp(-seconds)
 	return a
-}
-
-func (g *Gate) adjust(now time.Duration, strain Strain) {
-	passed := now - g.adjustedAt
-	if passed < adjustEvery {
-		return
-	}
-	if max(strain.Delay, strain.Backlog) > strainedDelay || strain.Bytes > maxQueueBytes/2 {
-		g.ceiling = max(min(g.ceiling, g.heaviest)*0.9, 2*lightLoad)
-	} else {
-		g.ceiling *= math.Exp(2 * passed.Seconds())
-	}
-	g.adjustedAt, g.heaviest = now, g.heaviest*math.Exp(-passed.Seconds())
 }
 
 // spread scatters hints over once to twice the time that the shard is behind.

@@ -138,3 +138,43 @@ func TestAccountsAreBounded(t *testing.T) {
 		t.Errorf("%d users and %d channels are remembered", users, channels)
 	}
 }
+
+// Eight flooders offer 6 MB/s to a disk that saves 1, beside a person who talks.
+func TestASlowDiskKeepsAShortQueue(t *testing.T) {
+	const step, bytesPerSecond = 10 * time.Millisecond, 1 << 20
+	var queue []Request
+	var saved drain
+	g, queued, credit, worst := NewGate(netmap.DefaultLimits()), 0, 0, time.Duration(0)
+	offer := func(now time.Duration, send *wire.Send) *wire.Problem {
+		strain := Strain{Bytes: queued, Saved: int(saved.perSecond)}
+		if len(queue) > 0 {
+			strain.Delay = now - queue[0].Arrived
+		}
+		problem, request := g.Admit(now, send, strain), Request{Send: send, Arrived: now}
+		if problem == nil {
+			queue, queued = append(queue, request), queued+request.Bytes()
+		}
+		return problem
+	}
+	for i := range 6000 {
+		now := time.Duration(i) * step
+		for _, name := range []string{fmt.Sprint(i % 4), fmt.Sprint(4 + i%4)} {
+			_ = offer(now, &wire.Send{User: name, Channel: name, Payload: make([]byte, 30_000)})
+		}
+		if i%50 == 0 && offer(now, post("ada", "club")) != nil && now > 5*time.Second {
+			t.Fatalf("the person was refused at %v", now)
+		}
+		saved.advance(now)
+		for credit += bytesPerSecond / int(time.Second/step); len(queue) > 0 && credit >= queue[0].Bytes(); queue = queue[1:] {
+			bytes := queue[0].Bytes()
+			credit, queued, worst = credit-bytes, queued-bytes, max(worst, now-queue[0].Arrived)
+			saved.perSecond += float64(bytes)
+		}
+		if len(queue) == 0 {
+			credit = 0
+		}
+	}
+	if worst > 3500*time.Millisecond {
+		t.Errorf("a send waited %v", worst)
+	}
+}

@@ -71,7 +71,9 @@ type Bridge struct {
 	metrics   *metrics
 	callBacks chan struct{}
 	// checkers leaves a quarter of the processors free of signature checks.
-	checkers  chan struct{}
+	checkers chan struct{}
+	// checked counts the sends whose signatures have been checked.
+	checked   atomic.Uint64
 	failed    context.Context
 	fail      context.CancelCauseFunc
 	closeOnce func() error

@@ -9,11 +9,14 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// A link's sends are refused while their queue is older or larger than this. Without a queue
-// they would wait unseen in the socket until they had expired.
+// A link's sends are refused once they have waited this long, or their queue is this large.
+// Without a queue they would wait unseen in the socket until they had expired.
 const (
-	sendQueueTime  = time.Second
-	sendQueueBytes = 4 << 20
+	sendQueueTime = 700 * time.Millisecond
+	// ordinaryChecks is more than a burst and its hedge. A send that waited through fewer was held
+	// up by a pause of the bridge, which is no overload.
+	ordinaryChecks = 2500
+	sendQueueBytes = 8 << 20
 	sendOverhead   = 512
 )
 
@@ -28,25 +31,31 @@ type queuedSend struct {
 	*wire.Send
 	hedge   bool
 	arrived time.Time
+	// checked is the bridge's count when the send arrived.
+	checked uint64
 }
 
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	s.mu.Lock()
 	q := &s.sends
-	full := len(q.waiting) > 1 && (q.bytes > sendQueueBytes || time.Since(q.waiting[0].arrived) > sendQueueTime)
+	full := q.bytes > sendQueueBytes
 	if !full {
-		q.waiting, q.bytes = append(q.waiting, queuedSend{send, s.standby, time.Now()}), q.bytes+len(send.Payload)+sendOverhead
-		if len(q.waiting) == 1 {
+		q.waiting = append(q.waiting, queuedSend{send, s.standby, time.Now(), s.checked.Load()})
+		if q.bytes += len(send.Payload) + sendOverhead; len(q.waiting) == 1 {
 			go s.workSends(id)
 		}
 	}
 	s.mu.Unlock()
 	if full {
-		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
-		s.hub.LockBehind()
-		defer s.hub.Unlock()
-		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(sendQueueTime + rand.N(sendQueueTime))})
+		s.refuseSend(id, send)
 	}
+}
+
+func (s *session) refuseSend(id wire.LinkID, send *wire.Send) {
+	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+	s.hub.LockBehind()
+	defer s.hub.Unlock()
+	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second))})
 }
 
 // workSends empties the queue. A send stays in it while it is taken, so only one goroutine runs.
@@ -56,7 +65,11 @@ func (s *session) workSends(id wire.LinkID) {
 	for q := &s.sends; len(q.waiting) > 0; {
 		send := q.waiting[0]
 		s.mu.Unlock()
-		s.takeSend(id, send)
+		if time.Since(send.arrived) > sendQueueTime && s.checked.Load()-send.checked > ordinaryChecks {
+			s.refuseSend(id, send.Send)
+		} else {
+			s.takeSend(id, send)
+		}
 		s.mu.Lock()
 		q.waiting[0], q.waiting, q.bytes = queuedSend{}, q.waiting[1:], q.bytes-len(send.Payload)-sendOverhead
 	}
@@ -86,6 +99,7 @@ func (s *session) takeSend(id wire.LinkID, send queuedSend) {
 	s.checkers <- struct{}{}
 	problem := s.checkSend(send.Send)
 	<-s.checkers
+	s.checked.Add(1)
 	shard := s.netmap.Load().Home(send.Channel)
 	leader := s.host.Leader(shard)
 	now := s.hub.LockBehind()

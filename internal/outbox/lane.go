@@ -50,14 +50,16 @@ type lane struct {
 	stall *wire.Problem
 }
 
-func (l *lane) deadline() time.Duration {
+func (l *lane) giveUpAt() time.Duration { return l.queue[0].addedAt + Patience }
+
+func (o *Outbox) deadline(l *lane) time.Duration {
 	switch {
 	case len(l.queue) == 0:
 		return l.forgetAt
 	case l.sent == 0:
-		return l.queue[0].giveUpAt
+		return l.giveUpAt()
 	}
-	return min(l.queue[0].giveUpAt, l.retryAt)
+	return min(l.giveUpAt(), max(l.retryAt, o.holdUntil(l.queue[0])))
 }
 
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
@@ -113,6 +115,7 @@ func (o *Outbox) fillAll(now time.Duration) {
 
 // fill attempts as many of a lane's sends as its window and the link allow.
 func (o *Outbox) fill(now time.Duration, l *lane) {
+	o.shed(now, l)
 	if len(l.queue) == 0 && now >= l.forgetAt {
 		o.lanes.Delete(l.channel)
 	}
@@ -168,9 +171,9 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send, link, now}
+	o.attempts[frame.Attempt] = attempt{send, link, now, frame.ExpiresMs}
 	send.attempts = append(send.attempts, frame.Attempt)
-	send.open++
+	send.open, send.triedAt = append(send.open, frame.ExpiresMs), now
 	send.expiresMs = max(send.expiresMs, frame.ExpiresMs)
 	o.links.Send(link, frame)
 }
@@ -181,14 +184,14 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 func (o *Outbox) giveUp(now time.Duration, l *lane) {
 	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
 	if l.stall == nil && o.starved && o.patience(now) > hedgeAfter {
-		l.stall = wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridges answer more slowly than this peer sends")
+		l.stall = tooSlow()
 	}
-	refused := l.stall != nil && l.queue[0].open == 0
+	refused := l.stall != nil && len(l.queue[0].open) == 0
 	if refused {
 		problem = wire.Problemf(l.stall.Code, "%s", l.stall.Detail).WithRetry(time.Second)
 	}
 	o.settleFrom(l.queue[0], func(send *Send) *wire.Ack {
-		if send.open > 0 && !refused {
+		if len(send.open) > 0 && !refused {
 			lapsesMs := send.expiresMs
 			if now < l.forgetAt {
 				lapsesMs = max(lapsesMs, l.ghost.LapsesMs)

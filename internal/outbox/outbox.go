@@ -6,6 +6,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/ordered"
@@ -41,11 +42,13 @@ type Send struct {
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
 
-	lane     *lane
-	giveUpAt time.Duration
+	lane             *lane
+	addedAt, triedAt time.Duration
+	// refusal is one that came while another attempt was open.
+	refusal  *wire.Problem
 	attempts []uint64
-	// open counts the attempts that may yet be saved, and expiresMs is when the last of them lapses.
-	open      int
+	// open has the expiry of each attempt that may be saved, and expiresMs is the latest of all.
+	open      []int64
 	expiresMs int64
 	flying    bool
 }
@@ -53,9 +56,10 @@ type Send struct {
 func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
 
 type attempt struct {
-	send *Send
-	link wire.LinkID
-	at   time.Duration
+	send      *Send
+	link      wire.LinkID
+	at        time.Duration
+	expiresMs int64
 }
 
 // Outbox holds a peer's unsettled sends.
@@ -69,9 +73,7 @@ type Outbox struct {
 	// sends and bytes count what is unsettled.
 	sends, bytes int
 	pace
-	// starved is whether a lane waits for room in flight.
-	starved bool
-	seen    linkState
+	seen linkState
 }
 
 type linkState struct {
@@ -95,7 +97,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		l = &lane{channel: send.Frame.Channel, window: fullWindow}
 		o.lanes.Put(l.channel, l)
 	}
-	send.lane, send.giveUpAt = l, now+Patience
+	send.lane, send.addedAt = l, now
 	l.queue = append(l.queue, send)
 	o.sends++
 	o.bytes += send.bytes()
@@ -114,13 +116,18 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	delete(o.attempts, ack.Attempt)
 	l, problem := send.lane, ack.Problem
-	if problem.GetCode() != wire.Code_CODE_UNKNOWN {
-		send.open--
+	if i := slices.Index(send.open, made.expiresMs); i >= 0 && problem.GetCode() != wire.Code_CODE_UNKNOWN {
+		send.open = slices.Delete(send.open, i, i+1)
 	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
-	if problem == nil || refusal || problem.Code == wire.Code_CODE_EXPIRED {
-		// Other answers are late because of an election, which says nothing of the queues.
-		o.answered(now, now-made.at-ackRoundTrips*o.uplink.RTT())
+	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
+	if problem == nil || waited > congestedTime && (refusal || problem.Code == wire.Code_CODE_EXPIRED) {
+		// An early refusal has passed no queue, and other answers are late because of an election.
+		o.answered(now, waited, send.bytes())
+	}
+	if refusal {
+		// It also speaks for attempts that were lost with a link.
+		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(expiresMs int64) bool { return expiresMs < ack.TimeMs })
 	}
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		// The hedge was in vain.
@@ -130,15 +137,14 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		l.link, l.hedging = made.link, false
 	}
 	switch {
-	case problem == nil || problem.Permanent() && (send.open == 0 || o.anyBridgeWouldSay(problem, l)):
+	case problem == nil || problem.Permanent() && (len(send.open) == 0 || o.anyBridgeWouldSay(problem, l)):
 		o.settle(send, ack)
 		l.progress(now, o.hedgeTime(now, l))
 	case problem.Permanent() && send == l.queue[0]:
 		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
 		o.giveUp(now, l)
-	case refusal && send.open == 0:
-		// Those behind it can only be saved behind it, so none of them ever will be.
-		o.settleFrom(send, func(*Send) *wire.Ack { return ack })
+	case send.refusal != nil && len(send.open) == 0:
+		o.refuseFrom(send, send.refusal)
 	case ack.Attempt >= l.firstAttempt:
 		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
 			l.skewMs = ack.TimeMs - o.uplink.NetworkMs(now)
@@ -176,10 +182,10 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 func (o *Outbox) Tick(now time.Duration) {
 	for l := range o.lanes.All {
 		switch {
-		case now < l.deadline():
+		case now < o.deadline(l):
 		case len(l.queue) == 0:
 			o.lanes.Delete(l.channel)
-		case now >= l.queue[0].giveUpAt:
+		case now >= l.giveUpAt():
 			o.giveUp(now, l)
 		default:
 			o.retry(l)
@@ -192,7 +198,7 @@ func (o *Outbox) Tick(now time.Duration) {
 func (o *Outbox) Deadline() time.Duration {
 	deadline := wire.Never
 	for _, l := range o.lanes.Values() {
-		deadline = min(deadline, l.deadline())
+		deadline = min(deadline, o.deadline(l))
 	}
 	return deadline
 }

@@ -151,3 +151,80 @@ func TestACrowdDoesNotDrownItsBridge(t *testing.T) {
 		t.Errorf("%d were saved in the last two thirds, of a possible %d", saved, capacity)
 	}
 }
+
+func TestARefusalSettlesASendWhoseAttemptWasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		proves bool
+		want   wire.Code
+	}{"with the home's word": {true, wire.Code_CODE_OVERLOADED}, "without it": {false, wire.Code_CODE_UNKNOWN}} {
+		r := newRig(1, true)
+		for next := 1; r.sends > 0; r.now += time.Millisecond {
+			for ; next < len(r.sent); next++ {
+				ack := &wire.Ack{Attempt: r.sent[next].Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}}
+				if c.proves {
+					ack.TimeMs = r.now.Milliseconds()
+				}
+				r.Ack(r.now, ack)
+			}
+			r.Tick(r.now)
+		}
+		if got := r.outcomes[0].Problem.Code; got != c.want || r.now.Milliseconds() <= r.sent[0].ExpiresMs {
+			t.Errorf("%s: %v after %v, want %v once the lost attempt has expired", name, got, r.now, c.want)
+		}
+	}
+}
+
+// The bridge saves 5 posts of 30 KB a second, in order, and refuses nothing. 25 are offered.
+func TestAFloodIsSavedOnTimeOrRefused(t *testing.T) {
+	r, outcomes, next := newRig(0, true), map[wire.Code]int{}, 0
+	for ; r.now < time.Minute; r.now += 10 * time.Millisecond {
+		if began := r.now; began%(40*time.Millisecond) == 0 {
+			frame := &wire.Send{Channel: "c", Key: began.String(), Payload: make([]byte, 30_000)}
+			r.Add(began, &Send{Frame: frame, Done: func(ack *wire.Ack) {
+				if outcomes[ack.Problem.GetCode()]++; ack.Problem == nil && r.now-began > 4*time.Second {
+					t.Errorf("the post of %v was saved at %v", began, r.now)
+				}
+			}})
+		}
+		for ; next < len(r.sent) && r.sent[next].ExpiresMs < r.now.Milliseconds(); next++ {
+			r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}})
+		}
+		if next < len(r.sent) && r.now%(200*time.Millisecond) == 0 {
+			next++
+			r.Ack(r.now, &wire.Ack{Attempt: r.sent[next-1].Attempt})
+		}
+		r.Tick(r.now)
+	}
+	if outcomes[wire.Code_CODE_UNKNOWN] > 0 || outcomes[wire.Code_CODE_UNSPECIFIED] < 150 {
+		t.Errorf("%v, and 300 could have been saved", outcomes)
+	}
+}
+
+func TestAStallOrSlowDisksRefuseNoBurst(t *testing.T) {
+	for name, answerAt := range map[string]func(sent time.Duration) time.Duration{
+		"a stall":    func(sent time.Duration) time.Duration { return max(sent+time.Millisecond, 2900*time.Millisecond) },
+		"slow disks": func(sent time.Duration) time.Duration { return sent + 1200*time.Millisecond },
+	} {
+		r, next := newRig(0, true), 0
+		post := func() {
+			began := r.now
+			r.Add(began, &Send{Frame: &wire.Send{Channel: "c", Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) {
+				if ack.Problem != nil || r.now-began > 3*time.Second {
+					t.Fatalf("%s: the post of %v ended at %v with %v", name, began, r.now, ack.Problem)
+				}
+			}})
+		}
+		for ; r.now < 10*time.Second || r.sends > 0; r.now += time.Millisecond {
+			if r.now < 10*time.Second && r.now%(50*time.Millisecond) == 0 {
+				post()
+			}
+			for i := 0; i < 1000 && r.now%(4*time.Second) == 2*time.Second; i++ {
+				post()
+			}
+			for ; next < len(r.sent) && answerAt(r.sent[next].at) <= r.now; next++ {
+				r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt})
+			}
+			r.Tick(r.now)
+		}
+	}
+}

@@ -6,9 +6,11 @@ const (
 	// flightBytes keeps the attempts of all channels well inside a link's queue.
 	flightBytes    = 2 << 20
 	minFlightBytes = 8 << 10
-	// congestedTime is an answer so slow that attempts are about to expire in the bridge's queue.
-	congestedTime = lifetime / 3
-	maxAckTime    = 2 * time.Second
+	// congestedTime is an answer so slow that attempts will soon expire in the bridge's queue.
+	congestedTime = 1300 * time.Millisecond
+	// lastingTime of slow answers is a queue. After a stall they come all at once.
+	lastingTime = 500 * time.Millisecond
+	maxAckTime  = 2 * time.Second
 	// slowTime is how long a slow answer is remembered.
 	slowTime = 3 * time.Second
 )
@@ -18,9 +20,15 @@ const (
 type pace struct {
 	// flying is the bytes of the present rounds, and limit the most that may be.
 	flying, limit int
+	// starved is whether a lane waits for room in flight.
+	starved bool
 	// ackTime is how long an answer is given, until slowUntil.
 	ackTime, slowUntil time.Duration
-	cutAt              time.Duration
+	// Every answer since behindSince, and until behindUntil, has been slow or has left a lane starved.
+	behindSince, behindUntil time.Duration
+	// congestedUntil is set once that has lasted.
+	congestedUntil time.Duration
+	cutAt          time.Duration
 }
 
 // patience returns how long a lane waits for an answer, besides the round trips.
@@ -31,15 +39,28 @@ func (p *pace) patience(now time.Duration) time.Duration {
 	return hedgeAfter
 }
 
-// answered takes how long an attempt waited, besides the round trips.
-func (p *pace) answered(now, waited time.Duration) {
+// answered takes how long an attempt of some size waited, besides the round trips.
+func (p *pace) answered(now, waited time.Duration, bytes int) {
 	if ackTime := min(2*waited, maxAckTime); ackTime > p.patience(now)*3/4 {
 		p.ackTime, p.slowUntil = max(ackTime, hedgeAfter), now+slowTime
 	}
+	slow := waited > congestedTime
+	if now >= p.behindUntil {
+		p.behindSince = now
+	}
+	if p.behindUntil = now; slow || p.starved {
+		p.behindUntil += slowTime
+	}
+	lasting := p.behindUntil > now && now-p.behindSince >= lastingTime
+	if lasting {
+		p.congestedUntil = now + slowTime
+	}
 	switch {
-	case waited <= congestedTime:
-		p.limit = min(p.limit+sendOverhead, flightBytes)
-	case now-p.cutAt > congestedTime/2:
+	case now >= p.congestedUntil:
+		p.limit = flightBytes
+	case waited < congestedTime/2:
+		p.limit = min(p.limit+bytes/2, flightBytes)
+	case slow && lasting && now-p.cutAt > congestedTime:
 		p.limit, p.cutAt = max(min(p.limit, p.flying)/2, minFlightBytes), now
 	}
 }

@@ -2541,7 +2541,8 @@ type Ack struct {
 	Problem *Problem               `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	Id      []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
-	// The home's group time, with CODE_EXPIRED.
+	// The home's group time, with CODE_EXPIRED. With a refusal, if set: no attempt of this send that
+	// expired before then was saved.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Between bridges: the Send's route, via and home shard, and the leader's name if it is known.
 	Route         uint64 `protobuf:"varint,6,opt,name=route,proto3" json:"route,omitempty"`

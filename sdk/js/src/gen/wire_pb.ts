@@ -1129,7 +1129,8 @@ export type Ack = Message<"shardline.v1.Ack"> & {
   savedBy: string[];
 
   /**
-   * The home's group time, with CODE_EXPIRED.
+   * The home's group time, with CODE_EXPIRED. With a refusal, if set: no attempt of this send that
+   * expired before then was saved.
    *
    * @generated from field: int64 time_ms = 5;
    */

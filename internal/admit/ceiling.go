@@ -1,0 +1,67 @@
+package admit
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	adjustEvery = 100 * time.Millisecond
+	// Until relapseTime after a strain, the overload is taken to be there still.
+	relapseTime = 10 * time.Second
+	// quietTime without a refusal is longer than the hints, so nobody is waiting to come back.
+	quietTime = 4 * time.Second
+)
+
+// ceiling is the most load that one user or channel may have. It falls while the shard is
+// strained, so that the heaviest are refused first, and rises out of reach afterwards.
+type ceiling struct {
+	load float64
+	// heaviest is the most that anyone has lately had, and safe a third of that when the strain began.
+	heaviest, safe float64
+
+	adjustedAt, strainedAt, refusedAt time.Duration
+}
+
+func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime} }
+
+func (c *ceiling) adjust(now time.Duration, strain Strain) {
+	passed, calm := now-c.adjustedAt, now-c.strainedAt
+	if passed < adjustEvery {
+		return
+	}
+	// A short queue that is slow may be a stall, unless the shard has just been overloaded.
+	slow := strain.Delay > strainedDelay && (strain.Bytes >= ordinaryBytes || calm < relapseTime)
+	switch {
+	case slow || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2:
+		if calm > quietTime {
+			c.safe = c.heaviest / 3
+		}
+		c.load, c.strainedAt = max(min(c.load, c.heaviest)*0.9, lightLoad), now
+	case now-max(c.refusedAt, c.strainedAt) > quietTime:
+		c.load = math.Inf(1)
+	case c.load < c.safe:
+		c.load = min(c.load*math.Exp(passed.Seconds()), c.safe)
+	default:
+		// Strain shows only seconds after its cause, so a quick rise would overshoot.
+		c.load *= math.Exp(passed.Seconds() * (0.05 + calm.Minutes()/2))
+	}
+	c.adjustedAt, c.heaviest = now, c.heaviest*math.Exp(-passed.Seconds())
+}
+
+// refuses judges a post by its own load, its user's and its channel's. A user who has been quiet
+// may post at any size, and a light one goes on in a channel that others have filled.
+func (c *ceiling) refuses(now time.Duration, user, channel, post float64, strain Strain) bool {
+	forUser, forChannel := c.load, max(c.load, ordinaryLoad)
+	if strain.queues(1) {
+		forUser = min(forUser, ordinaryLoad)
+	}
+	if user < lightLoad {
+		forChannel *= 2
+	}
+	refused := user >= 1 && user+post > forUser || channel > forChannel
+	if refused {
+		c.refusedAt = now
+	}
+	return refused
+}

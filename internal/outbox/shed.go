@@ -1,0 +1,50 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// shedAge is how old a send may be, under congestion, and still have time for an attempt and its delivery.
+const shedAge = time.Second
+
+func tooSlow() *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridges answer more slowly than this peer sends").WithRetry(maxAckTime)
+}
+
+// shed refuses the first send that is too old to be on time and has no attempt open.
+func (o *Outbox) shed(now time.Duration, l *lane) {
+	if now >= o.congestedUntil {
+		return
+	}
+	oldest := now - shedAge - ackRoundTrips*o.uplink.RTT()
+	for _, send := range l.queue {
+		if send.addedAt > oldest {
+			return
+		}
+		if len(send.open) == 0 {
+			o.refuseFrom(send, tooSlow())
+			return
+		}
+	}
+}
+
+// refuseFrom ends a send that has no attempt open. Those behind it can only be saved behind it, so
+// none of them ever will be.
+func (o *Outbox) refuseFrom(first *Send, problem *wire.Problem) {
+	o.settleFrom(first, func(*Send) *wire.Ack { return &wire.Ack{Problem: problem} })
+}
+
+// holdUntil returns the time before which a send is not attempted again. Under overload its open
+// attempts are queued, not lost, and while new ones keep following it can never be refused.
+func (o *Outbox) holdUntil(send *Send) time.Duration {
+	lapsed := send.triedAt + lifetime + hedgeAfter + ackRoundTrips*o.uplink.RTT()
+	switch {
+	case len(send.open) == 0:
+		return 0
+	case send.refusal != nil:
+		return lapsed
+	}
+	return min(lapsed, o.congestedUntil)
+}
