@@ -54,9 +54,10 @@ type Reader struct {
 }
 
 type cursor struct {
-	channel string
-	home    uint32
-	head    follow.Head
+	channel     string
+	home        uint32
+	head        follow.Head
+	fromEarlier bool
 }
 
 // home is the feed from one shard. Freshness is counted from when a probe was sent, and a seat
@@ -110,9 +111,9 @@ func (r *Reader) leaveSource(shard uint32) {
 	}
 }
 
-// Follow starts a channel's feed, from a few seconds back.
-func (r *Reader) Follow(channel string) {
-	c := &cursor{channel: channel, home: r.netmap.Home(channel)}
+// Follow starts a channel's feed at its head or, for peers that have failed over, a few seconds back.
+func (r *Reader) Follow(channel string, fromEarlier bool) {
+	c := &cursor{channel: channel, home: r.netmap.Home(channel), fromEarlier: fromEarlier}
 	r.channels[channel] = c
 	r.homes[c.home].cursors.Put(channel, c)
 	r.ask(c.home, []*cursor{c})
@@ -136,7 +137,7 @@ func (r *Reader) ask(shard uint32, cursors []*cursor) {
 	for batch := range slices.Chunk(cursors, wire.MaxChannels) {
 		request := &wire.Follow{Shard: shard, Epoch: r.netmap.Shards[shard].Epoch}
 		for _, c := range batch {
-			request.Wants = append(request.Wants, c.head.Want(c.channel, true))
+			request.Wants = append(request.Wants, c.head.Want(c.channel, c.fromEarlier))
 		}
 		r.effects.Tell(source, request)
 	}

@@ -57,7 +57,8 @@ func NewSource(log Log) *Source {
 	return &Source{log: log, channels: map[string]*ordered.Map[*tap, *tap]{}}
 }
 
-// Follow sends a follower what it lacks of a channel, and from then on each new run.
+// Follow sends a follower what it lacks of a channel, and from then on each new run. One without
+// a cursor begins at the head, or a few seconds back if it is eager.
 func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	f := s.followers.Get(to)
 	if f == nil {
@@ -68,7 +69,7 @@ func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, sent: math.MaxUint64}
 	if want.After != nil {
 		t.placed, t.sent = true, *want.After
-	} else if after, ok := s.lately.began(t.channel); ok {
+	} else if after, ok := s.lately.began(t.channel); ok && want.Eager {
 		t.sent = after
 	}
 	if s.channels[t.channel] == nil {

@@ -53,18 +53,20 @@ func TestWhereAFeedBegins(t *testing.T) {
 	const head = 2 * catchUpMessages
 	for name, c := range map[string]struct {
 		after *uint64
+		eager bool
 		want  string
 	}{
-		"at a cursor":               {new(uint64(head - 100)), "3996-4096 "},
-		"at the head, if far ahead": {new(uint64(1)), "4096-4096 "},
-		"some seconds back":         {nil, "4088-4096 "},
+		"at a cursor":               {new(uint64(head - 100)), true, "3996-4096 "},
+		"at the head, if far ahead": {new(uint64(1)), true, "4096-4096 "},
+		"some seconds back":         {nil, true, "4088-4096 "},
+		"at the head":               {nil, false, "4096-4096 "},
 	} {
 		r := newRig(t, head)
 		s := NewSource(r)
 		for seq := range uint64(head) {
 			s.Applied("c", 0, r.Slice(seq, seq+1))
 		}
-		if s.Follow(r, 0, &wire.Want{Channel: "c", After: c.after}); r.got != c.want {
+		if s.Follow(r, 0, &wire.Want{Channel: "c", After: c.after, Eager: c.eager}); r.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, r.got, c.want)
 		}
 	}

@@ -27,7 +27,7 @@ type Effects interface {
 
 // Feeds is where a roster gets channels and news of their homes. The feed core is one.
 type Feeds interface {
-	Follow(channel string)
+	Follow(channel string, fromEarlier bool)
 	Unfollow(channel string)
 	NetworkMs(now time.Duration) int64
 	Stale(now time.Duration) []uint32

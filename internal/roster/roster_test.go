@@ -32,7 +32,7 @@ func (r *rig) Send(_ wire.LinkID, m wire.Message) {
 func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
 func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
 func (r *rig) Tell(string, wire.Message)                     {}
-func (r *rig) Follow(channel string)                         { r.followed[channel] = true }
+func (r *rig) Follow(channel string, _ bool)                 { r.followed[channel] = true }
 func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }

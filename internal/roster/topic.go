@@ -74,7 +74,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 				r.Effects.Send(peer.link, &wire.Joined{Channel: want.Channel, Problem: problem})
 				continue
 			}
-			m = r.enter(now, peer, want.Channel)
+			m = r.enter(now, peer, want.Channel, want.After != nil)
 		}
 		m.placed, m.has, m.told, m.ticket = want.After != nil, want.GetAfter(), 0, nil
 		if r.setEager(m, want.Eager); m.eager {
@@ -102,12 +102,12 @@ func (r *Roster) checkJoin(now time.Duration, peer *member, channel string) *wir
 	return peer.Rights.CheckRead(channel, r.Feeds.NetworkMs(now))
 }
 
-func (r *Roster) enter(now time.Duration, peer *member, channel string) *membership {
+func (r *Roster) enter(now time.Duration, peer *member, channel string, resumes bool) *membership {
 	t := r.topics.Get(channel)
 	if t == nil {
 		t = &topic{name: strings.Clone(channel), epoch: r.netmap.EpochOf(channel)}
 		r.topics.Put(t.name, t)
-		r.Feeds.Follow(t.name)
+		r.Feeds.Follow(t.name, resumes)
 	}
 	c := t.circles.Get(peer.Shard)
 	if c == nil {
