@@ -50,7 +50,7 @@ func seqsOf(messages []httpapi.Message) string {
 func checkRanges(api contract, payloads []string, acks []httpapi.Ack) {
 	all, end := api.history("channel=a")
 	for i, message := range all {
-		if string(message.Payload()) != payloads[i] || message.ID != acks[i].ID || message.User != "peer-0" || message.Key != fmt.Sprint("key-", i) {
+		if cluster.Payload(message) != payloads[i] || message.ID != acks[i].ID || message.User != "peer-0" || message.Key != fmt.Sprint("key-", i) {
 			api.Errorf("message %d is %.200v", i, message)
 		}
 	}

@@ -59,7 +59,7 @@ func CheckHistory(history []httpapi.Message, posts map[string]*Post) error {
 			return fmt.Errorf("message %d has seq %d", i+1, message.Seq)
 		case i > 0 && message.ID.String() <= history[i-1].ID.String():
 			return fmt.Errorf("the ID of #%d does not sort after the one before", message.Seq)
-		case post == nil || string(message.Payload()) != post.Text():
+		case post == nil || Payload(message) != post.Text():
 			return fmt.Errorf("nobody sent #%d", message.Seq)
 		case found[message.Key]:
 			return fmt.Errorf("%s was saved twice", message.Key)
@@ -79,6 +79,14 @@ func CheckHistory(history []httpapi.Message, posts map[string]*Post) error {
 		}
 	}
 	return nil
+}
+
+// Payload returns the bytes that were sent.
+func Payload(message httpapi.Message) string {
+	if message.Text != nil {
+		return *message.Text
+	}
+	return string(message.Base64)
 }
 
 // checkReader wants exactly the history after the reader's starting place, in its order.

@@ -28,14 +28,6 @@ type Message struct {
 	Base64 []byte  `json:"base64,omitempty"`
 }
 
-// Payload returns the bytes that were sent.
-func (m Message) Payload() []byte {
-	if m.Text != nil {
-		return []byte(*m.Text)
-	}
-	return m.Base64
-}
-
 // End is the last line of a history that is whole.
 type End struct {
 	End            bool      `json:"end"`
