@@ -42,3 +42,6 @@ func (c *credit) consumed(now time.Duration, bytes int, rtt time.Duration) int {
 	c.granted += due
 	return due
 }
+
+// fast reports whether the window has grown large, as on a link of a gigabit or more.
+func (c *credit) fast() bool { return c.window > maxWindow/2 }

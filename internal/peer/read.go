@@ -18,6 +18,9 @@ const (
 	// unreadTime is how long a read holds its places, here and at the bridge, for a reader that
 	// has stopped. The download goes on from its cursor when the reader does.
 	unreadTime = 5 * time.Second
+	// headroomBytes is what a fast download holds unused. Every page is garbage a moment after it
+	// came, and a program with a small heap would otherwise collect hundreds of times a second.
+	headroomBytes = 24 << 20
 )
 
 var (
@@ -34,6 +37,8 @@ type read struct {
 	arrived chan struct{}
 	unread  *time.Timer
 	credit  credit
+	// headroom needs no lock: only the goroutine that takes pages uses it.
+	headroom []byte
 
 	spans []*wire.Span
 	pages []*page
@@ -184,6 +189,9 @@ func (p *Peer) nextPage(ctx context.Context, r *read) (*page, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if r.headroom == nil && r.credit.fast() {
+		r.headroom = make([]byte, headroomBytes)
 	}
 	<-g.checked
 	now := p.hub.Lock()
