@@ -12,9 +12,10 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	// maxBackoff is short because a sender must be back within 5 s of a partition's end.
 	maxBackoff = 1500 * time.Millisecond
-	// maxLeisure is how much longer a peer with nothing to send waits after dials that time out.
-	// When a partition heals, the senders then come back ahead of the crowd.
-	maxLeisure = 1500 * time.Millisecond
+	// A peer with nothing to send waits this much longer after dials that time out. When a partition
+	// heals, senders then come back first, and the crowd evenly over the next 4 s.
+	minLeisure = 2 * time.Second
+	maxLeisure = 3 * time.Second
 	// crowdSpread replaces standbySpread for such a peer.
 	crowdSpread = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
@@ -201,7 +202,7 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	}
 	if c == &u.primary {
 		if u.leisure = 0; c.failures > 1 && !wasUp && tried >= hedgeTime && !u.standby.welcomed {
-			u.leisure = 1 + u.jitter(maxLeisure)
+			u.leisure = minLeisure + u.jitter(maxLeisure-minLeisure)
 		}
 	}
 	if c == &u.guest && u.netmap != nil && tried > hedgeTime {
