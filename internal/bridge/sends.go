@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"math/rand/v2"
+	"sort"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -35,43 +36,57 @@ type queuedSend struct {
 	checked uint64
 }
 
+func (s queuedSend) bytes() int { return len(s.Payload) + sendOverhead }
+
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
+	queued := queuedSend{send, s.standby, time.Now(), s.checked.Load()}
 	s.mu.Lock()
 	q := &s.sends
 	full := q.bytes > sendQueueBytes
 	if !full {
-		q.waiting = append(q.waiting, queuedSend{send, s.standby, time.Now(), s.checked.Load()})
-		if q.bytes += len(send.Payload) + sendOverhead; len(q.waiting) == 1 {
+		q.waiting = append(q.waiting, queued)
+		if q.bytes += queued.bytes(); len(q.waiting) == 1 {
 			go s.workSends(id)
 		}
 	}
 	s.mu.Unlock()
 	if full {
-		s.refuseSend(id, send)
+		s.refuseSends(id, queued)
 	}
 }
 
-func (s *session) refuseSend(id wire.LinkID, send *wire.Send) {
-	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+// refuseSends takes one turn at the lock for them all, since that turn may be what is slow.
+func (s *session) refuseSends(id wire.LinkID, sends ...queuedSend) {
 	s.hub.LockBehind()
 	defer s.hub.Unlock()
-	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second))})
+	for _, send := range sends {
+		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second))})
+	}
 }
 
-// workSends empties the queue. A send stays in it while it is taken, so only one goroutine runs.
+func (s *session) overdue(send queuedSend) bool {
+	return time.Since(send.arrived) > sendQueueTime && s.checked.Load()-send.checked > ordinaryChecks
+}
+
+// workSends empties the queue. Sends stay in it while they are dealt with, so only one goroutine runs.
 func (s *session) workSends(id wire.LinkID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for q := &s.sends; len(q.waiting) > 0; {
-		send := q.waiting[0]
+		overdue := sort.Search(len(q.waiting), func(i int) bool { return !s.overdue(q.waiting[i]) })
+		turn := q.waiting[:max(overdue, 1)]
 		s.mu.Unlock()
-		if time.Since(send.arrived) > sendQueueTime && s.checked.Load()-send.checked > ordinaryChecks {
-			s.refuseSend(id, send.Send)
+		if overdue > 0 {
+			s.refuseSends(id, turn...)
 		} else {
-			s.takeSend(id, send)
+			s.takeSend(id, turn[0])
 		}
 		s.mu.Lock()
-		q.waiting[0], q.waiting, q.bytes = queuedSend{}, q.waiting[1:], q.bytes-len(send.Payload)-sendOverhead
+		for i, send := range turn {
+			q.waiting[i], q.bytes = queuedSend{}, q.bytes-send.bytes()
+		}
+		q.waiting = q.waiting[len(turn):]
 	}
 }
 

@@ -128,7 +128,8 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 	}
 	links := o.routes(l)
 	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) {
-		if o.flying >= o.limit {
+		// A send in doubt cannot be refused, so it must not wait for room.
+		if o.flying >= o.limit && (l.sent > 0 || len(l.queue[0].open) == 0) {
 			o.starved = true
 			return
 		}
@@ -171,9 +172,9 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send, link, now, frame.ExpiresMs}
+	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs}
 	send.attempts = append(send.attempts, frame.Attempt)
-	send.open, send.triedAt = append(send.open, frame.ExpiresMs), now
+	send.open = append(send.open, o.attempts[frame.Attempt])
 	send.expiresMs = max(send.expiresMs, frame.ExpiresMs)
 	o.links.Send(link, frame)
 }

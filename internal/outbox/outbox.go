@@ -42,24 +42,35 @@ type Send struct {
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
 
-	lane             *lane
-	addedAt, triedAt time.Duration
+	lane    *lane
+	addedAt time.Duration
 	// refusal is one that came while another attempt was open.
 	refusal  *wire.Problem
 	attempts []uint64
-	// open has the expiry of each attempt that may be saved, and expiresMs is the latest of all.
-	open      []int64
+	// open are the attempts that may be saved, oldest first, and expiresMs is when the last of all lapses.
+	open      []attempt
 	expiresMs int64
 	flying    bool
 }
 
 func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
 
+func (s *Send) noteAnswer(to attempt, problem *wire.Problem) {
+	switch i := slices.Index(s.open, to); {
+	case i < 0:
+	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
+		s.open[i].answered = true
+	default:
+		s.open = slices.Delete(s.open, i, i+1)
+	}
+}
+
 type attempt struct {
 	send      *Send
 	link      wire.LinkID
 	at        time.Duration
 	expiresMs int64
+	answered  bool
 }
 
 // Outbox holds a peer's unsettled sends.
@@ -116,9 +127,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	delete(o.attempts, ack.Attempt)
 	l, problem := send.lane, ack.Problem
-	if i := slices.Index(send.open, made.expiresMs); i >= 0 && problem.GetCode() != wire.Code_CODE_UNKNOWN {
-		send.open = slices.Delete(send.open, i, i+1)
-	}
+	send.noteAnswer(made, problem)
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil || waited > congestedTime && (refusal || problem.Code == wire.Code_CODE_EXPIRED) {
@@ -127,7 +136,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	if refusal {
 		// It also speaks for attempts that were lost with a link.
-		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(expiresMs int64) bool { return expiresMs < ack.TimeMs })
+		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return a.expiresMs < ack.TimeMs })
 	}
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		// The hedge was in vain.

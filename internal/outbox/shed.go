@@ -6,8 +6,12 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// shedAge is how old a send may be, under congestion, and still have time for an attempt and its delivery.
-const shedAge = time.Second
+const (
+	// shedAge is how old a send may be, under congestion, and still have time for an attempt and its delivery.
+	shedAge = time.Second
+	// lostTime is when an attempt is taken for lost under overload. It has expired well before.
+	lostTime = 2 * lifetime
+)
 
 func tooSlow() *wire.Problem {
 	return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridges answer more slowly than this peer sends").WithRetry(maxAckTime)
@@ -39,12 +43,14 @@ func (o *Outbox) refuseFrom(first *Send, problem *wire.Problem) {
 // holdUntil returns the time before which a send is not attempted again. Under overload its open
 // attempts are queued, not lost, and while new ones keep following it can never be refused.
 func (o *Outbox) holdUntil(send *Send) time.Duration {
-	lapsed := send.triedAt + lifetime + hedgeAfter + ackRoundTrips*o.uplink.RTT()
-	switch {
-	case len(send.open) == 0:
-		return 0
-	case send.refusal != nil:
-		return lapsed
+	var lostAt time.Duration
+	for _, a := range send.open {
+		if !a.answered {
+			lostAt = a.at + lostTime
+		}
 	}
-	return min(lapsed, o.congestedUntil)
+	if send.refusal != nil {
+		return lostAt
+	}
+	return min(lostAt, o.congestedUntil)
 }
