@@ -1,0 +1,64 @@
+# Simulating delivery
+
+**Problem.** Real runs are slow, need a quiet machine and never repeat. The failover timers add up differently for every
+phase of a beat, a probe and an election, so the worst case needs thousands of runs. And no machine holds a million peers.
+
+**Design.** One event simulator for both jobs. Nodes are split into regions that meet every simulated millisecond, the
+least time that a frame takes, so a run is parallel and still replays. I first meant to run shards one after another
+against recorded feeds, but referrals between full shards and bridges seated in two shards tie them together. Homes are
+a model over the real apply core, which keeps 128 groups cheap.
+
+## What it found
+
+| Fault | Seen as | Mended by |
+| --- | --- | --- |
+| A standby dialled as a hedge had no pass, and a full shard refused its promotion | 9–12 s at 300 ms | Dialling it again once there is a pass |
+| A bridge that sends but hears nothing was asked and waited for | 3.1 s, target 2.5 | 200 ms of grace once the standby has answered |
+| A leader with a quorum, cut from both of a sender's bridges | Stalled until the heal | Hedges go by way of the feed's seat |
+| Hedges took the links in turn; a lane stayed on a closed standby | 5.0–5.4 s at 300 ms | Both links at once |
+| After a failover, a peer waited for a beat, and a new feed began at the head | 5.0–6.1 s at 300 ms | Heads at once; feeds reach back 4–8 s; topics linger |
+| Attempts on a silent link held later sends back | 5.3 s after a heal | None are made |
+| Places offered in vain leaked; a withholding root stayed first choice; surplus roots stayed | Share 80% → 60–70% after the fault | Promises lapse; doubted relays come last; roots are shed |
+| Every seed was given up after 2 s in a queue | Cold start of 100,000 in 40 s | The time doubles: 19 s |
+| A peer whose whole shard was reseated tried one old address in 10 s | Lost for over 30 s | Addresses in turn |
+| Overdue beat slots ran back to back | A deadline in the past | 1 ms between them |
+
+**Wrong guesses.** I first let a joining peer's cursor say where a new feed begins. That trusts a peer and fails when
+the first to come is ahead, so the source now remembers its last seconds. Then I did that for every new feed, and a
+fresh subscriber's newest messages took 35–45 ms on real nodes, not 12. My first pacing of the outbox cured a collapse
+in a queue model and took slow disks for congestion; the audit caught that.
+
+**Two checks were wrong.** The idle check looked at 3 s, and pings come together every 9 s; it now looks at 9 s with
+the same limit. A trickling liar went on sending its backlog after its fault had ended; that backlog is now lost.
+
+**Do the checks bite?** Of eight deliberate faults, the quick suite caught six: no seal check, no ladder, no `Behind`,
+no staleness, a short silence timer, a bridge that keeps pushing. Refusing while an attempt is open got through until
+`overload-stutter` was added. Removing a child's check for cycles still does, probably because the path then grows until
+parents prune it.
+
+**Open.**
+- A duplicate attempt that waits in a failed bridge while its shard is forced can be saved again, after the sender's later
+  posts: `chaos`, seed 109, with the tests' settings and 120 peers, at f98c6c9.
+- At c271e5a, 3 of 1,320 runs with new seeds and 300 peers won back a little under nine tenths of their peer share (seed
+  1002). Meshes of five members make that figure noisy, but I have not shown that this is the cause.
+- The margin at 300 ms is thin: several rounds of mending were for runs of 5.0 to 5.4 s.
+
+## Figures
+
+50,000 peers, 16 shards, 12 bridges, 2 ms, one seed, at 5d5d2da (`--regions 4 --warmup 20s --duration 40s`). The slowest
+delivery: bridge killed 45 ms, frozen or cut off 1.30 s; 30% of relays killed 45 ms, frozen 1.93 s, withholding 1.71 s; a
+cut-off sender's post 2.56 s after the heal. Peers carry 96.7%, and over 90% from the fifth second of a cold start.
+
+**A million, steady** (a385489, `steady --warmup 34s --duration 8s --regions 64`): every check held. 55.3 million
+deliveries: p50 12 ms, p99 41 ms, max 45 ms; 1.000 copies; 94.0% by peers. Links a peer: p50 6, p99 54, max 130; a bridge:
+p50 10,751, max 13,479. A bridge each second: 2,165 pushes, 1,185 from feeds, 6,341 beats and answers to pings. All had
+joined after 30 s. It took 6.4 minutes and 37 GB, in a build that also printed progress and asked for huge pages.
+
+**A million, with the storm** (c24b761, `storm-minute --warmup 36s --duration 67s`). It did not finish: the heap reached
+its 34 GiB limit, and I stopped it after 64 of the 67 s of posting, so the closing checks never ran. I don't know whether
+the growth is only slices that keep their largest size. A print each second gave 361 million live deliveries, the slowest
+47 ms, 93.6% by peers, and no failover, while 200,000 peers returning over a minute had fetched 814 million messages.
+That maximum counts only what arrived in the second in which it was posted.
+
+At 50,000 peers the same storm ended with every check held, and the slowest catch-up took 9.6 s; 22.8 s when all return
+at once. In neither did the gate's 1,024 places fill, so only its unit test covers turning reads away.
