@@ -31,7 +31,7 @@ func (n *Node) room(ch *channel) (room, leafRoom int) {
 	if ch.depth() >= wire.MaxDepth || n.inbound >= MaxInbound {
 		return 0, 0
 	}
-	room, leafRoom = FanOut, leafFanOut
+	room, leafRoom = wire.FanOut, leafFanOut
 	for _, e := range ch.served {
 		if e.eager {
 			room--
@@ -117,7 +117,7 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 
 func (n *Node) fits(ch *channel, e *edge) bool {
 	if !e.eager {
-		return len(ch.served) < FanOut+maxLazy
+		return len(ch.served) < wire.FanOut+maxLazy
 	}
 	room, leafRoom := n.room(ch)
 	if e.leaf() {

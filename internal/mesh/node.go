@@ -20,8 +20,6 @@ import (
 
 // Bounds on what a peer spends, whatever number of channels it joins.
 const (
-	// FanOut is the most children in one channel.
-	FanOut = 8
 	// leafFanOut keeps places for relays, without which a tree could not grow.
 	leafFanOut  = 6
 	maxLazy     = 16
@@ -84,8 +82,9 @@ type Node struct {
 	waiting    ordered.Map[*channel, *channel]
 	neighbours ordered.Map[wire.LinkID, *neighbour]
 	// shunned holds peers that failed this one, by hop, and until when.
-	shunned                  map[uint64]time.Duration
-	inbound, children, bytes int
+	shunned           map[uint64]time.Duration
+	inbound, children int
+	memory            follow.Budget
 	// answerBy is the earliest of the neighbours'.
 	answerBy time.Duration
 }
@@ -103,7 +102,7 @@ type channel struct {
 
 // New returns a node that has joined nothing.
 func New(config Config) *Node {
-	return &Node{Config: config, shunned: map[uint64]time.Duration{}, answerBy: wire.Never}
+	return &Node{Config: config, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, shunned: map[uint64]time.Duration{}, answerBy: wire.Never}
 }
 
 // SetMap takes a newer map. Channels whose home has a new epoch start afresh.
@@ -114,7 +113,7 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 	for ch := range n.channels.All {
 		if first || m.Shards[ch.home].Epoch != ch.epoch {
 			n.dropEdges(now, ch)
-			n.bytes -= ch.window.Bytes()
+			n.memory.Clear(&ch.window)
 			n.waiting.Delete(ch)
 			*ch = n.newChannel(ch.name)
 			restarted = append(restarted, ch)
@@ -185,7 +184,7 @@ func (n *Node) Leave(now time.Duration, names []string) {
 	for _, name := range names {
 		if ch := n.channels.Get(name); ch != nil {
 			n.dropEdges(now, ch)
-			n.bytes -= ch.window.Bytes()
+			n.memory.Clear(&ch.window)
 			n.waiting.Delete(ch)
 			n.channels.Delete(name)
 		}
@@ -277,7 +276,7 @@ func (ch *channel) deadline() time.Duration {
 // tidy rides on the bridge's beat, so that an idle peer needs no timer of its own.
 func (n *Node) tidy(now time.Duration) {
 	for ch := range n.channels.All {
-		n.trim(now, ch)
+		n.memory.Trim(now, &ch.window)
 		n.expireEdges(now, ch)
 		n.report(ch)
 	}

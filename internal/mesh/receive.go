@@ -33,9 +33,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		return
 	}
 	n.count(ch, from, run.Len(), run.Since(ch.window.Head.Seq).Len())
-	n.bytes -= ch.window.Bytes()
-	ch.window.Append(now, follow.Sealed{Run: run, Seal: frame.Seal})
-	n.bytes += ch.window.Bytes()
+	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: frame.Seal})
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {
 		if e.eager {
@@ -46,7 +44,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		// The parent need not send what a repair has brought.
 		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
 	}
-	n.trim(now, ch)
+	n.memory.Trim(now, &ch.window)
 	n.advanceLadder(now, ch)
 	n.Effects.Advanced(ch.name)
 }
@@ -68,10 +66,4 @@ func (n *Node) count(ch *channel, from *neighbour, received, fresh int) {
 	if from == nil && !ch.fed || from != nil && from != ch.parent {
 		*repairs += uint64(fresh)
 	}
-}
-
-func (n *Node) trim(now time.Duration, ch *channel) {
-	others := n.bytes - ch.window.Bytes()
-	ch.window.Trim(now-windowAge, min(follow.WindowBytes, memoryBytes-others))
-	n.bytes = others + ch.window.Bytes()
 }

@@ -57,10 +57,12 @@ func (r *Roster) noteRepair(m *membership) {
 	}
 }
 
-// missedNow adds the round so far to missed, or is zero unless the round is busy and most are repairing.
+// missedNow adds the round so far to missed, or is zero unless the round is busy and most are
+// repairing. A swamped channel that refusals have quietened stays so until most have caught up.
 func (t *topic) missedNow() uint64 {
 	head := t.window.Head.Seq
-	if !t.reviewed.Known || head < t.reviewed.Seq+busyRate || t.repairing < max(minRepairing, t.members/2+1) {
+	busy := head >= t.reviewed.Seq+busyRate || t.missed > burstMessages && head >= t.reviewed.Seq
+	if !t.reviewed.Known || !busy || t.repairing < max(minRepairing, t.members/2+1) {
 		return 0
 	}
 	return t.missed + head - t.reviewed.Seq

@@ -43,7 +43,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	for i := r.next; i < r.topics.Len(); i += beatSlots {
 		t := r.topics.Values()[i]
 		t.review()
-		if r.trim(now, t); t.members > 0 {
+		if r.memory.Trim(now, &t.window); t.members > 0 {
 			t.usedAt = now
 		} else if now-t.usedAt > lingerTime {
 			r.release(t)

@@ -16,8 +16,6 @@ const (
 	// sampleSize bounds the relays that one introduction looks at.
 	sampleSize = 96
 	spares     = 2
-	// maxRoom is the most places that a relay is believed to have.
-	maxRoom = 8
 
 	firstOfferWait = 1500 * time.Millisecond
 	maxOfferShift  = 2
@@ -114,7 +112,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	}
 	orphaned := standing.Eager && !m.eager
 	r.setEager(m, standing.Eager)
-	room, leafRoom := int(min(standing.Room, maxRoom)), int(min(standing.LeafRoom, maxRoom))
+	room, leafRoom := int(min(standing.Room, wire.FanOut)), int(min(standing.LeafRoom, wire.FanOut))
 	m.promised = max(m.promised-max(m.room-room, 0), 0)
 	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
 	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/ordered"
@@ -70,7 +71,7 @@ type Roster struct {
 	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
 	unsealed ordered.Map[*topic, *topic]
 	sealAt   time.Duration
-	bytes    int
+	memory   follow.Budget
 	// swampedUntil is, by home, how long a swamped channel counts.
 	swampedUntil map[uint32]time.Duration
 
@@ -95,7 +96,7 @@ type member struct {
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, sealAt: wire.Never, swampedUntil: map[uint32]time.Duration{},
+		Config: config, netmap: m, sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 	}
 }

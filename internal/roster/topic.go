@@ -152,9 +152,9 @@ func (r *Roster) setEager(m *membership, eager bool) {
 }
 
 func (r *Roster) restart(t *topic, epoch uint32) {
-	r.bytes -= t.window.Bytes()
+	r.memory.Clear(&t.window)
 	r.unsealed.Delete(t)
-	t.epoch, t.window, t.head, t.unsealed, t.unsealedBytes = epoch, follow.Window{}, nil, nil, 0
+	t.epoch, t.head, t.unsealed, t.unsealedBytes = epoch, nil, nil, 0
 	for m := range t.eager.All {
 		m.placed = false
 	}
@@ -194,9 +194,7 @@ func (r *Roster) seal(now time.Duration, t *topic) {
 	r.unsealed.Delete(t)
 	t.unsealed, t.unsealedBytes, t.head, t.sealAt = nil, 0, nil, now+sealEvery
 	sealed := follow.Sealed{Run: run, Seal: r.Notary.Seal(t.name, t.epoch, run)}
-	r.bytes -= t.window.Bytes()
-	t.window.Append(now, sealed)
-	r.bytes += t.window.Bytes()
+	r.memory.Append(now, &t.window, sealed)
 	frame := run.Frame(t.name, sealed.Seal)
 	for m := range t.eager.All {
 		if m.placed && m.has == run.After() && run.Len() > 0 {
@@ -210,13 +208,7 @@ func (r *Roster) seal(now time.Duration, t *topic) {
 			t.eager.Delete(m)
 		}
 	}
-	r.trim(now, t)
-}
-
-func (r *Roster) trim(now time.Duration, t *topic) {
-	others := r.bytes - t.window.Bytes()
-	t.window.Trim(now-windowAge, min(follow.WindowBytes, memoryBytes-others))
-	r.bytes = others + t.window.Bytes()
+	r.memory.Trim(now, &t.window)
 }
 
 func (r *Roster) pull(now time.Duration, peer *member, heads []*wire.Head) {

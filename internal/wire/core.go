@@ -29,5 +29,10 @@ const (
 	PeerSilence = 35 * time.Second
 )
 
-// MaxDepth is the most hops from a bridge to a peer.
-const MaxDepth = 6
+// The shape of a mesh.
+const (
+	// MaxDepth is the most hops from a bridge to a peer.
+	MaxDepth = 6
+	// FanOut is the most children of a relay in one channel.
+	FanOut = 8
+)

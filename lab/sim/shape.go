@@ -47,7 +47,7 @@ func (w *world) walkMeshes(note bool) {
 		key := p.key.String()
 		for _, status := range p.core.Mesh.Channels() {
 			parents[member{key, status.Channel}] = status.Parent
-			if status.Children > mesh.FanOut || status.Depth > wire.MaxDepth {
+			if status.Children > wire.FanOut || status.Depth > wire.MaxDepth {
 				p.region.violate("%s has %d children at depth %d in %s", p.name, status.Children, status.Depth, status.Channel)
 			}
 		}
