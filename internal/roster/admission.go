@@ -40,8 +40,8 @@ type headcount struct {
 	recent     int
 	recentFrom time.Duration
 	told       report
-	// settleAt is how far ahead the arrivals have booked their meshes.
-	settleAt time.Duration
+	// These are how far ahead the arrivals have booked their meshes.
+	newcomersUntil, returnersUntil time.Duration
 }
 
 type report struct {

@@ -26,12 +26,6 @@ const (
 	// doubtTime is how long a relay that has lost or refused a child comes after all others.
 	doubtTime = 10 * time.Second
 
-	// A crowd's call backs and meshes cost more handshakes than its return does, and can wait while
-	// the bridge pushes. A shard's first settleBurst arrivals go at once, and then one each settleEvery.
-	settleEvery = 30 * time.Millisecond
-	settleBurst = 100
-	maxSettle   = 8 * time.Second
-
 	ticketLife = 10 * time.Minute
 	callAgain  = 20 * time.Second
 )
@@ -69,13 +63,6 @@ func (c *circle) setRoot(m *membership, root bool) {
 	} else {
 		c.roots--
 	}
-}
-
-// bookSettling gives a new member the time from which it is called back and introduced.
-func (r *Roster) bookSettling(now time.Duration, peer *member) {
-	count := r.count(peer.Shard)
-	count.settleAt = min(max(count.settleAt, now)+settleEvery, now+maxSettle+settleBurst*settleEvery)
-	peer.callAt = count.settleAt - settleBurst*settleEvery
 }
 
 func (r *Roster) callBack(now time.Duration, peer *member) {
