@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -14,8 +15,8 @@ import (
 // Without a queue they would wait unseen in the socket until they had expired.
 const (
 	sendQueueTime = 700 * time.Millisecond
-	// ordinaryChecks is more than a burst and its hedge. A send that waited through fewer was held
-	// up by a pause of the bridge, which is no overload.
+	// ordinaryChecks is more than a burst and its hedge. A send that waited for fewer of other links'
+	// was held up by its own link's, or by a pause of the bridge, and neither is an overload.
 	ordinaryChecks = 2500
 	sendQueueBytes = 8 << 20
 	sendOverhead   = 512
@@ -26,20 +27,21 @@ const (
 type sendQueue struct {
 	waiting []queuedSend
 	bytes   int
+	checked atomic.Uint64
 }
 
 type queuedSend struct {
 	*wire.Send
 	hedge   bool
 	arrived time.Time
-	// checked is the bridge's count when the send arrived.
-	checked uint64
+	// others is othersChecked when the send arrived.
+	others uint64
 }
 
 func (s queuedSend) bytes() int { return len(s.Payload) + sendOverhead }
 
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
-	queued := queuedSend{send, s.standby, time.Now(), s.checked.Load()}
+	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked()}
 	s.mu.Lock()
 	q := &s.sends
 	full := q.bytes > sendQueueBytes
@@ -65,8 +67,14 @@ func (s *session) refuseSends(id wire.LinkID, sends ...queuedSend) {
 	}
 }
 
+func (s *session) othersChecked() uint64 {
+	// The link's count goes up last and is read first, so it is never ahead of the bridge's.
+	own := s.sends.checked.Load()
+	return s.checked.Load() - own
+}
+
 func (s *session) overdue(send queuedSend) bool {
-	return time.Since(send.arrived) > sendQueueTime && s.checked.Load()-send.checked > ordinaryChecks
+	return time.Since(send.arrived) > sendQueueTime && s.othersChecked() > send.others+ordinaryChecks
 }
 
 // workSends empties the queue. Sends stay in it while they are dealt with, so only one goroutine runs.
@@ -115,6 +123,7 @@ func (s *session) takeSend(id wire.LinkID, send queuedSend) {
 	problem := s.checkSend(send.Send)
 	<-s.checkers
 	s.checked.Add(1)
+	s.sends.checked.Add(1)
 	shard := s.netmap.Load().Home(send.Channel)
 	leader := s.host.Leader(shard)
 	now := s.hub.LockBehind()

@@ -12,8 +12,9 @@ const (
 	busyRate = 100
 	// burstMessages is more than an ordinary burst adds to a channel.
 	burstMessages = 2000
-	// minRepairing keeps a few peers from speaking for a small channel.
-	minRepairing = 8
+	// minChasing and minSwamped keep a few peers from speaking for a channel.
+	minChasing = 4
+	minSwamped = 8
 	// swampedBacklog is reported for a swamped channel. How far behind its members are is not known.
 	swampedBacklog = 2 * time.Second
 )
@@ -25,7 +26,7 @@ type repairs struct {
 	// round counts the reviews, and repairing the members that have needed a repair since the last.
 	round, repairing int
 	reviewed         follow.Head
-	// missed counts the messages of the busy rounds in a row in which most did.
+	// missed counts the messages of the busy rounds in a row in which some did.
 	missed uint64
 }
 
@@ -36,6 +37,9 @@ func (r *Roster) Backlog(home uint32) time.Duration {
 	}
 	return r.lateness
 }
+
+// Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.
+func (r *Roster) Chased() bool { return r.tickedAt < r.chasedUntil }
 
 // Reading notes that a peer is being sent a channel's history.
 func (r *Roster) Reading(link wire.LinkID, channel string) {
@@ -52,17 +56,20 @@ func (r *Roster) noteRepair(m *membership) {
 		m.repairedIn = t.round + 1
 		t.repairing++
 	}
-	if t.missedNow() > burstMessages {
-		r.swampedUntil[r.netmap.Home(t.name)] = r.tickedAt + wire.BeatEvery/2
+	if t.missedNow() <= burstMessages {
+		return
+	}
+	if r.chasedUntil = r.tickedAt + wire.BeatEvery/2; t.repairing >= max(minSwamped, t.members/2+1) {
+		r.swampedUntil[r.netmap.Home(t.name)] = r.chasedUntil
 	}
 }
 
-// missedNow adds the round so far to missed, or is zero unless the round is busy and most are
-// repairing. A swamped channel that refusals have quietened stays so until most have caught up.
+// missedNow adds the round so far to missed, or is zero unless the round is busy and some are
+// repairing. A channel that refusals have quietened counts as busy until they have caught up.
 func (t *topic) missedNow() uint64 {
 	head := t.window.Head.Seq
 	busy := head >= t.reviewed.Seq+busyRate || t.missed > burstMessages && head >= t.reviewed.Seq
-	if !t.reviewed.Known || !busy || t.repairing < max(minRepairing, t.members/2+1) {
+	if !t.reviewed.Known || !busy || t.repairing < minChasing {
 		return 0
 	}
 	return t.missed + head - t.reviewed.Seq

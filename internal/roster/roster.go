@@ -74,6 +74,7 @@ type Roster struct {
 	memory   follow.Budget
 	// swampedUntil is, by home, how long a swamped channel counts.
 	swampedUntil map[uint32]time.Duration
+	chasedUntil  time.Duration
 
 	beats
 }
