@@ -140,6 +140,9 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	case *wire.Frame_Fresh:
 		b.feeds.Fresh(now, t.bridge, kind.Fresh)
 		b.history.Observe(kind.Fresh.Shard, now-time.Duration(kind.Fresh.Echo))
+		if b.roster.Chased() {
+			b.history.Hurry()
+		}
 	case *wire.Frame_Ack:
 		b.returnAck(kind.Ack)
 	default:

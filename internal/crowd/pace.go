@@ -10,6 +10,8 @@ const (
 	baseLife = time.Minute
 	// minRate, in bytes a second, keeps a crowd moving whatever else delays the probes.
 	minRate = 24 << 20
+	// liftTime lets the last readers finish.
+	liftTime = 3 * time.Second
 )
 
 // Pace slows a crowd's pages while the bridge's own probes of other bridges come back late. They
@@ -20,6 +22,8 @@ type Pace struct {
 	rate  float64
 	next  time.Duration
 	bases map[uint32]base
+	// liftedUntil is when a limit may next be set.
+	liftedUntil time.Duration
 
 	since              time.Duration
 	sent, probes, late int
@@ -42,6 +46,7 @@ func (p *Pace) Observe(now time.Duration, home uint32, rtt time.Duration) {
 		return
 	}
 	switch used := float64(p.sent) / (now - p.since).Seconds(); {
+	case now < p.liftedUntil:
 	case 4*p.late >= p.probes && used > minRate:
 		p.rate = max(used*0.6, minRate)
 	case used < p.rate/4:
@@ -51,6 +56,9 @@ func (p *Pace) Observe(now time.Duration, home uint32, rtt time.Duration) {
 	}
 	p.since, p.sent, p.probes, p.late = now, 0, 0, 0
 }
+
+// Lift ends the limit, and sets none for a while.
+func (p *Pace) Lift(now time.Duration) { p.rate, p.liftedUntil = 0, now+liftTime }
 
 // Take counts a page, and returns how long it must wait.
 func (p *Pace) Take(now time.Duration, bytes int) time.Duration {

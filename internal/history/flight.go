@@ -47,6 +47,13 @@ func (s *Server) Observe(home uint32, rtt time.Duration) {
 	s.pace.Observe(time.Since(s.start), home, rtt)
 }
 
+// Hurry lifts the pace for a while, because the pages are a busy channel's live messages.
+func (s *Server) Hurry() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace.Lift(time.Since(s.start))
+}
+
 // makeWay waits until a page may go.
 func (s *Server) makeWay(to Reader, bytes int) {
 	if s.flight.enter(to, bytes) > fewReaders {
