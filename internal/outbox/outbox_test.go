@@ -41,6 +41,7 @@ func (r *rig) RTT() time.Duration                { return 0 }
 func newRig(sends int, granted bool) *rig {
 	r := &rig{granted: granted}
 	r.Outbox = New(r, r)
+	r.CheckLinks(0)
 	for key := range sends {
 		r.Add(0, &Send{Frame: &wire.Send{Channel: "c", Key: strconv.Itoa(key)}, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
 	}
@@ -226,5 +227,18 @@ func TestAStallOrSlowDisksRefuseNoBurst(t *testing.T) {
 			}
 			r.Tick(r.now)
 		}
+	}
+}
+
+func TestALostAttemptAndARefusalDoNotMakeASendLate(t *testing.T) {
+	r := newRig(1, true)
+	r.play(time.Millisecond, func(a sentAttempt) (*wire.Problem, bool) {
+		if a.at < time.Second {
+			return &wire.Problem{Code: wire.Code_CODE_OVERLOADED}, a.link == standby
+		}
+		return nil, true
+	})
+	if problem := r.outcomes[0].Problem; problem != nil || r.now > 2*time.Second {
+		t.Errorf("%v after %v", problem, r.now)
 	}
 }

@@ -9,8 +9,12 @@ import (
 const (
 	// shedAge is how old a send may be, under congestion, and still have time for an attempt and its delivery.
 	shedAge = time.Second
-	// lostTime is when an attempt is taken for lost under overload. It has expired well before.
+	// lostTime is when an attempt on a live link is taken for lost under congestion. Repeating it
+	// as soon as it expired would feed the queue that it expired in.
 	lostTime = 2 * lifetime
+	// refusalTime is long enough for a refusal to come over the other link too, and short enough
+	// for a new attempt to be on time.
+	refusalTime = 1500 * time.Millisecond
 )
 
 func tooSlow() *wire.Problem {
@@ -42,15 +46,14 @@ func (o *Outbox) refuseFrom(first *Send, problem *wire.Problem) {
 
 // holdUntil returns the time before which a send is not attempted again. Under overload its open
 // attempts are queued, not lost, and while new ones keep following it can never be refused.
-func (o *Outbox) holdUntil(send *Send) time.Duration {
-	var lostAt time.Duration
+func (o *Outbox) holdUntil(send *Send) (until time.Duration) {
 	for _, a := range send.open {
-		if !a.answered {
-			lostAt = a.at + lostTime
+		if a.answered || a.link != o.seen.primary && a.link != o.seen.standby {
+			continue
+		}
+		if until = min(a.at+lostTime, o.congestedUntil); send.refusal != nil {
+			until = max(until, a.at+refusalTime)
 		}
 	}
-	if send.refusal != nil {
-		return lostAt
-	}
-	return min(lostAt, o.congestedUntil)
+	return until
 }

@@ -1,0 +1,69 @@
+# Overload: refusing in time
+
+Figures are from one shared 32-core machine, with its load average beside them. Most are single runs.
+
+## The problem
+
+| run | what went wrong |
+| --- | --- |
+| `audit run overload`: 24 MB/s offered to disks that take 5 (load 64) | 7,897 sends ended unknown. Polite posts took up to 5.6 s. |
+| `one-channel --rate 12800 --unlimited`, 500 peers (load 24 to 130) | 4.5M of 96M deliveries late, up to 15.6 s. |
+| `saving --rate 60000 --unlimited` | Acks of 6 to 17 s. |
+
+A post can wait in four places: the outbox, the bridge's signature queue, the leader's log and a subscriber's catch-up.
+Each hid the next: mending one moved the wait on.
+
+## The outbox
+
+It halved its window after any answer of over 1 s, down to one post at a time, and kept the rest until they ended unknown.
+It took slow disks for a queue too. Now slowness must last 0.5 s to count, since a stall's answers come all at once, and
+then sends over 1 s old with no open attempt are refused. The unknowns went to 0, and the flood reached the disks: 6.5 s.
+
+A send cannot be refused while an attempt is open. One lost with a link stayed open for good, my best guess for 862 unknowns
+in one run, so the leader's refusal now names committed group time. The leader's own clock would not do: a deposed leader
+would vouch for a send that its successor had saved.
+
+How long to hold back a hedge took several tries. At 3 s, hedges piled up behind slow answers, and the crowd test saved
+nothing. At 6 s, a lost attempt and a refusal made a post take 6.0 s, in the audit's `floods`. It is now 6 s under
+congestion, 1.5 s after a refusal, and nothing for an attempt whose link is gone.
+
+## The bridge's queue
+
+Refusals came 3 to 6 s after the attempt. Refusing all of a link's overdue sends in one turn at the lock, with the longer
+hold above, took the `saving` ack p99 from 8.1 s to 2.8 s. The saved rate during that overload fell, from 15,500 to between
+11,000 and 13,500 a second (load 55 to 100), probably because the lab signs and sends each refused post again.
+
+## The leader
+
+Forecasting from the drain rate of a long queue came too late: with a disk that syncs all that waits, each sync is several
+times the last, and so are the samples. The gate now compares the queue with what was saved in the last second.
+
+That left a cycle. Under 2 MiB the delay was ignored, so the ceiling rose sevenfold a second and let the flood back in.
+Counting any 1 s wait soon after a strain, a lower floor for users and a slower rise gave maxima of 2.3 to 3.4 s on three seeds.
+
+A wrong guess: to relieve a stuck leader, I first handed over to any follower that had synced the whole log. With every disk
+overloaded that moved the lead five times in 10 s. A follower now says whether it has had a slow write in the last 2 s.
+
+## Subscribers
+
+With the senders mended, `one-channel` was worse: 52M late. Counting each second at one bridge showed why.
+
+| sign | during the overload |
+| --- | --- |
+| Beats' lateness, the old measure | 15 ms at most |
+| Peers that pulled | up to 60% for 4 s, then under 20% |
+| Peers reading history | nearly all, throughout |
+
+I had drafted a measure from pulls, which would have missed it: the 2 MiB window holds 150 ms of that channel, so a peer
+that slips goes straight to history. The measure counts both, for each channel, and goes only to that channel's home.
+
+With a ceiling that rose ever faster, the second wave overshot (6.2 s). Returning to a third of the load and creeping up held.
+
+Then pacing of pages for reconnect storms arrived, and held those same readers to 24 MB/s a bridge: 20 s late. Lifting it
+only while most members were behind left a minority 34 s late. It is now lifted while any four chase a busy channel.
+
+## Left open
+
+- A swamped channel is found only once most members are behind, and its rate then swings widely.
+- A handover answers the sends in the log as unknown, and the outbox has to ask again.
+- An attempt frozen in a bridge across a forced epoch can be saved again. Barring it needs the epoch in `Send`.
