@@ -53,3 +53,18 @@ No single fault lost, repeated or reordered a message. The findings came from st
 - `shardline send` repeats a refused send by itself, which under overload looked like one slow attempt.
 - At first every channel was busy, which hides a lost last message, and no log was long enough to need a snapshot.
 - The first try at the stalled catch-ups passed, because its downloads were small enough to finish.
+
+## An independent review of those changes
+
+Each old check was wrong, and each replacement was looser than it had to be.
+
+| Change | The old one | What the new one let through | Now |
+| --- | --- | --- | --- |
+| A key may save again under retention | Wrong by promise 3, though a fresh run did not trip it | A key forgotten while its old message could still be read | No later query may return the first message |
+| Posts that a restore brings again are not timed | 20,689 false alarms in one run | Any delay in them, and 5,904 first deliveries made before any restore | Due 5 s after the restore |
+| A reader in an abandoned epoch may be reset further | 426 false alarms | A reset to any place | To the fork or to the start |
+| Half the delay each way between bridges | Gave Raft 600 ms | Nothing | Unchanged |
+| Roamers stay longer | Too short to catch up over 300 ms | A quarter fewer resumes, in every scenario | The first length again, and long only after an empty visit or the last post |
+| No command line under overload | Would time a refused send from its first try; a fresh run did not trip it | `tail` and `history` under overload | Only `send` is left out |
+
+Two guards had no test: the Go check of a real seal, and the outbox's limit in bytes. Both held.

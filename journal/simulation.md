@@ -31,6 +31,11 @@ in a queue model and took slow disks for congestion; the audit caught that.
 **Two checks were wrong.** The idle check looked at 3 s, and pings come together every 9 s; it now looks at 9 s with
 the same limit. A trickling liar went on sending its backlog after its fault had ended; that backlog is now lost.
 
+An independent review found both old checks wrong and both new ones weaker. Pings do put up to 1.7 frames a second into a 3 s
+stretch, but the 9 s average left room for a larger burst, so frames other than beats now have the old allowance, 1.5 a
+peer. The old liar's own backlog counted as idle traffic in 1 of 40 runs of `relays-lie` (300 peers, seed 11, 300 ms), but dropping
+it at the heal spared peers every stale frame after it. The backlog now runs on until the last post.
+
 **Do the checks bite?** Of eight deliberate faults, the quick suite caught six: no seal check, no ladder, no `Behind`,
 no staleness, a short silence timer, a bridge that keeps pushing. Refusing while an attempt is open got through until
 `overload-stutter` was added. Removing a child's check for cycles still does, probably because the path then grows until

@@ -81,6 +81,32 @@ func (s *story) fork(resets ...uint64) {
 	s.save(message(4, 1, 10, "k5"))
 }
 
+// saveAgain repeats the last post when it is old enough to have expired.
+func (s *story) saveAgain() {
+	s.window(record.Retention, 0, 99).Keep = 8 * time.Second
+	s.save(message(5, 0, 20, "k4"))
+	s.Posts[3].Attempts, s.Posts = append(s.Posts[3].Attempts, s.Posts[4].Attempts...), s.Posts[:4]
+}
+
+func (s *story) expire(through uint64) {
+	s.whole.ExpiredThrough, s.whole.Messages = through, s.whole.Messages[through:]
+}
+
+// restoreTwice undoes seq 4 with an older backup. A newer one then brings it back, and the reader
+// gets all that follows a reset at one time.
+func (s *story) restoreTwice(reset uint64, seconds float64) {
+	s.fork(3)
+	s.window(record.Forced, 3.5, 9)
+	s.window(record.Forced, 5, 20)
+	s.window(record.Stall, 19, 20)
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(21), Channel: "c", Seq: reset})
+	for _, m := range s.messages[reset:4] {
+		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(seconds), Message: &m})
+	}
+	s.whole.Messages[3] = s.messages[3]
+	s.save(message(5, 2, 30, "k6"))
+}
+
 func (s *story) check() *check.Report {
 	s.Events = map[string][]*record.Event{"s": append(s.events, &record.Event{Kind: record.EventEnd, Due: at(100)})}
 	return check.Check(&s.Record, 0)
@@ -107,6 +133,8 @@ var tales = []tale{
 		s.save(message(5, 0, 9, "k4"))
 		s.window(record.Retention, 0, 99).Keep = 8 * time.Second
 	}},
+	{"a retry saved again once the first has expired", "", func(s *story) { s.saveAgain(); s.expire(4) }},
+	{"a key forgotten before its message", check.OneMessage, func(s *story) { s.saveAgain() }},
 	{"a key that took two payloads", check.OneMessage, func(s *story) {
 		m := message(5, 0, 5, "k4")
 		m.Digest = "other"
@@ -184,6 +212,10 @@ var tales = []tale{
 	{"an epoch that nobody forced", check.Reset, func(s *story) { s.fork(3) }},
 	{"a fork without a reset", check.Reset, func(s *story) { s.fork(); s.window(record.Forced, 3.5, 9) }},
 	{"a reset too far", check.Reset, func(s *story) { s.fork(2); s.window(record.Forced, 3.5, 9) }},
+	{"a second restore", "", func(s *story) { s.restoreTwice(3, 24) }},
+	{"a reset to the start, from an abandoned epoch", "", func(s *story) { s.restoreTwice(0, 24) }},
+	{"a reset to neither the fork nor the start", check.Reset, func(s *story) { s.restoreTwice(1, 24) }},
+	{"late after a second restore", check.OnTime, func(s *story) { s.restoreTwice(3, 26) }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -118,7 +118,7 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 	}
 	r.place[m.Channel], r.held[m.Channel] = m.Seq, append(r.held[m.Channel], m)
 	c.report.Deliveries++
-	if start, deadline, bound := c.deadline(r, m); bound {
+	if start, deadline, bound := c.deadline(r, m, e.At); bound {
 		if e.At > deadline {
 			c.breach(OnTime, "%s on %s got %s #%d at %v, %v after it was sent through %s and %v late",
 				r.Name, r.Peer, m.Channel, m.Seq, e.At, e.At.Sub(start), m.post.Attempts[0].Peer, e.At.Sub(deadline))
@@ -132,15 +132,17 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 
 // deadline returns when a message was sent, and by when a subscriber that stays connected must have it.
 // The clock starts at the first attempt, or the first after one that failed, and again when an excuse ends.
-func (c *checker) deadline(r *reader, m *saved) (start, deadline record.Time, bound bool) {
-	if r.Peer == "" || m.post == nil || r.had[m.post] || c.channel(m.Channel).revived(m) {
+// A post that comes again, or that a restore brought back, is timed from the last outage before it came.
+func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time, bound bool) {
+	if r.Peer == "" || m.post == nil {
 		return 0, 0, false
 	}
+	again := r.had[m.post] || c.channel(m.Channel).revived(m)
 	excuses := c.excuses(r.Peer, m.Channel)
 	start = m.post.Attempts[0].Began
 	for i, a := range m.post.Attempts {
 		excuses = append(excuses, c.windows(record.Away, a.Peer)...)
-		if a.Outcome == record.OK || i+1 == len(m.post.Attempts) {
+		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(m.post.Attempts) {
 			break
 		}
 		if a.Outcome != record.Dropped {
@@ -150,7 +152,7 @@ func (c *checker) deadline(r *reader, m *saved) (start, deadline record.Time, bo
 	slices.SortFunc(excuses, func(a, b *record.Window) int { return cmp.Compare(a.From, b.From) })
 	deadline = start.Add(deliveryTime + c.slack)
 	for _, w := range excuses {
-		if w.From <= deadline {
+		if w.From <= deadline || again && w.From <= came {
 			deadline = max(deadline, w.To.Add(deliveryTime+c.slack))
 		}
 	}
@@ -168,7 +170,7 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
 	case e.Seq > r.place[e.Channel]:
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
-	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e.At):
+	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e):
 		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
 	}
 	r.place[e.Channel], r.held[e.Channel] = e.Seq, held[:keep]

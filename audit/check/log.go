@@ -19,6 +19,8 @@ type saved struct {
 	post *record.Post
 	// acked is when its first ack came, or never.
 	acked record.Time
+	// read is when the last query began that returned it, so it was still kept then.
+	read record.Time
 }
 
 const never = record.Time(math.MaxInt64)
@@ -50,11 +52,11 @@ func (ch *channel) during(from, to record.Time) []*log {
 	return slices.DeleteFunc(slices.Clone(ch.logs), func(l *log) bool { return l.from > to || l.to < from })
 }
 
-// mayUndo reports whether a reset may take a reader back from one message to before another. The
-// fork must be exact, unless the reader is in an epoch of which the restored disk knows nothing.
-func (ch *channel) mayUndo(first, last *saved, at record.Time) bool {
+// mayUndo reports whether a reset may take a reader back from one message to before another. It must go to
+// the fork, or to the channel's start if the reader is in an epoch of which the restored disk knows nothing.
+func (ch *channel) mayUndo(first, last *saved, reset *record.Event) bool {
 	return slices.ContainsFunc(ch.logs, func(l *log) bool {
-		return l.epoch > last.epoch && l.from <= at && (!l.has(first) || l.base.epoch < last.epoch)
+		return l.epoch > last.epoch && l.from <= reset.At && (!l.has(first) || reset.Seq == 0 && l.base.epoch < last.epoch)
 	})
 }
 
@@ -127,7 +129,8 @@ func (c *checker) gather() {
 	}
 	for _, query := range c.Queries {
 		for _, m := range query.Messages {
-			c.see(m)
+			known := c.see(m)
+			known.read = max(known.read, query.Began)
 		}
 	}
 	for _, events := range c.Events {

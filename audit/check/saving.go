@@ -41,7 +41,7 @@ func (c *checker) checkOrder(l *log) {
 		if m.post == nil {
 			continue
 		}
-		if first := places[m.post]; first != nil && !c.mayExpire(first, m.Time) {
+		if first := places[m.post]; first != nil && !c.mayBeGone(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
 		// Across a forced epoch a retry can save a post again, after its successors.
@@ -76,8 +76,13 @@ func (c *checker) checkOrigin(m *saved) {
 func (c *checker) keyMayBeFree(post *record.Post, at record.Time) bool {
 	ch := c.channel(post.Channel)
 	return slices.ContainsFunc(ch.during(at, at), func(l *log) bool {
-		return !slices.ContainsFunc(l.messages, func(m *saved) bool { return m.Key == post.Key && m.post != post && !c.mayExpire(m, at) })
+		return !slices.ContainsFunc(l.messages, func(m *saved) bool { return m.Key == post.Key && m.post != post && !c.mayBeGone(m, at) })
 	})
+}
+
+// mayBeGone reports whether a message was old enough to expire at a time, and no later query returned it.
+func (c *checker) mayBeGone(m *saved, at record.Time) bool {
+	return c.mayExpire(m, at) && m.read <= at.Add(clockError+c.slack)
 }
 
 func (c *checker) checkPost(post *record.Post) {

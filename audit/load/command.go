@@ -19,11 +19,12 @@ import (
 type command struct {
 	client
 	program, dir string
+	sends        bool
 }
 
-// Command returns an HTTP peer as the command line reaches it, by its folder.
-func Command(peer *Peer, program, dir string) *Peer {
-	return &Peer{Name: peer.Name, User: peer.User, client: command{peer.client, program, dir}}
+// Command returns an HTTP peer as the command line reaches it, by its folder. Unless sends is set, posts go to the API.
+func Command(peer *Peer, program, dir string, sends bool) *Peer {
+	return &Peer{Name: peer.Name, User: peer.User, client: command{peer.client, program, dir, sends}}
 }
 
 func (c command) prepare(ctx context.Context, args ...string) *exec.Cmd {
@@ -31,6 +32,9 @@ func (c command) prepare(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func (c command) send(ctx context.Context, post *record.Post, payload []byte, attempt *record.Attempt) error {
+	if !c.sends {
+		return c.client.send(ctx, post, payload, attempt)
+	}
 	cmd := c.prepare(ctx, "send", post.Channel, "--key", post.Key, "--timeout", "12s")
 	cmd.Stdin = bytes.NewReader(payload)
 	text, err := cmd.Output()

@@ -15,6 +15,9 @@ import (
 const (
 	roamers  = 6
 	dozeTime = 12 * time.Second
+	// A roamer's visit is long only after one that brought nothing, as over a long round trip, or after the last post.
+	shortVisit = 700 * time.Millisecond
+	longVisit  = 3 * time.Second
 )
 
 // subscriber keeps its place as an app would, to resume from it on any peer.
@@ -23,6 +26,7 @@ type subscriber struct {
 	out         *record.Writer
 	lastEventID string
 	asked       record.Time
+	messages    int
 	// afterEvent runs between events, while nothing is read.
 	afterEvent func()
 
@@ -57,6 +61,7 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		}
 	case record.EventMessage:
 		event.Message = &message
+		s.messages++
 		if s.cursors != nil {
 			s.cursors[message.Channel], _ = cursorOf(message.ID)
 		}
@@ -125,12 +130,14 @@ func (l *Load) roam(random *rand.Rand, index int) {
 	case 2:
 		stream.After, _ = l.someRange(random, pick(random, l.Channels))
 	}
-	for s := l.subscribe(stream); l.listening.Err() == nil; {
-		// Now and then a visit is long, so that it gets somewhere over a long round trip too.
-		stay := about(random, pick(random, []time.Duration{500 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second}))
-		visit, leave := context.WithTimeout(l.listening, stay)
+	for s, stay := l.subscribe(stream), shortVisit; l.listening.Err() == nil; {
+		visit, leave := context.WithTimeout(l.listening, about(random, stay))
+		before := s.messages
 		s.connect(visit, l.anyResumable(random))
 		leave()
+		if stay = shortVisit; s.messages == before || l.talking.Err() != nil {
+			stay = longVisit
+		}
 		pause(l.talking, pick(random, []time.Duration{0, 0, 0, 200 * time.Millisecond, 3 * time.Second}))
 	}
 }

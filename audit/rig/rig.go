@@ -197,9 +197,7 @@ func (r *rig) startLoad() {
 	for _, n := range r.peers {
 		peers = append(peers, need(load.HTTP(n.Name, n.API, n.Token)))
 	}
-	if !r.refuses {
-		peers[0] = load.Command(peers[0], r.program(), r.peers[0].Dir)
-	}
+	peers[0] = load.Command(peers[0], r.program(), r.peers[0].Dir, !r.refuses)
 	for i := range cmp.Or(r.deviceCount, 8) {
 		// Each user has two devices, in different shards.
 		r.devices = append(r.devices, r.open(fmt.Sprint("device-", i), fmt.Sprint("user-", i/2), "audit/", i))

@@ -13,7 +13,7 @@ type Scenario struct {
 	conditions bool
 	// roundTrip is that of every link to a bridge. It needs conditions.
 	roundTrip time.Duration
-	// refuses leaves out the command line, which would hide refusals by repeating the send itself.
+	// refuses leaves out `shardline send`, which would hide refusals by repeating the send itself.
 	refuses bool
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int

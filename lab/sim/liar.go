@@ -29,10 +29,10 @@ func (l *liar) send(to *end, message wire.Message) {
 	}
 }
 
-// sendLate loses the frame if the lying has ended by then.
+// sendLate goes on after the lying has ended, but not after the last post, when the network must fall quiet.
 func (l *liar) sendLate(wait time.Duration, to *end, message wire.Message) {
 	l.after(wait, func() {
-		if l.liar == l {
+		if l.region.now <= l.world.Warmup+l.world.Duration {
 			to.Send(message)
 		}
 	})
