@@ -1,0 +1,52 @@
+package history
+
+import (
+	"context"
+	"testing"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// evenHome has any page, of messages of 1 KiB.
+type evenHome struct{}
+
+func (evenHome) Locate(context.Context, []*wire.Query) []*wire.Span { return nil }
+func (evenHome) Seal(string, uint32, chain.Run) *wire.Seal          { return nil }
+
+func (evenHome) Fetch(_ string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
+	var records []byte
+	for seq := after + 1; seq <= through; seq++ {
+		records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(1, 0, epoch, seq), Payload: make([]byte, 1024)})
+	}
+	run, err := chain.NewRun(after, chain.Hash{}, records)
+	if err != nil {
+		return run, wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	return run, nil
+}
+
+func TestTheCacheGrowsOnlyForSeveralReads(t *testing.T) {
+	const pages = 5 * loneBytes / 4 / (pageMessages * 1024)
+	c := newCache(evenHome{})
+	read := func(readers int32, channel string) (bytes int, fetched uint64) {
+		c.readers.Store(readers)
+		for after := uint64(0); after < pages*pageMessages; after += pageMessages {
+			run, problem := c.get(t.Context(), piece{channel: channel, after: after, through: after + pageMessages})
+			if problem != nil || run.After() != after || run.Len() != pageMessages {
+				t.Fatalf("after %d: got %d messages after %d, and %v", after, run.Len(), run.After(), problem)
+			}
+		}
+		return c.bytes, c.fetched
+	}
+	if bytes, _ := read(1, "lone"); bytes > loneBytes {
+		t.Fatalf("a lone read left %d bytes", bytes)
+	}
+	grown, fetched := read(2, "shared")
+	if _, again := read(1, "shared"); again != fetched {
+		t.Fatalf("%d shared pages were fetched twice", again-fetched)
+	}
+	if bytes, _ := read(1, "another"); bytes > grown || bytes <= loneBytes {
+		t.Fatalf("a lone read took the cache from %d to %d bytes", grown, bytes)
+	}
+}
