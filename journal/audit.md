@@ -68,3 +68,7 @@ Each old check was wrong, and each replacement was looser than it had to be.
 | No command line under overload | Would time a refused send from its first try; a fresh run did not trip it | `tail` and `history` under overload | Only `send` is left out |
 
 Two guards had no test: the Go check of a real seal, and the outbox's limit in bytes. Both held.
+
+`throttled` then failed with seed 2: one peer had not caught up 5 s after its throttle had ended. The injector slept
+off each read whole, and links read some 108 KB at once, so in three instrumented runs they stayed deaf for up to 5.2 s
+after the recorded end. The sleep now ends with the throttle. The rate, the window and the limit are as they were.

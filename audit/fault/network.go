@@ -82,7 +82,11 @@ func (c *conn) hold(cut func(string) bool, deadline *atomic.Pointer[time.Time]) 
 func (c *conn) Read(p []byte) (int, error) {
 	count, err := c.Conn.Read(p)
 	if rate := c.node.get().BytesPerSecond; rate > 0 {
-		time.Sleep(time.Duration(count) * time.Second / time.Duration(rate))
+		// One large read takes seconds, and must not outlast the throttle.
+		due := time.Now().Add(time.Duration(count) * time.Second / time.Duration(rate))
+		for time.Until(due) > 0 && c.node.get().BytesPerSecond > 0 {
+			time.Sleep(min(poll, time.Until(due)))
+		}
 	}
 	if held := c.hold(c.node.deaf, &c.readDeadline); held != nil {
 		return 0, held
