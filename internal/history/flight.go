@@ -54,9 +54,9 @@ func (s *Server) Hurry() {
 	s.pace.Lift(time.Since(s.start))
 }
 
-// makeWay waits until a page may go.
-func (s *Server) makeWay(to Reader, bytes int) {
-	if s.flight.enter(to, bytes) > fewReaders {
+// makeWay waits until a page may go. A small read is somebody's screenful, and is not paced.
+func (s *Server) makeWay(request Request, bytes int) {
+	if s.flight.enter(request.To, bytes) > fewReaders && request.large {
 		s.mu.Lock()
 		wait := s.pace.Take(time.Since(s.start), bytes)
 		s.mu.Unlock()

@@ -93,6 +93,8 @@ type Request struct {
 	Credit *Credit
 	// Allowed is asked before each page, since a grant can end during a download.
 	Allowed func(channel string) *wire.Problem
+
+	large bool
 }
 
 // Serve sends the spans and pages, and returns the problem that ReadEnd is to carry, if any.
@@ -105,7 +107,7 @@ func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 		}
 	}
 	entered := wire.Never
-	if ranges.messages() > crowd.SmallRead {
+	if request.large = ranges.messages() > crowd.SmallRead; request.large {
 		entered = time.Since(s.start)
 		if wait, admitted := s.withGate(func(g *crowd.Gate) (time.Duration, bool) { return g.Enter(entered) }); !admitted {
 			return busy(wait)
@@ -211,7 +213,7 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	}
 	request.Credit.bytes.Add(-int64(run.Bytes()))
 	s.turns <- struct{}{}
-	s.makeWay(request.To, run.Bytes())
+	s.makeWay(request, run.Bytes())
 	request.To.Send(&wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)})
 	<-s.turns
 	return nil
