@@ -33,11 +33,16 @@ The cut-off senders' clocks start at the heal. Their machines are about 60% busy
 | wait 0 to 1.5 s more | within about 3 s | 7.3 s | 357 | about 1.7 s, and one machine lost links |
 | wait 2 to 3 s more | within about 3 s | 8.2 s | 897, with two records not yet fetched | 1.7 s |
 | the same | over about 40 s | 4.0 s | 0 | not late |
+| the same, with a new seed and new machines | the same | 6.7 s | 169 | not late |
 
 A long wait got the senders through, but made late the idle peers that had missed nothing and so were owed the next post.
 I tuned that wait twice before adding up the work: a return is one handshake, and the mesh that follows is about seven, at
 both ends. The bridge can push to those peers for half a minute at little cost, so that is the part to put off. Three of the
 runs were also spoiled by my own schedule, which healed the cut late; the lateness was over 5 s without it in two of them.
+
+**Still open.** The last run shows that the pass before it had no margin. The late deliveries were on the machines that
+spend the most CPU for the same work. Not yet tried: a profile of such a machine during the heal, and spreading the posts
+that cut-off senders have queued, which are 3.6 s of the whole network's traffic arriving within about a second.
 
 ## One full shard
 
