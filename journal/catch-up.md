@@ -57,3 +57,10 @@ Not tried: fewer copies in the sender, and a second stream.
 A `Locate` at the bridge's own seat went over the feed link, behind whatever a new feed repeats. It is now a direct
 call. That left a fresh client's 20 channels at 12 ms: about 3 to connect, 2 to find the positions, and the rest for a
 read that locates its ranges a second time.
+
+## The malloc options, set from Go
+
+They were first set by a C constructor, before any thread existed. The system is to be written in Go, so the calls moved to
+`init`. That cost a third: 511, 522 and 544 MB/s at 454e926, and 348, 352 and 355 after it, run alternately. The same commit
+also stopped pacing small reads, so the cause is likely and not isolated: by `init`, the runtime's threads already have heaps
+of their own. Not yet tried: a build without cgo, as the release archives are, and glibc's own environment variables.

@@ -56,3 +56,16 @@ bridges. Not run: `overload-channel`, and 80 ms round trips with steady traffic.
 - The steady p99 is about 33 ms in every second and at every size, against a median of 3 to 5 ms.
 - A bridge held 2.3 GB at the end of the run with a 1 GB backlog.
 - One sender saves about 12,000 messages a second in one channel, so two days of the town square take 80 s to load.
+
+## Against the round's last version
+
+12794a4 and 48a80bb alternately, seed 77, on an idle 32-core guest. One of the first version's runs failed to start, on a
+port that the lab still held.
+
+| run | first | last |
+| --- | --- | --- |
+| `one-channel`, µs a delivery | 282, 230 | 251, 232, 249 |
+| `catch-up`, MB/s | 172, 294, 295 | 340, 363, 412 |
+| `fetch-storm`, MB/s | 1,750, 1,899, 1,824 | 1,676, 1,745, 1,701 |
+
+The cost of a delivery did not change, and the storm is about 6% slower. The work between them went into faults and overload.
