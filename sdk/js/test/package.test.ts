@@ -34,7 +34,19 @@ test("the manual's first example type-checks and runs against the packed package
     "hello.mjs",
   ];
   await run(join(sdkDir, "node_modules/.bin/tsc"), typeCheck, { cwd: app });
-  const { stdout } = await run(process.execPath, ["hello.mjs", network.page], { cwd: app });
+  // The example prints messages until it is interrupted.
+  const running = run(process.execPath, ["hello.mjs", network.page], { cwd: app });
+  let printed = "";
+  running.child.stdout?.on("data", (text) => {
+    printed += text;
+  });
+  try {
+    await expect.poll(() => printed, { timeout: 30_000 }).toContain("Hello from Node");
+    await expect.poll(() => printed, { timeout: 30_000 }).toContain("saved as");
+  } finally {
+    running.child.kill("SIGINT");
+  }
+  const { stdout } = await running;
   expect(stdout).toMatch(/saved as 1 by bridge-\d/);
   expect(await network.texts("general")).toEqual(["Hello from Node"]);
 });
