@@ -15,8 +15,6 @@ import (
 const (
 	// maxCopies bounds the attempts that wait on one proposal.
 	maxCopies = 32
-	// sendOverhead is roughly the memory that a waiting send takes beside its payload.
-	sendOverhead = 512
 	// retryHint goes with answers that an election will soon change.
 	retryHint = 50 * time.Millisecond
 )
@@ -29,7 +27,7 @@ type Request struct {
 }
 
 // Bytes returns roughly the memory that the request holds.
-func (r Request) Bytes() int { return len(r.Send.Payload) + sendOverhead }
+func (r Request) Bytes() int { return r.Send.HeldBytes() }
 
 // Reply is an answer for the driver to pass to Done.
 type Reply struct {

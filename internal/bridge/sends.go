@@ -19,7 +19,6 @@ const (
 	// was held up by its own link's, or by a pause of the bridge, and neither is an overload.
 	ordinaryChecks = 2500
 	sendQueueBytes = 8 << 20
-	sendOverhead   = 512
 )
 
 // sendQueue holds a link's sends until their signatures are checked. Links take turns at that, so
@@ -38,8 +37,6 @@ type queuedSend struct {
 	others uint64
 }
 
-func (s queuedSend) bytes() int { return len(s.Payload) + sendOverhead }
-
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked()}
 	s.mu.Lock()
@@ -47,7 +44,7 @@ func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	full := q.bytes > sendQueueBytes
 	if !full {
 		q.waiting = append(q.waiting, queued)
-		if q.bytes += queued.bytes(); len(q.waiting) == 1 {
+		if q.bytes += queued.HeldBytes(); len(q.waiting) == 1 {
 			go s.workSends(id)
 		}
 	}
@@ -92,7 +89,7 @@ func (s *session) workSends(id wire.LinkID) {
 		}
 		s.mu.Lock()
 		for i, send := range turn {
-			q.waiting[i], q.bytes = queuedSend{}, q.bytes-send.bytes()
+			q.waiting[i], q.bytes = queuedSend{}, q.bytes-send.HeldBytes()
 		}
 		q.waiting = q.waiting[len(turn):]
 	}

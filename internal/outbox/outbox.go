@@ -17,11 +17,9 @@ const (
 	// Patience is how long a send is attempted before its outcome is unknown.
 	Patience = 12 * time.Second
 	// maxSends and maxBytes bound the unsettled sends.
-	maxSends = 1 << 15
-	maxBytes = 64 << 20
-	// sendOverhead stands for a send's fields besides the payload.
-	sendOverhead = 512
-	retryHint    = 250 * time.Millisecond
+	maxSends  = 1 << 15
+	maxBytes  = 64 << 20
+	retryHint = 250 * time.Millisecond
 )
 
 // Uplink is what an outbox needs to know of the bridges.
@@ -53,7 +51,7 @@ type Send struct {
 	flying    bool
 }
 
-func (s *Send) bytes() int { return len(s.Frame.Payload) + sendOverhead }
+func (s *Send) bytes() int { return s.Frame.HeldBytes() }
 
 func (s *Send) noteAnswer(to attempt, problem *wire.Problem) {
 	switch i := slices.Index(s.open, to); {

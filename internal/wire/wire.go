@@ -54,3 +54,9 @@ func (c Code) Label() string {
 func (f *Frame) AnswerTo() uint64 {
 	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId()
 }
+
+// HeldBytes is roughly the memory that a waiting send takes. Every queue of sends counts by it.
+func (s *Send) HeldBytes() int {
+	const besidePayload = 512
+	return len(s.Payload) + besidePayload
+}
