@@ -131,9 +131,6 @@ func (w *Window) Trim(before time.Duration, maxBytes int) {
 	w.entries = slices.Delete(w.entries, 0, drop)
 }
 
-// Bytes returns the size of the records held.
-func (w *Window) Bytes() int { return w.bytes }
-
 // Holds reports whether the window has everything that is known to follow a seq.
 func (w *Window) Holds(after uint64) bool {
 	return w.Head.Known && (after >= w.Head.Seq || len(w.entries) > 0 && after >= w.entries[0].After())
