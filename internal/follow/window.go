@@ -128,7 +128,10 @@ func (w *Window) Trim(before time.Duration, maxBytes int) {
 	for ; drop < len(w.entries) && (w.entries[drop].arrived < before || w.bytes > maxBytes); drop++ {
 		w.bytes -= w.entries[drop].Bytes()
 	}
-	w.entries = slices.Delete(w.entries, 0, drop)
+	// Otherwise every window would stay as large as its channel's greatest burst.
+	if w.entries = slices.Delete(w.entries, 0, drop); len(w.entries) < cap(w.entries)/4 {
+		w.entries = append([]entry(nil), w.entries...)
+	}
 }
 
 // Holds reports whether the window has everything that is known to follow a seq.

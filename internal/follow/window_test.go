@@ -59,3 +59,14 @@ func TestAWindowServesFrameSizedRunsUntilItIsTrimmed(t *testing.T) {
 		t.Error("trimming by size kept the wrong runs")
 	}
 }
+
+func TestAWindowShrinksAfterABurst(t *testing.T) {
+	saved := channelOf(t, 1000, nil)
+	var w Window
+	for seq := range uint64(1000) {
+		w.Append(time.Duration(seq), Sealed{Run: saved.Slice(seq, seq+1)})
+	}
+	if w.Trim(990, WindowBytes); cap(w.entries) > 40 || !w.Holds(990) || w.Since(990)[0].Len() != 10 {
+		t.Errorf("it keeps room for %d runs, and holds %d", cap(w.entries), len(w.entries))
+	}
+}
