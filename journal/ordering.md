@@ -35,6 +35,13 @@ committed others under the same numbers. With the old epoch in their IDs, a curs
 So they take the new epoch, at the price of a reset and a repeat for those that had in fact committed. To keep that tail
 short, applied state is synced 200 ms after the last entry.
 
+**An attempt belongs to an epoch.** A force could lose an acknowledged post while a copy of it waited in a frozen bridge, and the
+copy was then saved after its sender's later posts (`simulate --scenario chaos --seed 5004 --peers 300 --shards 2 --bridges 4
+--round-trip 300ms --warmup 15s --duration 40s`, at 09c9e4e). Keeping a new epoch shut until old attempts have expired would rest on
+two histories agreeing about the time. So the attempt names its epoch. This is the one rule that is not decided at apply, since the
+survivor applies its old log in the new epoch. The sender needs the mirror of it: a late ack from the old epoch must not settle
+a send that has an attempt open in the new one.
+
 **What an outside audit found.** A reset went to the last message of the cursor's epoch *or an earlier one*. After a wrong
 backup was restored and then the right one, that skipped saved messages in silence, so it now goes to the start unless the
 chain has the cursor's own epoch. A leader that was low on disk refused sends while it handed over. And a channel's reserve

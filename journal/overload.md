@@ -66,4 +66,3 @@ only while most members were behind left a minority 34 s late. It is now lifted 
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.
-- An attempt frozen in a bridge across a forced epoch can be saved again. Barring it needs the epoch in `Send`.

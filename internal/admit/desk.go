@@ -54,7 +54,8 @@ type Desk struct {
 	ledger  apply.Ledger
 	names   [netmap.Seats]string
 
-	// term is the leadership to which the flights belong.
+	// epoch and term are the leadership to which the flights belong.
+	epoch    uint32
 	term     uint64
 	flights  map[apply.Name][]*flight
 	proposed []proposal
@@ -109,9 +110,23 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	return taken, nil
 }
 
+// CheckEpoch turns away an attempt that was made for another epoch. Its sender may have been told
+// there that it was saved, and have gone on. This binds before the log and not at apply, since a
+// survivor applies the rest of the old log in the new epoch.
+func CheckEpoch(send *wire.Send, epoch uint32) *wire.Problem {
+	if send.Epoch == epoch {
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the attempt is for epoch %d, and the channel's shard is in epoch %d", send.Epoch, epoch).WithRetry(retryHint)
+}
+
 // take answers a request, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
 	send := request.Send
+	if foreign := CheckEpoch(send, d.epoch); foreign != nil {
+		d.reply(request, apply.Outcome{Problem: foreign}, nil)
+		return nil, nil
+	}
 	name := apply.NameOf(send)
 	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
 		if len(f.requests) == maxCopies {
@@ -222,10 +237,10 @@ func (d *Desk) Abandon() {
 // follow abandons the flights of a leadership that has ended, since others may fill their indexes.
 func (d *Desk) follow() replica.Status {
 	status := d.replica.Status()
-	if !status.Settled || status.Term != d.term {
+	if !status.Settled || status.Term != d.term || status.Epoch != d.epoch {
 		d.Abandon()
 	}
-	d.term = status.Term
+	d.epoch, d.term = status.Epoch, status.Term
 	return status
 }
 

@@ -137,7 +137,7 @@ func (s *session) takeSend(id wire.LinkID, send queuedSend) {
 		if via := s.trunkTo(leader, wire.Role_ROLE_FEED); via != 0 {
 			s.hub.Send(via, &wire.Send{
 				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-				ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
+				ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
 			})
 			return
 		}

@@ -326,7 +326,9 @@ func (c *cluster) send(send *wire.Send) *wire.Ack {
 
 func (c *cluster) save(channel, key string, payload []byte) chain.ID {
 	c.t.Helper()
-	ack := c.send(newSend(channel, key, payload))
+	send := newSend(channel, key, payload)
+	send.Epoch = c.netmap.EpochOf(channel)
+	ack := c.send(send)
 	if ack.Problem != nil || len(ack.SavedBy) < 2 {
 		c.t.Fatalf("send %q: %v", key, ack)
 	}

@@ -79,7 +79,7 @@ func (w *world) attempt(b *bridge, s *send) {
 	}
 	frame := &wire.Send{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
-		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + 3*time.Second).UnixMilli(),
+		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + 3*time.Second).UnixMilli(), Epoch: w.layout.Epoch,
 	}
 	if s.resalted {
 		frame.Salt = fmt.Appendf(nil, "%16d", w.events)

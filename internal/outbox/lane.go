@@ -29,6 +29,7 @@ const (
 // and a stall or a setback starts the next from the first that is unsettled.
 type lane struct {
 	channel string
+	epoch   uint32
 	queue   []*Send
 	// ghost is the last send given up while it could still be saved.
 	ghost    *wire.Behind
@@ -163,7 +164,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	o.lastAttempt++
 	frame := &wire.Send{
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
-		Payload: send.Frame.Payload, Signature: send.Frame.Signature,
+		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.epoch,
 		ExpiresMs: o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs,
 	}
 	if l.sent > 0 {
@@ -172,7 +173,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs}
+	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.epoch}
 	send.attempts = append(send.attempts, frame.Attempt)
 	send.open = append(send.open, o.attempts[frame.Attempt])
 	send.expiresMs = max(send.expiresMs, frame.ExpiresMs)

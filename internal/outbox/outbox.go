@@ -2,7 +2,8 @@
 // given up as unknown, and keeps a channel's sends in order. It does no IO.
 //
 // Order does not rest on any timing. Each attempt names the unsettled send before it, and the home
-// saves it only behind that one.
+// saves it only behind that one. A forced epoch can lose that one after its ack, so an attempt and
+// its answer count only in the epoch for which it was made.
 package outbox
 
 import (
@@ -56,7 +57,7 @@ func (s *Send) bytes() int { return s.Frame.HeldBytes() }
 func (s *Send) noteAnswer(to attempt, problem *wire.Problem) {
 	switch i := slices.Index(s.open, to); {
 	case i < 0:
-	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
+	case problem == nil || problem.Code == wire.Code_CODE_UNKNOWN:
 		s.open[i].answered = true
 	default:
 		s.open = slices.Delete(s.open, i, i+1)
@@ -68,13 +69,15 @@ type attempt struct {
 	link      wire.LinkID
 	at        time.Duration
 	expiresMs int64
+	epoch     uint32
 	answered  bool
 }
 
 // Outbox holds a peer's unsettled sends.
 type Outbox struct {
-	links  wire.Links
-	uplink Uplink
+	links   wire.Links
+	uplink  Uplink
+	epochOf func(channel string) uint32
 
 	lanes       ordered.Map[string, *lane]
 	attempts    map[uint64]attempt
@@ -92,7 +95,24 @@ type linkState struct {
 
 // New returns an empty outbox.
 func New(links wire.Links, uplink Uplink) *Outbox {
-	return &Outbox{links: links, uplink: uplink, attempts: map[uint64]attempt{}, pace: pace{limit: flightBytes}}
+	return &Outbox{
+		links: links, uplink: uplink, epochOf: func(string) uint32 { return 0 },
+		attempts: map[uint64]attempt{}, pace: pace{limit: flightBytes},
+	}
+}
+
+// SetEpochs gives the epochs of a new map, and starts again the lanes whose home has a new one.
+func (o *Outbox) SetEpochs(now time.Duration, epochOf func(channel string) uint32) {
+	o.epochOf = epochOf
+	primary, _ := o.uplink.Links()
+	for l := range o.lanes.All {
+		if epoch := epochOf(l.channel); epoch != l.epoch {
+			// The ghost is in the new epoch from its beginning, or never.
+			l.epoch, l.forgetAt, l.rounds = epoch, 0, 0
+			o.restart(l, primary)
+			o.fill(now, l)
+		}
+	}
 }
 
 // Add queues a send behind the channel's earlier ones.
@@ -103,7 +123,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	}
 	l := o.lanes.Get(send.Frame.Channel)
 	if l == nil {
-		l = &lane{channel: send.Frame.Channel, window: fullWindow}
+		l = &lane{channel: send.Frame.Channel, epoch: o.epochOf(send.Frame.Channel), window: fullWindow}
 		o.lanes.Put(l.channel, l)
 	}
 	send.lane, send.addedAt = l, now
@@ -126,6 +146,10 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	delete(o.attempts, ack.Attempt)
 	l, problem := send.lane, ack.Problem
 	send.noteAnswer(made, problem)
+	if made.epoch != l.epoch {
+		// Were this to settle the send, a new attempt could still save it, behind later sends.
+		return
+	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil || waited > congestedTime && (refusal || problem.Code == wire.Code_CODE_EXPIRED) {
@@ -134,7 +158,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	if refusal {
 		// It also speaks for attempts that were lost with a link.
-		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return a.expiresMs < ack.TimeMs })
+		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return a.epoch == made.epoch && a.expiresMs < ack.TimeMs })
 	}
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		// The hedge was in vain.

@@ -48,7 +48,7 @@ func (o *Outbox) refuseFrom(first *Send, problem *wire.Problem) {
 // attempts are queued, not lost, and while new ones keep following it can never be refused.
 func (o *Outbox) holdUntil(send *Send) (until time.Duration) {
 	for _, a := range send.open {
-		if a.answered || a.link != o.seen.primary && a.link != o.seen.standby {
+		if a.answered || a.epoch != send.lane.epoch || a.link != o.seen.primary && a.link != o.seen.standby {
 			continue
 		}
 		if until = min(a.at+lostTime, o.congestedUntil); send.refusal != nil {

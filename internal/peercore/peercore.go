@@ -54,6 +54,7 @@ func (c *Core) SetMap(now time.Duration, m *netmap.Map) bool {
 	c.Map = m
 	c.Mesh.SetMap(now, m)
 	c.Uplink.SetMap(now, m)
+	c.Outbox.SetEpochs(now, m.EpochOf)
 	c.Outbox.CheckLinks(now)
 	return true
 }

@@ -2348,6 +2348,8 @@ type Send struct {
 	// In the home's group time. The attempt is not saved later than this.
 	ExpiresMs int64   `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Behind    *Behind `protobuf:"bytes,8,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The home's epoch in the sender's map. A home in any other answers CODE_UNAVAILABLE.
+	Epoch uint32 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
 	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
 	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -2442,6 +2444,13 @@ func (x *Send) GetBehind() *Behind {
 		return x.Behind
 	}
 	return nil
+}
+
+func (x *Send) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *Send) GetUser() string {
@@ -2541,8 +2550,8 @@ type Ack struct {
 	Problem *Problem               `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	Id      []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
-	// The home's group time, with CODE_EXPIRED. With a refusal, if set: no attempt of this send that
-	// expired before then was saved.
+	// The home's group time, with CODE_EXPIRED. With a refusal, if set: no attempt of this send, in
+	// this attempt's epoch, that expired before then was saved.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Between bridges: the Send's route, via and home shard, and the leader's name if it is known.
 	Route         uint64 `protobuf:"varint,6,opt,name=route,proto3" json:"route,omitempty"`
@@ -3776,7 +3785,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x121\n" +
 	"\bcontacts\x18\x02 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xb9\x02\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xcf\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -3786,7 +3795,8 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12,\n" +
-	"\x06behind\x18\b \x01(\v2\x14.shardline.v1.BehindR\x06behind\x12\x12\n" +
+	"\x06behind\x18\b \x01(\v2\x14.shardline.v1.BehindR\x06behind\x12\x14\n" +
+	"\x05epoch\x18\r \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +

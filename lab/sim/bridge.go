@@ -176,7 +176,7 @@ func (b *bridge) takeSend(from *end, send *wire.Send) {
 	}
 	via.Send(&wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, User: b.world.rights.User, Sender: from.far.host.key[:], Route: uint64(from.id),
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: b.world.rights.User, Sender: from.far.host.key[:], Route: uint64(from.id),
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/admit"
 	"github.com/shardline/shardline/internal/apply"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/netmap"
@@ -118,9 +119,11 @@ func (g *group) settle(kept int) {
 }
 
 func (g *group) propose(leader *bridge, p proposal) {
-	switch {
+	switch foreign := admit.CheckEpoch(p.send, g.Epoch); {
 	case leader != g.leader:
 		p.answer(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_UNKNOWN, "the leader changed")})
+	case foreign != nil:
+		p.answer(&wire.Ack{Problem: foreign})
 	case len(g.unsettled) > 0 || g.quorum(leader) == nil:
 		g.unsettled = append(g.unsettled, p)
 	default:
