@@ -123,8 +123,8 @@ func CheckEpoch(send *wire.Send, epoch uint32) *wire.Problem {
 // take answers a request, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
 	send := request.Send
-	if foreign := CheckEpoch(send, d.epoch); foreign != nil {
-		d.reply(request, apply.Outcome{Problem: foreign}, nil)
+	if foreign := (apply.Outcome{Problem: CheckEpoch(send, d.epoch)}); foreign.Decided() {
+		d.reply(request, foreign, nil)
 		return nil, nil
 	}
 	name := apply.NameOf(send)
@@ -151,7 +151,9 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		return nil, err
 	}
 	if !outcome.Decided() {
-		outcome = apply.Outcome{Problem: d.gate.Admit(now, send, strain), TimeMs: d.unsavedThroughMs()}
+		if refusal := d.gate.Admit(now, send, strain); refusal != nil {
+			outcome = apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+		}
 	}
 	if outcome.Decided() {
 		d.reply(request, outcome, nil)
@@ -167,8 +169,8 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 func (d *Desk) unsavedThroughMs() int64 {
 	progress := d.replica.Progress()
 	through := chain.Stamp(progress.Stamp).UnixMilli()
-	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
-		// Retention may have removed it already.
+	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() || !d.replica.Unrivalled() {
+		// Retention may have removed it already, or a force may yet bring it back.
 		return 0
 	}
 	return through

@@ -29,8 +29,8 @@ type send struct {
 	behind  *send
 	// resalted is set if each attempt has a salt of its own, as after a restart of the sender.
 	resalted bool
-	// open counts the attempts that have had no answer, or "unknown".
-	open  int
+	// open are the attempts that have had no answer, or "unknown", and that no refusal speaks for.
+	open  []*wire.Send
 	acked bool
 	id    chain.ID
 	// epoch is the group's when it acknowledged. A later epoch must keep it if its survivor held it.
@@ -87,13 +87,15 @@ func (w *world) attempt(b *bridge, s *send) {
 	if s.behind != nil {
 		frame.Behind = &wire.Behind{Key: s.behind.key, Salt: s.behind.salt()}
 	}
-	s.open++
+	s.open = append(s.open, frame)
 	b.do(p, func() {
 		p.waiting = append(p.waiting, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
 			if ack.Problem == nil {
 				w.checkAck(b, s, ack, began)
 			} else if ack.Problem.Code != wire.Code_CODE_UNKNOWN {
-				s.open--
+				s.open = slices.DeleteFunc(s.open, func(other *wire.Send) bool {
+					return other == frame || ack.Problem.Code != wire.Code_CODE_EXPIRED && other.Epoch == frame.Epoch && other.ExpiresMs < ack.TimeMs
+				})
 			}
 		}})
 	})
@@ -209,7 +211,7 @@ func (w *world) checkHistory(b *bridge) {
 			switch {
 			case !found[s].IsZero():
 				broken("send %s was saved twice", s.key)
-			case s.open == 0:
+			case len(s.open) == 0:
 				broken("send %s was saved, though every attempt was refused", s.key)
 			case s.behind != nil && found[s.behind].IsZero():
 				broken("send %s was saved before the one that it was behind", s.key)

@@ -309,3 +309,46 @@ func TestAnEmptySurvivorDestroysNothing(t *testing.T) {
 		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 2, 0 })
 	})
 }
+
+// refuseWhatIsInDoubt leaves a send in the log of a, cut off, and has the others refuse it after it has expired.
+func refuseWhatIsInDoubt(w *world, a, b, c *bridge, meanwhile func()) *send {
+	w.isolate(a)
+	s := w.newSend(0, nil)
+	w.attempt(a, s)
+	w.run(5 * time.Second)
+	meanwhile()
+	w.save()
+	setSpace := func(space savepb.Space) {
+		for _, seat := range []*bridge{b, c} {
+			seat.do(seat.process, func() { seat.process.core.SetSpace(space) })
+		}
+		w.run(300 * ms)
+	}
+	setSpace(savepb.Space_SPACE_LOW)
+	w.attempt(w.leader(), s)
+	w.run(300 * ms)
+	setSpace(savepb.Space_SPACE_AMPLE)
+	return s
+}
+
+func TestARefusalDoesNotSpeakForWhatADeposedLeaderHolds(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		refuseWhatIsInDoubt(w, a, b, c, func() {})
+		w.carryOver(a)
+		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 1, 0 })
+	})
+}
+
+func TestARefusalSpeaksForWhatNoSeatHolds(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		s := refuseWhatIsInDoubt(w, a, b, c, func() {
+			w.reconnect()
+			w.run(time.Second)
+			w.isolate(a)
+			w.run(time.Second)
+		})
+		if len(s.open) > 0 {
+			broken("the send is still in doubt")
+		}
+	})
+}
