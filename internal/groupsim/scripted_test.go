@@ -318,14 +318,17 @@ func refuseWhatIsInDoubt(w *world, a, b, c *bridge, meanwhile func()) *send {
 	w.run(5 * time.Second)
 	meanwhile()
 	w.save()
+	leader, follower := b, c
+	if w.leader() == c {
+		leader, follower = c, b
+	}
+	// With a out of reach, one low disk has sends refused. The leader's would have it hand over.
 	setSpace := func(space savepb.Space) {
-		for _, seat := range []*bridge{b, c} {
-			seat.do(seat.process, func() { seat.process.core.SetSpace(space) })
-		}
+		follower.do(follower.process, func() { follower.process.core.SetSpace(space) })
 		w.run(300 * ms)
 	}
 	setSpace(savepb.Space_SPACE_LOW)
-	w.attempt(w.leader(), s)
+	w.attempt(leader, s)
 	w.run(300 * ms)
 	setSpace(savepb.Space_SPACE_AMPLE)
 	return s
