@@ -56,7 +56,10 @@ export class Client {
         this.posts.restart();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
-      mapChanged: (map) => this.subscriptions.mapChanged(map),
+      mapChanged: (map) => {
+        this.subscriptions.mapChanged(map);
+        this.posts.mapChanged();
+      },
       received: (frame) => this.dispatch(frame),
       followsHome: (shard) => this.subscriptions.followsHome(shard),
       reading: () => this.reads.busy,

@@ -8,7 +8,8 @@ import { type Ack, SendSchema } from "./gen/wire_pb.js";
 import { epochAt, formatId, seqAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
-import { type Behind, type Decisions, type Moment, Pipeline } from "./pipeline.js";
+import { Pace } from "./pace.js";
+import { type Decisions, type Moment, Pipeline, type Terms } from "./pipeline.js";
 import { type Draft, sendStatement } from "./statements.js";
 import { sortable, under } from "./storage.js";
 import type { Uplink } from "./uplink.js";
@@ -72,13 +73,14 @@ export class Outbox implements Decisions<Entry> {
   private readonly entries = new Map<string, Entry>();
   private readonly pipelines = new Map<string, Pipeline<Entry>>();
   private readonly attempts = new Map<bigint, Pipeline<Entry> | undefined>();
+  private readonly pace = new Pace();
   private admitting: Promise<unknown> = Promise.resolve();
   private lastAttempt = 0n;
   private lastNumber = 0;
   private bytes = 0;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "networkMs">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "networkMs">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -127,14 +129,24 @@ export class Outbox implements Decisions<Entry> {
   tick(now: number): void {
     if (!this.uplink.primary?.welcomed) return;
     const moment = this.moment(now);
-    for (const [channel, pipeline] of this.pipelines) {
+    const turns = [...this.pipelines];
+    this.pace.flying = turns.reduce((sum, [, pipeline]) => sum + pipeline.flying, 0);
+    for (const [channel, pipeline] of turns) {
+      const before = this.lastAttempt;
       pipeline.tick(moment);
-      if (pipeline.empty) this.pipelines.delete(channel);
+      if (!pipeline.empty && this.lastAttempt === before) continue;
+      // Channels take turns at the room in flight: one that has had some goes to the back.
+      this.pipelines.delete(channel);
+      if (!pipeline.empty) this.pipelines.set(channel, pipeline);
     }
   }
 
   restart(): void {
     for (const pipeline of this.pipelines.values()) pipeline.restart();
+  }
+
+  mapChanged(): void {
+    for (const [channel, pipeline] of this.pipelines) pipeline.enterEpoch(this.epochOf(channel));
   }
 
   takeAck(ack: Ack): void {
@@ -145,16 +157,13 @@ export class Outbox implements Decisions<Entry> {
     for (const entry of this.entries.values()) entry.outcome.reject(closedError());
   }
 
-  attempt(entry: Entry, expiresMs: number, behind: Behind | undefined, viaStandby: boolean): bigint {
+  attempt(entry: Entry, terms: Terms, viaStandby: boolean): bigint {
     const { primary, standby } = this.uplink;
     const { channel, key, salt, payload, signature } = entry;
     const attempt = ++this.lastAttempt;
     this.attempts.set(attempt, this.pipelines.get(channel));
     const link = viaStandby && standby?.welcomed ? standby : primary;
-    link?.send({
-      case: "send",
-      value: { attempt, channel, key, salt, payload, signature, expiresMs: BigInt(expiresMs), behind },
-    });
+    link?.send({ case: "send", value: { attempt, channel, key, salt, payload, signature, ...terms } });
     if (entry.state !== "sending") this.update(entry, "sending");
     return attempt;
   }
@@ -190,7 +199,8 @@ export class Outbox implements Decisions<Entry> {
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
-        const pipeline = this.pipelines.get(entry.channel) ?? new Pipeline(this);
+        const pipeline =
+          this.pipelines.get(entry.channel) ?? new Pipeline(this, this.pace, this.epochOf(entry.channel));
         this.pipelines.set(entry.channel, pipeline);
         pipeline.push(entry, !written);
         this.changed(entry);
@@ -209,6 +219,10 @@ export class Outbox implements Decisions<Entry> {
     entry.state = state;
     entry.error = error;
     this.changed(entry);
+  }
+
+  private epochOf(channel: string): number {
+    return this.uplink.map?.epochOf(channel) ?? 0;
   }
 
   private moment(now: number): Moment {

@@ -1,14 +1,13 @@
 import { Backoff } from "./backoff.js";
 import { fromProblem, type ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
+import { type Pace, weightOf } from "./pace.js";
 import type { Draft } from "./statements.js";
 
 /** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
 export const ATTEMPT_LIFE_MS = 15_000;
-const HEDGE_MS = 300;
 const LONGEST_HEDGE_MS = 10_000;
 const MAX_FLIGHT = 64;
-const MAX_FLIGHT_BYTES = 256 << 10;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 16;
 
@@ -24,20 +23,32 @@ export interface Moment {
   rttMs: number;
 }
 
+/** The terms on which the home may save an attempt. */
+export interface Terms {
+  epoch: number;
+  expiresMs: bigint;
+  behind?: Behind;
+}
+
 /** What a pipeline has decided. */
 export interface Decisions<T> {
   /** Sends one attempt, and returns its number. */
-  attempt(post: T, expiresMs: number, behind: Behind | undefined, viaStandby: boolean): bigint;
+  attempt(post: T, terms: Terms, viaStandby: boolean): bigint;
   forget(attempt: bigint): void;
   saved(post: T, ack: Ack): void;
   waiting(post: T, error: ShardlineError): void;
   failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
 }
 
+/** One pass over the posts, from the oldest on, over one link. */
+interface Round {
+  readonly viaStandby: boolean;
+}
+
 interface Slot<T> {
   readonly post: T;
-  /** Unanswered attempts, with the round of each. */
-  readonly open: Map<bigint, number>;
+  /** Unanswered attempts. */
+  readonly open: Map<bigint, { round: Round; at: number }>;
   /** Some attempt that is no longer open may have been saved. */
   uncertain: boolean;
   expiresMs: number;
@@ -52,13 +63,12 @@ interface Slot<T> {
 export class Pipeline<T extends Draft> {
   private readonly slots: Slot<T>[] = [];
   private readonly backoff: Backoff;
-  private round = 0;
+  private round: Round = { viaStandby: false };
   /** How many slots this round has attempted, and how many it may. */
   private sent = 0;
   private flight = MAX_FLIGHT;
   private hedges = 0;
   private progressAt = 0;
-  private viaStandby = false;
   /** The home's group time less network time. */
   private skewMs = 0;
   /** A failed post of which an attempt may still be on its way. It must not land after its successors. */
@@ -66,6 +76,8 @@ export class Pipeline<T extends Draft> {
 
   constructor(
     private readonly out: Decisions<T>,
+    private readonly pace: Pace,
+    private epoch: number,
     random?: () => number,
   ) {
     this.backoff = new Backoff(1000, random);
@@ -75,6 +87,12 @@ export class Pipeline<T extends Draft> {
     return this.slots.length === 0 && !this.barrier;
   }
 
+  /** The weight in flight. A stalled channel's does not count, or it would hold the others back. */
+  get flying(): number {
+    if (this.hedges > 0) return 0;
+    return this.slots.slice(0, this.sent).reduce((sum, { post }) => sum + weightOf(post.payload), 0);
+  }
+
   /** `restored`: an earlier run of the program may have sent it. */
   push(post: T, restored: boolean): void {
     this.slots.push({ post, open: new Map(), uncertain: restored, expiresMs: 0 });
@@ -82,35 +100,51 @@ export class Pipeline<T extends Draft> {
 
   /** The primary has changed. */
   restart(): void {
-    this.viaStandby = false;
     this.hedges = 0;
-    this.newRound(this.flight);
+    this.newRound(this.flight, false);
+  }
+
+  /** A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
+  enterEpoch(epoch: number): void {
+    if (epoch === this.epoch) return;
+    this.epoch = epoch;
+    this.barrier = undefined;
+    for (const slot of this.slots) {
+      slot.uncertain ||= slot.ack !== undefined;
+      slot.ack = undefined;
+      this.forgetAllBut(slot, 0);
+    }
+    this.backoff.reset();
+    this.restart();
   }
 
   tick({ now, networkMs, rttMs }: Moment): void {
-    if (this.sent > 0 && now - this.progressAt > Math.min((HEDGE_MS + rttMs) * 2 ** this.hedges, LONGEST_HEDGE_MS)) {
+    const patienceMs = Math.min((this.pace.patienceMs(now) + rttMs) * 2 ** this.hedges, LONGEST_HEDGE_MS);
+    if (this.sent > 0 && now - this.progressAt > patienceMs) {
       this.hedges++;
-      this.viaStandby = !this.viaStandby;
-      this.newRound(1);
+      this.pace.setBack();
+      this.newRound(1, !this.round.viaStandby);
     }
     if (now < this.backoff.notBefore) return;
     if (this.sent === 0) this.progressAt = now;
-    let bytes = this.slots.slice(0, this.sent).reduce((sum, { post }) => sum + post.payload.length, 0);
     for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
-      if (this.sent >= this.flight || bytes >= MAX_FLIGHT_BYTES) break;
-      bytes += slot.post.payload.length;
-      if (!slot.ack) this.attempt(slot, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
+      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom)) break;
+      this.pace.flying += weightOf(slot.post.payload);
+      if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
     }
   }
 
-  takeAck(ack: Ack, { now, networkMs }: Moment): void {
+  takeAck(ack: Ack, { now, networkMs, rttMs }: Moment): void {
     const slot = this.slots.find(({ open }) => open.has(ack.attempt));
-    if (!slot) return;
-    const current = slot.open.get(ack.attempt) === this.round;
+    const made = slot?.open.get(ack.attempt);
+    if (!slot || !made) return;
+    const current = made.round === this.round;
     slot.open.delete(ack.attempt);
     this.out.forget(ack.attempt);
     if (!ack.problem) {
       slot.ack = ack;
+      this.pace.saved(weightOf(slot.post.payload), now - made.at, now, rttMs);
+      if (!current) this.resume(made.round);
       this.popSaved(now);
       return;
     }
@@ -124,26 +158,42 @@ export class Pipeline<T extends Draft> {
     } else if (!slot.ack && (current || (oldest && error.code === "overloaded"))) {
       if (error.code === "overloaded") this.out.waiting(slot.post, error);
       // A bridge that cannot reach the home may be alone in that.
-      if (code === Code.UNAVAILABLE || code === Code.DRAINING) this.viaStandby = !this.viaStandby;
+      const elsewhere = code === Code.UNAVAILABLE || code === Code.DRAINING;
+      this.pace.setBack();
       this.backoff.fail(now, error.retryAfterMs);
-      this.newRound(1);
+      this.newRound(1, this.round.viaStandby !== elsewhere);
     }
   }
 
-  private attempt(slot: Slot<T>, expiresMs: number): void {
+  private attempt(slot: Slot<T>, at: number, expiresMs: number): void {
+    const { round } = this;
     const before = this.slots[this.sent - 1]?.post;
     const behind = before ? { key: before.key, salt: before.salt } : this.barrier;
     slot.expiresMs = Math.max(slot.expiresMs, expiresMs);
-    slot.open.set(this.out.attempt(slot.post, expiresMs, behind, this.viaStandby), this.round);
-    for (const attempt of [...slot.open.keys()].slice(0, -MAX_OPEN_ATTEMPTS)) {
+    const terms = { epoch: this.epoch, expiresMs: BigInt(expiresMs), behind };
+    slot.open.set(this.out.attempt(slot.post, terms, round.viaStandby), { round, at });
+    this.forgetAllBut(slot, MAX_OPEN_ATTEMPTS);
+  }
+
+  private forgetAllBut(slot: Slot<T>, newest: number): void {
+    for (const attempt of slot.open.keys()) {
+      if (slot.open.size <= newest) break;
       slot.open.delete(attempt);
       slot.uncertain = true;
       this.out.forget(attempt);
     }
   }
 
-  private newRound(flight: number): void {
-    this.round++;
+  /** A round that was given up has saved a post, so its other attempts are queued and not lost. */
+  private resume(round: Round): void {
+    const inRound = ({ ack, open }: Slot<T>) => ack || [...open.values()].some((made) => made.round === round);
+    const first = this.slots.findIndex((slot) => !inRound(slot));
+    this.round = round;
+    this.sent = first < 0 ? this.slots.length : first;
+  }
+
+  private newRound(flight: number, viaStandby = this.round.viaStandby): void {
+    this.round = { viaStandby };
     this.sent = 0;
     this.flight = flight;
   }

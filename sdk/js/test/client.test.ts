@@ -56,6 +56,31 @@ describe("sending", () => {
     await Promise.all(second.outbox.map(({ saved }) => saved));
     expect(await network.texts("travel")).toEqual(numbered("offline", 5));
   });
+
+  test("the outbox takes 10,000 unsettled posts and no more, and its channels take turns", async () => {
+    const client = await network.client("hoarder");
+    client.disconnect();
+    const channels = numbered("hoard", 9);
+    const texts = numbered("m", 1111);
+    const hoards = await Promise.all(channels.map((to) => Promise.all(texts.map((text) => client.send(to, text)))));
+    const last = await client.send("chat", "hello", { key: "k" });
+    await expect(client.send("chat", "one too many")).rejects.toMatchObject({ code: "outbox_full" });
+    expect(await client.send("chat", "hello", { key: "k" })).toBe(last);
+    client.connect();
+    await last.saved;
+    expect(client.outbox.length).toBeGreaterThan(9000);
+    await Promise.all(hoards.flat().map(({ saved }) => saved));
+    await say(client, "chat", ["room again"]);
+    for (const channel of channels) expect(await network.texts(channel)).toEqual(texts);
+    expect(await network.texts("chat")).toEqual(["hello", "room again"]);
+  });
+
+  test("the outbox takes 64 MiB and no more", async () => {
+    const client = await network.client("packrat");
+    client.disconnect();
+    await Promise.all(Array.from({ length: 512 }, () => client.send("heavy", new Uint8Array(128 << 10))));
+    await expect(client.send("heavy", "x")).rejects.toMatchObject({ code: "outbox_full" });
+  });
 });
 
 describe("history", () => {

@@ -114,6 +114,17 @@ test("a newcomer whose shard is full joins the next", async () => {
   expect(shards[4]).not.toBe(shards[0]);
 });
 
+/** With every bridge dead, forces the network back to one disk. */
+async function force(survivor: string | undefined, others: string[]): Promise<void> {
+  network.launch(survivor);
+  await network.until(survivor, "livez");
+  const forced = network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
+  await expect.poll(() => network.mapVersion(survivor)).toBe(2);
+  for (const name of others) await rm(network.node(name).dir, { recursive: true });
+  for (const name of others) network.launch(name);
+  await forced;
+}
+
 test("a shard that is forced back resets the cursor to the last common message", async () => {
   const client = await network.client("witness");
   const heard = listen(client, "rewound");
@@ -129,13 +140,7 @@ test("a shard that is forced back resets the cursor to the last common message",
   await say(client, "rewound", numbered("lost", 2));
   await expect.poll(() => heard.texts.length).toBe(kept.length + 2);
   for (const name of others) await network.kill(name);
-  network.launch(survivor);
-  await network.until(survivor, "livez");
-  const forced = network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
-  await expect.poll(() => network.mapVersion(survivor)).toBe(2);
-  for (const name of others) await rm(network.node(name).dir, { recursive: true });
-  for (const name of others) network.launch(name);
-  await forced;
+  await force(survivor, others);
   await say(client, "rewound", numbered("new", 3));
   const final = [...keptTexts, ...numbered("new", 3)];
   expect(await network.texts("rewound")).toEqual(final);
@@ -146,6 +151,35 @@ test("a shard that is forced back resets the cursor to the last common message",
   expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
     { kind: "reset", cursor: { seq: common, epoch: 0 } },
   ]);
+});
+
+test("waiting posts go on after a force, and a stray attempt from before it is not saved", async () => {
+  const attempts: Uint8Array[] = [];
+  const sockets: WebSocket[] = [];
+  const Tapped = class extends WebSocket {
+    override send(data: Uint8Array): void {
+      if (!sockets.includes(this)) sockets.push(this);
+      if (Buffer.from(data).includes("lost in the force")) attempts.push(data);
+      super.send(data);
+    }
+  };
+  const client = await network.client("straggler", { WebSocket: Tapped });
+  const [kept] = await say(client, "forced", ["kept"]);
+  const survivor = kept?.savedBy[0];
+  const others = network.bridges.map(({ name }) => name).filter((name) => name !== survivor);
+  await network.kill(survivor);
+  await say(client, "forced", ["lost in the force"]);
+  for (const name of others) await network.kill(name);
+  const waiting = say(client, "forced", numbered("waiting", 20));
+  await force(survivor, others);
+  expect((await waiting).map(({ seq, epoch }) => [seq, epoch])).toEqual(numbered("", 20).map((_, i) => [i + 2, 1]));
+  await hasStandby(client);
+  expect(attempts).not.toEqual([]);
+  for (const socket of sockets.filter(({ readyState }) => readyState === WebSocket.OPEN)) {
+    for (const attempt of [...attempts]) socket.send(attempt);
+  }
+  await say(client, "forced", ["last"]);
+  expect(await network.texts("forced")).toEqual(["kept", ...numbered("waiting", 20), "last"]);
 });
 
 test("a cursor behind the retention hears what it has missed", async () => {

@@ -1,7 +1,8 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import { AckSchema, Code } from "../src/gen/wire_pb.js";
-import { type Behind, Pipeline } from "../src/pipeline.js";
+import { Pace } from "../src/pace.js";
+import { Pipeline, type Terms } from "../src/pipeline.js";
 import type { Draft } from "../src/statements.js";
 import { numbered, seeded } from "./support/talk.js";
 
@@ -9,10 +10,16 @@ const STEP_MS = 20;
 const FAULTS_END_MS = 30_000;
 
 /** A pipeline against a model of a home, over links that lose, delay and reorder until the faults end. */
-function simulate(seed: number, keys: string[]) {
+function simulate(seed: number, keys: string[], forceOdds = 0) {
   const random = seeded(seed);
   const log: string[] = [];
   const outcomes = new Map<string, "saved" | "failed" | "maybe">();
+  const pace = new Pace();
+  /** Posts that a force took off the log, with the epoch that it began. */
+  const lostIn = new Map<string, number>();
+  /** The epoch that the client knew of when each post was reported saved. */
+  const savedIn = new Map<string, number>();
+  let [homeEpoch, knownEpoch] = [0, 0];
   const skewMs = (random() - 0.5) * 60_000;
   let pending: { due: number; happen(): void }[] = [];
   let [now, lastAttempt] = [0, 0n];
@@ -22,7 +29,8 @@ function simulate(seed: number, keys: string[]) {
   const moment = () => ({ now, networkMs: 1e6 + now, rttMs: 10 });
   const groupMs = () => Math.round(1e6 + now + skewMs);
 
-  function decide(key: string, expiresMs: number, behind?: Behind): Code | undefined {
+  function decide(key: string, { epoch, expiresMs, behind }: Terms): Code | undefined {
+    if (epoch !== homeEpoch) return Code.UNAVAILABLE;
     if (chance(0.02)) return Code.DENIED;
     if (chance(0.05)) return Code.UNAVAILABLE;
     if (log.includes(key)) return undefined;
@@ -36,10 +44,10 @@ function simulate(seed: number, keys: string[]) {
 
   const pipeline: Pipeline<Draft> = new Pipeline<Draft>(
     {
-      attempt({ key }, expiresMs, behind) {
+      attempt({ key }, terms) {
         const attempt = ++lastAttempt;
         travel(() => {
-          const code = decide(key, expiresMs, behind);
+          const code = decide(key, terms);
           const ack = create(AckSchema, { attempt, timeMs: BigInt(groupMs()), problem: code ? { code } : undefined });
           travel(() => pipeline.takeAck(ack, moment()));
         });
@@ -47,21 +55,35 @@ function simulate(seed: number, keys: string[]) {
       },
       forget() {},
       waiting() {},
-      saved: ({ key }) => outcomes.set(key, "saved"),
+      saved({ key }) {
+        outcomes.set(key, "saved");
+        savedIn.set(key, knownEpoch);
+      },
       failed: ({ key }, _, maybeSaved) => outcomes.set(key, maybeSaved ? "maybe" : "failed"),
     },
+    pace,
+    knownEpoch,
     random,
   );
   for (const unsent = [...keys]; now < 120_000 && (outcomes.size < keys.length || pending.length > 0); now += STEP_MS) {
     const key = random() < 0.2 ? unsent.shift() : undefined;
     if (key) pipeline.push({ channel: "c", key, salt: new Uint8Array(), payload: new Uint8Array() }, false);
     if (chance(0.002)) pipeline.restart();
+    if (forceOdds > 0 && chance(forceOdds)) {
+      homeEpoch++;
+      for (const lost of log.splice(-1 - Math.floor(random() * 5))) lostIn.set(lost, homeEpoch);
+    }
+    if (knownEpoch < homeEpoch && random() < 0.05) {
+      knownEpoch = homeEpoch;
+      pipeline.enterEpoch(knownEpoch);
+    }
     const due = pending.filter((event) => event.due <= now);
     pending = pending.filter((event) => event.due > now);
     for (const { happen } of due) happen();
+    pace.flying = pipeline.flying;
     pipeline.tick(moment());
   }
-  return { log, outcomes };
+  return { log, outcomes, lostIn, savedIn };
 }
 
 test("posts settle in order, are saved in order, and their outcomes are true", () => {
@@ -77,4 +99,15 @@ test("posts settle in order, are saved in order, and their outcomes are true", (
     for (const outcome of outcomes.values()) seen.add(outcome);
   }
   expect(seen).toEqual(new Set(["saved", "failed", "maybe"]));
+});
+
+test("across forced epochs posts keep their order, and only a later force loses a saved one", () => {
+  const keys = numbered("post", 40);
+  for (let seed = 0; seed < 1000; seed++) {
+    const { log, outcomes, lostIn, savedIn } = simulate(seed, keys, 0.005);
+    const missing = [...savedIn].filter(([key, epoch]) => !log.includes(key) && (lostIn.get(key) ?? 0) <= epoch);
+    expect([...outcomes.keys()], `seed ${seed}`).toEqual(keys);
+    expect(log, `seed ${seed}`).toEqual(keys.filter((key) => log.includes(key) && outcomes.get(key) !== "failed"));
+    expect(missing, `seed ${seed}`).toEqual([]);
+  }
 });

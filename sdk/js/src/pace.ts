@@ -1,0 +1,48 @@
+const LEAST_PATIENCE_MS = 300;
+/** How long a slow answer is remembered. */
+const MEMORY_MS = 3000;
+/** An answer this late, besides the round trips, has stood in a queue. Bridges begin to refuse at 700 ms. */
+const QUEUED_MS = 400;
+/** To the bridge, the leader and its quorum. */
+const ACK_ROUND_TRIPS = 3;
+/** What any post costs a bridge, mostly for its signature, in bytes of payload. */
+const POST_BYTES = 1 << 10;
+const FIRST_WINDOW_BYTES = 8 << 10;
+const LARGEST_WINDOW_BYTES = 1 << 20;
+
+export const weightOf = (payload: Uint8Array) => POST_BYTES + payload.length;
+
+/**
+ * How much all of an outbox's channels may have in flight, and how long they wait before a hedge.
+ * Without it their attempts and hedges lengthen the queue that caused the hedges. It does no IO.
+ */
+export class Pace {
+  /** The weight of the posts in flight. */
+  flying = 0;
+  private window = FIRST_WINDOW_BYTES;
+  private slowestMs = 0;
+  private forgetAt = 0;
+
+  get hasRoom(): boolean {
+    return this.flying < this.window;
+  }
+
+  patienceMs(now: number): number {
+    return Math.max(now < this.forgetAt ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS);
+  }
+
+  /** A channel has stalled or been turned away. */
+  setBack(): void {
+    this.window = Math.max(this.window / 2, 1);
+  }
+
+  /** The window doubles in a round trip of prompt answers, if it is used, and halves in one of late answers. */
+  saved(weight: number, waitedMs: number, now: number, rttMs: number): void {
+    const change = waitedMs < QUEUED_MS + ACK_ROUND_TRIPS * rttMs ? weight : -weight / 2;
+    const most = Math.min(FIRST_WINDOW_BYTES + 2 * this.flying, LARGEST_WINDOW_BYTES);
+    this.window = Math.max(Math.min(this.window + change, most), 1);
+    if (2 * waitedMs < 0.75 * this.patienceMs(now)) return;
+    this.slowestMs = waitedMs;
+    this.forgetAt = now + MEMORY_MS;
+  }
+}
