@@ -12,6 +12,8 @@ const (
 	openGraftTime = 250 * time.Millisecond
 	// dialGraftTime is the wait for one that must be dialled, while the bridge pushes.
 	dialGraftTime = 2 * time.Second
+	// maxReturns bounds a leaf's tries to go back to a parent that it has lost.
+	maxReturns = 4
 )
 
 // upstream is where a channel comes from: a parent, or else the bridge. Only for the moment of
@@ -31,6 +33,9 @@ type upstream struct {
 	// referrals counts the contacts taken from peers since the last parent or introduction.
 	referrals int
 	ticket    *wire.Ticket
+	// former is the parent that it lost last, and returns the tries to go back to it that are left.
+	former  *neighbour
+	returns int
 }
 
 func (u *upstream) uses(other *neighbour) bool {
@@ -76,6 +81,16 @@ func (n *Node) seek(now time.Duration, ch *channel) {
 			other.edges++
 			n.sendGraft(ch, other, false)
 		}
+	}
+}
+
+// goBack has a leaf without a parent try its former one, whenever that is no longer shunned. A bridge
+// offers only its own peers, so it may have none if the parent or the leaf came back on another.
+func (n *Node) goBack(now time.Duration, ch *channel) {
+	if n.ListenPort == 0 && ch.fed && ch.grafting == nil && ch.returns > 0 && n.shunned[ch.former.key.Hop()] <= now {
+		ch.returns--
+		ch.contacts = append(ch.contacts, ch.former.contact())
+		n.seek(now, ch)
 	}
 }
 
@@ -157,7 +172,7 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 	case ch.grafting:
 		ch.grafting = nil
 	default:
-		ch.parent = nil
+		ch.parent, ch.former, ch.returns = nil, other, maxReturns
 		if ch.lazy != nil {
 			n.graft(now, ch, ch.lazy, openGraftTime+2*n.Uplink.RTT())
 		}
