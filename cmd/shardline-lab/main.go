@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/lab/bridgenode"
 	"github.com/shardline/shardline/lab/node"
 	"github.com/shardline/shardline/lab/sim"
 	"github.com/shardline/shardline/lab/trace"
@@ -28,7 +29,7 @@ func main() {
 func execute(args []string) error {
 	// A child skips the signal handler, whose threads would count against it thousands of times.
 	if len(args) == 1 && args[0] == nodeArgument {
-		return node.Main()
+		return node.Main(bridgenode.Run)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()

@@ -27,7 +27,7 @@ type bench struct {
 // build compiles Shardline in its own module, so that it runs with the versions that it ships with.
 func (b *bench) build(ctx context.Context) error {
 	for _, args := range [][]string{
-		{"build", "-C", "../..", "-o", b.dir, "./cmd/shardline", "./cmd/shardline-lab"},
+		{"build", "-C", "../..", "-o", b.dir, "./cmd/shardline", "./cmd/shardline-lab", "./cmd/shardline-lab-peer"},
 		{"build", "-o", b.dir, "./gossipsub", "github.com/nats-io/nats-server/v2"},
 	} {
 		if output, err := child.Command(ctx, "go", args...).CombinedOutput(); err != nil {

@@ -42,7 +42,7 @@ func (b *bench) play(ctx context.Context, under system, spec trace.Spec) (*playb
 		return nil, err
 	}
 	player := child.Command(ctx, b.program(under.player[0]), slices.Concat(under.player[1:], []string{tracePath, "--report", reportPath})...)
-	player.Stdout, player.Stderr = &output, &output
+	player.Dir, player.Stdout, player.Stderr = b.dir, &output, &output
 	if b.isolate {
 		meter.Isolate(player)
 	}

@@ -28,7 +28,8 @@ type measure struct {
 // system is a product with one choice of settings. It can play traces, or be a store, or both.
 type system struct {
 	name string
-	// player is a program and its leading arguments. It is given a trace and --report.
+	// player is a program and its leading arguments. It runs in the programs' folder, and is given a
+	// trace and --report.
 	player []string
 	start  startFunc
 }
@@ -36,7 +37,7 @@ type system struct {
 const shardlineName = "Shardline"
 
 var (
-	shardline       = system{name: shardlineName, player: []string{"shardline-lab", "run", "--unlimited"}, start: startShardline}
+	shardline       = system{name: shardlineName, player: []string{"shardline-lab", "run", "--unlimited", "--peer-program", "./shardline-lab-peer"}, start: startShardline}
 	gossipByChannel = system{name: "GossipSub", player: []string{"gossipsub", "run"}}
 	gossipByShard   = system{name: "GossipSub, shard topics", player: []string{"gossipsub", "run", "--topic-per-shard"}}
 	// Where most peers are behind NATs, the reachable ones prune them, which a wide mesh avoids at a price.

@@ -80,14 +80,14 @@ func (a *actor) fail(format string, args ...any) {
 func (a *actor) open(noWait bool) *session {
 	options := Options(&a.cast.Site, a.node.String())
 	options.Channels, options.NoWait = a.Channels, noWait
-	options.Dial, options.Logger = a.cast.network.Dialer(a.node), a.cast.logger.With("node", a.node.String())
+	options.Dial, options.Logger = a.cast.Network.Dialer(a.node), a.cast.Logger.With("node", a.node.String())
 	if a.Offline || slices.ContainsFunc(a.Lines, func(line Line) bool { return line.Op == trace.OpOffline }) {
 		options.Dir = filepath.Join(a.cast.Dir, a.node.String())
 	}
 	if a.Reachable {
 		listener, err := site.Listen(a.cast.Site.Address(a.node))
 		if err != nil {
-			fatal(err)
+			Fatal(err)
 		}
 		if options.Listener = listener; a.WithholdFrom != record.Never {
 			options.Listener = netem.Withhold(listener, &a.withholding)
@@ -97,7 +97,7 @@ func (a *actor) open(noWait bool) *session {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	var err error
 	if s.client, err = shardline.Open(s.ctx, options); err != nil {
-		fatal(fmt.Errorf("%s: %w", a.node, err))
+		Fatal(fmt.Errorf("%s: %w", a.node, err))
 	}
 	return s
 }

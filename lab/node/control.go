@@ -110,6 +110,12 @@ type Reply struct {
 	Counts   *BridgeCounts  `json:",omitempty"`
 }
 
+// BridgeCounts are a bridge's totals since its process started.
+type BridgeCounts struct {
+	FeedReceived, FeedDuplicates uint64
+	WireBytes                    int64
+}
+
 // Doubt is a post with an attempt that was not acknowledged, for the audit to look for.
 type Doubt struct {
 	Post    int
@@ -120,14 +126,14 @@ type Doubt struct {
 	Seq     uint64
 }
 
-// Main runs the process until the lab closes its socket.
-func Main() error {
+// Main runs the process until the lab closes its socket. A program of peers has no runBridge.
+func Main(runBridge func(*Process) error) error {
 	file := os.NewFile(controlFD, "control")
 	control, err := net.FileConn(file)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	p := &process{orders: json.NewDecoder(control), replies: json.NewEncoder(control), logger: slog.New(slog.DiscardHandler)}
+	p := &Process{orders: json.NewDecoder(control), Replies: json.NewEncoder(control), Logger: slog.New(slog.DiscardHandler)}
 	if err := p.orders.Decode(&p.Setup); err != nil {
 		return err
 	}
@@ -136,26 +142,27 @@ func Main() error {
 		if err != nil {
 			return err
 		}
-		p.logger = slog.New(slog.NewTextHandler(log, nil))
+		p.Logger = slog.New(slog.NewTextHandler(log, nil))
 	}
-	p.network = netem.New(&p.Site, p.Conditions)
-	p.network.SetCuts(p.Cuts)
+	p.Network = netem.New(&p.Site, p.Conditions)
+	p.Network.SetCuts(p.Cuts)
 	if p.Map != "" {
-		return p.runBridge()
+		return runBridge(p)
 	}
 	return p.runPeers()
 }
 
-type process struct {
+// Process is a child process, and what it has been told.
+type Process struct {
 	Setup
 	orders  *json.Decoder
-	replies *json.Encoder
-	logger  *slog.Logger
-	network *netem.Network
+	Replies *json.Encoder
+	Logger  *slog.Logger
+	Network *netem.Network
 }
 
-// serve carries out the orders that all processes share, and passes every order on to handle.
-func (p *process) serve(handle func(Order)) error {
+// Serve carries out the orders that all processes share, and passes every order on to handle.
+func (p *Process) Serve(handle func(Order)) error {
 	for {
 		var order Order
 		if err := p.orders.Decode(&order); errors.Is(err, io.EOF) {
@@ -164,7 +171,7 @@ func (p *process) serve(handle func(Order)) error {
 			return err
 		}
 		if order.Step == StepCut {
-			p.network.SetCuts(order.Cuts)
+			p.Network.SetCuts(order.Cuts)
 		}
 		if order.Step == StepPlay && p.Profile != "" {
 			go p.profile(order.Clock.Start())
@@ -173,22 +180,22 @@ func (p *process) serve(handle func(Order)) error {
 	}
 }
 
-func (p *process) profile(clock *Stopwatch) {
+func (p *Process) profile(clock *Stopwatch) {
 	file, err := os.Create(p.Profile)
 	if err != nil {
-		fatal(err)
+		Fatal(err)
 	}
 	defer file.Close()
 	time.Sleep(clock.Until(0))
 	if err := pprof.StartCPUProfile(file); err != nil {
-		fatal(err)
+		Fatal(err)
 	}
 	time.Sleep(clock.Until(p.DurationMS))
 	pprof.StopCPUProfile()
 }
 
-// fatal ends the process, which the lab reports as a failed node.
-func fatal(err error) {
+// Fatal ends the process, which the lab reports as a failed node.
+func Fatal(err error) {
 	_, _ = os.Stderr.WriteString("shardline-lab node: " + err.Error() + "\n")
 	os.Exit(1)
 }

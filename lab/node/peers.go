@@ -13,18 +13,18 @@ const pollInterval = 100 * time.Millisecond
 
 // cast is the peers of one process.
 type cast struct {
-	*process
+	*Process
 	clock  atomic.Pointer[Stopwatch]
 	actors []*actor
 }
 
-func (p *process) runPeers() error {
-	c := &cast{process: p}
+func (p *Process) runPeers() error {
+	c := &cast{Process: p}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))
 	}
-	return p.serve(func(order Order) {
+	return p.Serve(func(order Order) {
 		switch order.Step {
 		case StepJoinOffline, StepJoin:
 			go c.replyAfter(func(a *actor) {
@@ -56,7 +56,7 @@ func (c *cast) each(act func(*actor)) {
 
 func (c *cast) replyAfter(act func(*actor)) {
 	c.each(act)
-	_ = c.replies.Encode(Reply{})
+	_ = c.Replies.Encode(Reply{})
 }
 
 func (c *cast) finish(heads map[string]uint64) {
@@ -65,5 +65,5 @@ func (c *cast) finish(heads map[string]uint64) {
 	for _, a := range c.actors {
 		a.report(&reply)
 	}
-	_ = c.replies.Encode(reply)
+	_ = c.Replies.Encode(reply)
 }

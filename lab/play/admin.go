@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/lab/bridgenode"
 	"github.com/shardline/shardline/lab/node"
 )
 
@@ -77,7 +78,7 @@ func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
 	for range clockSamples {
 		var theirs int64
 		sent := time.Now()
-		if m.bridges[0] != nil || m.get(ctx, 0, node.TimePath, &theirs) != nil {
+		if m.bridges[0] != nil || m.get(ctx, 0, bridgenode.TimePath, &theirs) != nil {
 			break
 		}
 		if took := time.Since(sent); took < quickest {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/shardline/shardline/lab/bridgenode"
 	"github.com/shardline/shardline/lab/node"
 	"github.com/shardline/shardline/lab/record"
 )
@@ -139,7 +140,7 @@ func (c *child) usage() (used record.Usage) {
 	// This is the clock that clock_getcpuclockid(3) names: exact, where /proc counts in ticks.
 	var cpu unix.Timespec
 	_ = unix.ClockGettime(int32(^c.process.Pid<<3|2), &cpu)
-	used.CPUUS, used.WireBytes = cpu.Nano()/1000, node.BytesRead(c.process.Pid)
+	used.CPUUS, used.WireBytes = cpu.Nano()/1000, bridgenode.BytesRead(c.process.Pid)
 	if counts := c.counts.Load(); counts != nil {
 		used.WireBytes = counts.WireBytes
 	}

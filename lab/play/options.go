@@ -22,8 +22,9 @@ const firstLocalPort, lastLocalPort = 15_000, 15_999
 
 // Options are what the lab adds to a trace. docs/lab.md describes each as a flag.
 type Options struct {
-	// NodeCommand starts a process that calls node.Main.
+	// NodeCommand starts a process that calls node.Main. PeerProgram, if set, does so for peers.
 	NodeCommand []string
+	PeerProgram string
 	Progress    io.Writer
 
 	PeersPerProcess int

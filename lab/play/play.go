@@ -191,12 +191,16 @@ func (m *machine) joinPeers(ctx context.Context) (err error) {
 
 func (m *machine) spawnPeers(ctx context.Context) error {
 	threads := max(runtime.GOMAXPROCS(0)/max(len(m.plan.casts), 1), 1)
+	command := m.NodeCommand
+	if m.PeerProgram != "" {
+		command = []string{m.PeerProgram}
+	}
 	for i, scripts := range m.plan.casts {
 		name := site.PeerNode(scripts[0].Number).String()
 		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
 		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Network.Seed, scripts, m.Screenful, m.Patience
 		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, channels)
-		process, err := spawn(m.NodeCommand, name, threads, setup)
+		process, err := spawn(command, name, threads, setup)
 		if err != nil {
 			return err
 		}

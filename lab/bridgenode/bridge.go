@@ -1,4 +1,6 @@
-package node
+// Package bridgenode is the bridge that runs in a child process of the lab. It is apart from package
+// node so that a program of peers need not hold it.
+package bridgenode
 
 import (
 	"fmt"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/lab/node"
 	"github.com/shardline/shardline/lab/site"
 )
 
@@ -21,19 +24,14 @@ const countsInterval = 250 * time.Millisecond
 // TimePath is where a bridge's admin address tells its clock, in Unix nanoseconds.
 const TimePath = "/lab/time"
 
-// BridgeCounts are a bridge's totals since its process started.
-type BridgeCounts struct {
-	FeedReceived, FeedDuplicates uint64
-	WireBytes                    int64
-}
-
-func (p *process) runBridge() error {
-	node := site.BridgeNode(p.Bridge)
+// Run runs the bridge until the lab closes its socket.
+func Run(p *node.Process) error {
+	self := site.BridgeNode(p.Bridge)
 	layout, err := netmap.ParseSelfSigned(p.Map)
 	if err != nil {
 		return err
 	}
-	links, err := site.Listen(p.Site.Address(node))
+	links, err := site.Listen(p.Site.Address(self))
 	if err != nil {
 		return err
 	}
@@ -42,28 +40,28 @@ func (p *process) runBridge() error {
 		return err
 	}
 	disk := &countingFS{FS: vfs.Default}
-	running, err := bridge.Start(bridge.Config{Key: p.Site.Key(node.String()), Map: layout, Dir: p.Dir, Listener: links,
-		Dial: p.network.Dialer(node), FS: disk, Logger: p.logger.With("node", node.String())})
+	running, err := bridge.Start(bridge.Config{Key: p.Site.Key(self.String()), Map: layout, Dir: p.Dir, Listener: links,
+		Dial: p.Network.Dialer(self), FS: disk, Logger: p.Logger.With("node", self.String())})
 	if err != nil {
-		return fmt.Errorf("%s: %w", node, err)
+		return fmt.Errorf("%s: %w", self, err)
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", running.AdminHandler())
 	routes.HandleFunc(TimePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, time.Now().UnixNano()) })
-	go func() { fatal(http.Serve(admin, routes)) }()
+	go func() { node.Fatal(http.Serve(admin, routes)) }()
 	go func() {
 		<-running.Done()
-		fatal(fmt.Errorf("%s: %w", node, running.Err()))
+		node.Fatal(fmt.Errorf("%s: %w", self, running.Err()))
 	}()
-	go p.tellCounts(running, disk)
-	return p.serve(func(Order) {})
+	go tellCounts(p, running, disk)
+	return p.Serve(func(node.Order) {})
 }
 
-func (p *process) tellCounts(running *bridge.Bridge, disk *countingFS) {
+func tellCounts(p *node.Process, running *bridge.Bridge, disk *countingFS) {
 	for range time.Tick(countsInterval) {
 		counters := running.Status("").Counters
-		_ = p.replies.Encode(Reply{Counts: &BridgeCounts{counters.FeedReceived, counters.FeedDuplicates,
-			BytesRead(os.Getpid()) - disk.read.Load()}})
+		_ = p.Replies.Encode(node.Reply{Counts: &node.BridgeCounts{FeedReceived: counters.FeedReceived, FeedDuplicates: counters.FeedDuplicates,
+			WireBytes: BytesRead(os.Getpid()) - disk.read.Load()}})
 	}
 }
 
