@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,31 +19,49 @@ type fetched struct {
 	lane *lane
 	span *wire.Span
 	run  chain.Run
-	// batch and err are set at the end of all.
-	batch []*lane
+	// ended and err are set at the end of all.
+	ended *catchUp
 	err   error
 }
 
+// catchUp is a download in progress.
+type catchUp struct {
+	lanes []*lane
+	// unfinished has nil for each lane that it has handed back. The download owns it until its end.
+	unfinished []*lane
+	ctx        context.Context
+	stop       context.CancelFunc
+}
+
+// left is how many messages it is known to have still to bring, or -1 if it has been stopped.
+func (c *catchUp) left() (messages int64) {
+	if c.ctx.Err() != nil {
+		return -1
+	}
+	for _, l := range c.lanes {
+		messages += int64(l.expected)
+	}
+	return messages
+}
+
 // startCatchUp fetches, in one request, all the lanes that the live windows cannot serve. If too
-// many downloads are in progress it stops them, and their lanes join that request.
+// many downloads are in progress it stops the smallest, whose lanes then join that request.
 func (s *Subscription) startCatchUp() {
 	if len(s.wanting) == 0 {
 		return
 	}
-	if s.catchUps == 0 && (s.round == nil || s.round.Err() != nil) {
-		s.round, s.merge = context.WithCancel(s.ctx)
-	}
-	if s.catchUps == maxCatchUps || s.round.Err() != nil {
-		s.merge()
+	if len(s.catchUps) == maxCatchUps {
+		slices.MinFunc(s.catchUps, func(a, b *catchUp) int { return cmp.Compare(a.left(), b.left()) }).stop()
 		return
 	}
-	batch, round := s.wanting, s.round
-	s.wanting, s.catchUps = nil, s.catchUps+1
+	batch := s.wanting
+	c := &catchUp{lanes: batch, unfinished: slices.Clone(batch)}
+	c.ctx, c.stop = context.WithCancel(s.ctx)
+	s.wanting, s.catchUps = nil, append(s.catchUps, c)
 	var request peer.Download
 	for _, l := range batch {
 		request.Queries = append(request.Queries, &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()})
 	}
-	unfinished := slices.Clone(batch)
 	request.Span = func(i int, span *wire.Span) error { return s.hand(fetched{lane: batch[i], span: span}) }
 	request.Run = func(i int, run chain.Run) error {
 		if batch[i].removed.Load() {
@@ -51,13 +70,13 @@ func (s *Subscription) startCatchUp() {
 		return s.hand(fetched{lane: batch[i], run: run})
 	}
 	request.Done = func(i int) error {
-		unfinished[i] = nil
+		c.unfinished[i] = nil
 		return s.hand(fetched{lane: batch[i]})
 	}
 	request.SetAside = request.Done
 	go func() {
-		err := s.peer.node.Fetch(round, request)
-		_ = s.hand(fetched{batch: slices.DeleteFunc(unfinished, func(l *lane) bool { return l == nil }), err: err})
+		defer c.stop()
+		_ = s.hand(fetched{ended: c, err: s.peer.node.Fetch(c.ctx, request)})
 	}()
 }
 
@@ -78,10 +97,12 @@ func (s *Subscription) absorb(result fetched) {
 	case l == nil:
 		// A download that was stopped leaves its lanes to the next, from their cursors.
 		problem, _ := errors.AsType[*wire.Problem](result.err)
-		if s.catchUps--; errors.Is(result.err, context.Canceled) {
-			s.wanting = append(s.wanting, result.batch...)
+		unfinished := slices.DeleteFunc(result.ended.unfinished, func(l *lane) bool { return l == nil })
+		s.catchUps = slices.DeleteFunc(s.catchUps, func(c *catchUp) bool { return c == result.ended })
+		if errors.Is(result.err, context.Canceled) {
+			s.wanting = append(s.wanting, unfinished...)
 		} else {
-			s.release(problem, result.batch...)
+			s.release(problem, unfinished...)
 		}
 	case result.span.GetProblem() != nil:
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })

@@ -13,11 +13,8 @@ type reader struct {
 	// ready is yielded in order: notices, and runs message by message.
 	ready []step
 	// wanting are the lanes that wait for a catch-up to be free.
-	wanting []*lane
-	// catchUps counts the downloads in progress. They run within round, which merge ends.
-	catchUps int
-	round    context.Context
-	merge    context.CancelFunc
+	wanting  []*lane
+	catchUps []*catchUp
 	progress Progress
 }
 

@@ -7,13 +7,12 @@ import "time"
 const (
 	// Places is how many large reads a bridge serves at once.
 	Places = 1024
-	// SmallRead is the most messages of a read that needs no place: a screenful of twenty channels.
-	SmallRead = 1000
 	// turnTime is how long a read keeps its place while others wait. It resumes from its cursor,
 	// so a day-long download starves nobody.
 	turnTime = 10 * time.Second
 
-	minHint = 50 * time.Millisecond
+	// minStay is about the least for a full gate, which has over a million messages to send.
+	minStay = 3 * time.Second
 	maxHint = 30 * time.Second
 )
 
@@ -22,6 +21,8 @@ type Gate struct {
 	inside int
 	// stay is the running mean of how long a read takes.
 	stay time.Duration
+	// freeAt is when a place was last free.
+	freeAt time.Duration
 	// booked is the latest time that a refused read has been told.
 	booked time.Duration
 }
@@ -29,7 +30,7 @@ type Gate struct {
 // Enter admits a read, or returns how long it should wait.
 func (g *Gate) Enter(now time.Duration) (wait time.Duration, admitted bool) {
 	if g.inside < Places {
-		g.inside++
+		g.inside, g.freeAt = g.inside+1, now
 		return 0, true
 	}
 	return g.book(now), false
@@ -37,11 +38,9 @@ func (g *Gate) Enter(now time.Duration) (wait time.Duration, admitted bool) {
 
 // book gives out the next time at which a place should come free.
 func (g *Gate) book(now time.Duration) time.Duration {
-	stay := g.stay
-	if stay == 0 {
-		stay = time.Second
-	}
-	g.booked = min(max(g.booked, now+minHint)+stay/Places, now+maxHint)
+	// Reads that came together end together, so until then the mean knows nothing of them.
+	stay := max(g.stay, minStay, min(4*(now-g.freeAt), turnTime))
+	g.booked = min(max(g.booked, now+stay/2)+stay/Places, now+maxHint)
 	return g.booked - now
 }
 

@@ -25,8 +25,8 @@ func TestThoseTurnedAwayAreSpreadOverTime(t *testing.T) {
 		}
 		last = wait
 	}
-	if last < 2*time.Second || last > 3*time.Second {
-		t.Errorf("two rounds of reads that take a second were spread over %v", last)
+	if last < 2*minStay || last > 3*minStay {
+		t.Errorf("two rounds of reads that take %v were spread over %v", minStay, last)
 	}
 	g.Leave(time.Second, 0)
 	if _, admitted := g.Enter(time.Second); !admitted {

@@ -10,8 +10,12 @@ const (
 	baseLife = time.Minute
 	// minRate, in bytes a second, keeps a crowd moving whatever else delays the probes.
 	minRate = 24 << 20
-	// liftTime lets the last readers finish.
-	liftTime = 3 * time.Second
+	// fewReaders are held back well enough by their own credit.
+	fewReaders = 3
+	// More than manyReaders begin at startRate, since a crowd would fill every queue before the first
+	// late probe came back, and just while its handshakes need the processors.
+	manyReaders = 64
+	startRate   = 2 * minRate
 )
 
 // Pace slows a crowd's pages while the bridge's own probes of other bridges come back late. They
@@ -22,8 +26,8 @@ type Pace struct {
 	rate  float64
 	next  time.Duration
 	bases map[uint32]base
-	// liftedUntil is when a limit may next be set.
-	liftedUntil time.Duration
+	// readers is how many shared the pace at the last page.
+	readers int
 
 	since              time.Duration
 	sent, probes, late int
@@ -46,23 +50,25 @@ func (p *Pace) Observe(now time.Duration, home uint32, rtt time.Duration) {
 		return
 	}
 	switch used := float64(p.sent) / (now - p.since).Seconds(); {
-	case now < p.liftedUntil:
 	case 4*p.late >= p.probes && used > minRate:
 		p.rate = max(used*0.6, minRate)
-	case used < p.rate/4:
+	case used < p.rate/4 && (p.readers <= manyReaders || p.sent == 0):
 		p.rate = 0
-	case p.late == 0:
+	case p.late == 0 && used > p.rate/2:
 		p.rate *= 1.04
 	}
 	p.since, p.sent, p.probes, p.late = now, 0, 0, 0
 }
 
-// Lift ends the limit, and sets none for a while.
-func (p *Pace) Lift(now time.Duration) { p.rate, p.liftedUntil = 0, now+liftTime }
-
-// Take counts a page, and returns how long it must wait.
-func (p *Pace) Take(now time.Duration, bytes int) time.Duration {
-	if p.sent += bytes; p.rate == 0 {
+// Take counts a page, while so many large reads have a place, and returns how long it must wait.
+func (p *Pace) Take(now time.Duration, bytes, readers int) time.Duration {
+	if p.readers = readers; readers <= fewReaders {
+		return 0
+	}
+	if p.sent += bytes; p.rate == 0 && readers > manyReaders {
+		p.rate = startRate
+	}
+	if p.rate == 0 {
 		return 0
 	}
 	p.next = max(p.next, now-paceEvery/20) + time.Duration(float64(bytes)/p.rate*float64(time.Second))

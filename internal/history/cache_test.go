@@ -11,8 +11,14 @@ import (
 // evenHome has any page, of messages of 1 KiB.
 type evenHome struct{}
 
-func (evenHome) Locate(context.Context, []*wire.Query) []*wire.Span { return nil }
-func (evenHome) Seal(string, uint32, chain.Run) *wire.Seal          { return nil }
+func (evenHome) Locate(_ context.Context, queries []*wire.Query) (spans []*wire.Span) {
+	for _, query := range queries {
+		spans = append(spans, &wire.Span{Through: query.GetLimit()})
+	}
+	return spans
+}
+
+func (evenHome) Seal(string, uint32, chain.Run) *wire.Seal { return nil }
 
 func (evenHome) Fetch(_ string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
 	var records []byte

@@ -11,8 +11,6 @@ const (
 	// flightTime is how long a page counts. Past that it waits for a slow reader, not for the bridge's link.
 	flightTime = 500 * time.Millisecond
 	flightPoll = time.Millisecond
-	// fewReaders are held back well enough by their own credit.
-	fewReaders = 3
 )
 
 // flight bounds the pages that are in the network, over all readers. Each reader's credit suits
@@ -26,8 +24,8 @@ type flight struct {
 	bytes int
 }
 
-// enter waits until there is room for a page, and returns how many readers share the network.
-func (f *flight) enter(to Reader, bytes int) (readers int) {
+// enter waits until there is room for a page.
+func (f *flight) enter(to Reader, bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.bytes >= flightBytes {
@@ -37,31 +35,6 @@ func (f *flight) enter(to Reader, bytes int) (readers int) {
 	}
 	f.lastSent[to] = time.Now()
 	f.bytes += bytes
-	return len(f.lastSent)
-}
-
-// Observe takes the round trip of a probe of a home.
-func (s *Server) Observe(home uint32, rtt time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pace.Observe(time.Since(s.start), home, rtt)
-}
-
-// Hurry lifts the pace for a while, because the pages are a busy channel's live messages.
-func (s *Server) Hurry() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pace.Lift(time.Since(s.start))
-}
-
-// makeWay waits until a page may go. A small read is somebody's screenful, and is not paced.
-func (s *Server) makeWay(request Request, bytes int) {
-	if s.flight.enter(request.To, bytes) > fewReaders && request.large {
-		s.mu.Lock()
-		wait := s.pace.Take(time.Since(s.start), bytes)
-		s.mu.Unlock()
-		time.Sleep(wait)
-	}
 }
 
 func (f *flight) count() {

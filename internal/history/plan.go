@@ -1,40 +1,49 @@
 package history
 
-import "github.com/shardline/shardline/internal/wire"
+import (
+	"cmp"
+	"slices"
 
-// plan cuts a read's ranges into pieces, taking the ranges in turn, so that a club is finished
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// plan cuts a read's ranges into pieces, the shortest range first, so that a club is live again
 // long before the town square.
 type plan struct {
 	descending bool
-	// left is a queue of what remains of each range.
-	left []step
+	left       []step
 }
 
-// step is a piece, with the index of its query.
+// step is a range or a piece of one, with the index of its query.
 type step struct {
 	piece
 	query int
 }
 
-func (p *plan) add(query int, whole piece) {
-	if whole.after < whole.through {
-		p.left = append(p.left, step{whole, query})
+func (s step) messages() uint64 { return s.through - s.after }
+
+func newPlan(read *wire.Read, spans []*wire.Span) plan {
+	p := plan{descending: read.Descending}
+	for i, span := range spans {
+		if after := span.After.GetSeq(); span.Problem == nil && read.Window > 0 && after < span.Through {
+			p.left = append(p.left, step{piece{read.Queries[i].Channel, span.Epoch, after, span.Through, chain.IDFromBytes(span.HeadId).Seq()}, i})
+		}
 	}
+	slices.SortStableFunc(p.left, func(a, b step) int { return cmp.Compare(a.messages(), b.messages()) })
+	return p
 }
 
 func (p *plan) messages() (total uint64) {
 	for _, s := range p.left {
-		total += s.through - s.after
+		total += s.messages()
 	}
 	return total
 }
 
-func (p *plan) next() (step, bool) {
-	if len(p.left) == 0 {
-		return step{}, false
-	}
-	taken := p.left[0]
-	rest := taken
+// next takes a piece from the first range, of which there must be one.
+func (p *plan) next() step {
+	taken, rest := p.left[0], &p.left[0]
 	if p.descending {
 		taken.after = max(taken.after, pageStart(taken.through-1))
 		rest.through = taken.after
@@ -42,9 +51,8 @@ func (p *plan) next() (step, bool) {
 		taken.through = min(taken.through, pageStart(taken.after)+pageMessages)
 		rest.after = taken.through
 	}
-	p.left = p.left[1:]
-	p.add(rest.query, rest.piece)
-	return taken, true
+	if rest.messages() == 0 {
+		p.left = p.left[1:]
+	}
+	return taken
 }
-
-var errCancelled = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the read was cancelled")

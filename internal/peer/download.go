@@ -96,6 +96,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		case time.Until(deadline) < wait:
 			return p.whyUnavailable(err)
 		}
+		d.peer.config.Logger.Debug("a read will be asked again", "cause", err, "hint", problem.Retry())
 		failures++
 		select {
 		case <-time.After(wait):
