@@ -32,6 +32,10 @@ const (
 	windowAge   = 5 * time.Second
 )
 
+// exileTime without a word from any bridge means that the peer was cut off, probably from its
+// neighbours too. Finding that out edge by edge would cost more than its return does.
+const exileTime = 5 * time.Second
+
 // Effects is what a node asks of its driver.
 type Effects interface {
 	wire.Links
@@ -73,11 +77,12 @@ type Node struct {
 	Config
 	Counters Counters
 
-	netmap   *netmap.Map
-	shard    uint32
-	bridge   wire.LinkID
-	beatAt   time.Duration
-	channels ordered.Map[string, *channel]
+	netmap *netmap.Map
+	shard  uint32
+	bridge wire.LinkID
+	// heardAt is when the last beat came, and beatAt the last one with no stale home.
+	heardAt, beatAt time.Duration
+	channels        ordered.Map[string, *channel]
 	// waiting holds the channels that have a deadline.
 	waiting    ordered.Map[*channel, *channel]
 	neighbours ordered.Map[wire.LinkID, *neighbour]
@@ -133,9 +138,9 @@ func (n *Node) newChannel(name string) channel {
 }
 
 // SetBridge takes a new primary link, or zero when there is none. Edges outlive a change of
-// bridge, since any bridge's seal counts, but not a change of shard.
+// bridge, since any bridge's seal counts, but not a change of shard or an exile.
 func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
-	if shard != n.shard {
+	if shard != n.shard || now-n.heardAt > exileTime {
 		for ch := range n.channels.All {
 			n.dropEdges(now, ch)
 		}
@@ -218,7 +223,7 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 	case *wire.Frame_Run:
 		n.receive(now, nil, kind.Run)
 	case *wire.Frame_Beat:
-		if len(kind.Beat.Stale) == 0 {
+		if n.heardAt = now; len(kind.Beat.Stale) == 0 {
 			n.beatAt = now
 		}
 		n.learnHeads(now, kind.Beat.Heads)

@@ -129,13 +129,13 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 	r.standbys.Put(peer, peer)
 	r.slots[peer.slot].Put(peer, peer)
 	if primary {
-		r.promote(now, peer)
+		r.promote(now, peer, false)
 	} else {
 		r.Effects.Send(link, &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User})
 	}
 }
 
-func (r *Roster) promote(now time.Duration, peer *member) {
+func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {
 	if peer.primary {
 		return
 	}
@@ -149,7 +149,7 @@ func (r *Roster) promote(now time.Duration, peer *member) {
 	r.Effects.Send(peer.link, &wire.Welcome{
 		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
 	})
-	r.bookSettling(now, peer)
+	r.bookSettling(now, peer, failedOver)
 	r.callBack(now, peer)
 }
 

@@ -66,6 +66,8 @@ type Roster struct {
 	standbys ordered.Map[*member, *member]
 	counts   map[uint32]*headcount
 	draining bool
+	// gathering holds, by slot, the members whose pushes are gathered.
+	gathering [gatherSlots]ordered.Map[*member, *member]
 
 	topics ordered.Map[string, *topic]
 	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
@@ -86,6 +88,7 @@ type member struct {
 	primary bool
 	heard   time.Duration
 	slot    int
+	gathers bool
 	joined  ordered.Map[string, *membership]
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
@@ -148,7 +151,7 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	case *wire.Frame_Ping:
 		r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
 	case *wire.Frame_Promote:
-		r.promote(now, peer)
+		r.promote(now, peer, true)
 	case *wire.Frame_Join:
 		r.join(now, peer, kind.Join.Wants)
 	case *wire.Frame_Leave:
@@ -179,6 +182,7 @@ func (r *Roster) LinkDown(link wire.LinkID) {
 	}
 	r.standbys.Delete(peer)
 	r.slots[peer.slot].Delete(peer)
+	r.gathering[peer.slot%gatherSlots].Delete(peer)
 	delete(r.members, link)
 	delete(r.byKey, peer.Key)
 }

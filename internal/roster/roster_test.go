@@ -22,11 +22,15 @@ type rig struct {
 	closed   map[wire.LinkID]*wire.Problem
 	denied   []string
 	followed map[string]bool
+	pushes   map[wire.LinkID]int
 }
 
-func (r *rig) Send(_ wire.LinkID, m wire.Message) {
-	if joined, ok := m.(*wire.Joined); ok {
-		r.denied = append(r.denied, joined.Channel)
+func (r *rig) Send(link wire.LinkID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Joined:
+		r.denied = append(r.denied, m.Channel)
+	case *wire.Run:
+		r.pushes[link]++
 	}
 }
 func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
@@ -38,7 +42,7 @@ func (r *rig) NetworkMs(now time.Duration) int64             { return now.Millis
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
 
 func newRig(limits netmap.Limits) *rig {
-	r := &rig{closed: map[wire.LinkID]*wire.Problem{}, followed: map[string]bool{}}
+	r := &rig{closed: map[wire.LinkID]*wire.Problem{}, followed: map[string]bool{}, pushes: map[wire.LinkID]int{}}
 	m := &netmap.Map{Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}, Limits: limits}
 	r.Roster = New(Config{Name: "a", Effects: r, Feeds: r, Notary: access.Notary{Key: identity.Generate()}, Rand: rand.New(rand.NewPCG(1, 0))}, m)
 	return r
@@ -148,5 +152,30 @@ func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
 		if r.wait(time.Second); swamped != c.swamped || r.Backlog(0) > time.Millisecond {
 			t.Errorf("%s: swamped is %v, and %v is left afterwards", name, swamped, r.Backlog(0))
 		}
+	}
+}
+
+func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
+	const peers, last = 40, wire.LinkID(40)
+	r, head := newRig(netmap.DefaultLimits()), uint64(0)
+	for link := range wire.LinkID(peers) {
+		r.admit(link+1, true, true)
+		r.join(link+1, "club")
+	}
+	pushesInASecond := func() map[wire.LinkID]int {
+		clear(r.pushes)
+		for range 20 {
+			head++
+			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
+			r.wait(2*slotTime + 1)
+		}
+		return r.pushes
+	}
+	if pushes := pushesInASecond(); pushes[1] != 20 || pushes[last] < 3 || pushes[last] > 4 {
+		t.Errorf("the first to return had %d pushes, and the last %d", pushes[1], pushes[last])
+	}
+	r.wait(backlogTime + peers*returners.every)
+	if pushes := pushesInASecond(); pushes[last] != 20 {
+		t.Errorf("after its turn the last had %d pushes", pushes[last])
 	}
 }

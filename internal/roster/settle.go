@@ -1,6 +1,9 @@
 package roster
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // settling paces a crowd's call backs and meshes. They cost several times the handshakes of its
 // arrival, and can wait while the bridge pushes. The first burst of a shard's arrivals go at once,
@@ -12,22 +15,37 @@ type settling struct {
 
 var (
 	newcomers = settling{every: 30 * time.Millisecond, longest: 8 * time.Second, burst: 100}
-	// Members that return together have a backlog to fetch and to send, which comes first.
 	returners = settling{every: 200 * time.Millisecond, longest: 40 * time.Second, burst: 16}
 )
 
-// book returns an arrival's turn, and moves on the time up to which turns are booked.
-func (s settling) book(now time.Duration, booked *time.Duration) time.Duration {
+// backlogTime is for members that dial in again to fetch and send what they missed. Even the first
+// wait, because a crowd may be right behind them.
+const backlogTime = 4 * time.Second
+
+// book returns an arrival's turn, and moves on the time up to which turns are booked. Once all
+// are taken, the rest of a crowd are spread among them.
+func (s settling) book(now time.Duration, booked *time.Duration, random *rand.Rand) time.Duration {
 	free := time.Duration(s.burst) * s.every
-	*booked = min(max(*booked, now)+s.every, now+s.longest+free)
+	if *booked-free > now+s.longest {
+		return now + s.longest - time.Duration(random.Int64N(int64(s.longest*3/4)))
+	}
+	*booked = max(*booked, now) + s.every
 	return *booked - free
 }
 
-// bookSettling gives a new member the time from which it is called back and introduced.
-func (r *Roster) bookSettling(now time.Duration, peer *member) {
-	if count := r.count(peer.Shard); peer.Returning {
-		peer.callAt = returners.book(now, &count.returnersUntil)
-	} else {
-		peer.callAt = newcomers.book(now, &count.newcomersUntil)
+// bookSettling gives a new member the time from which it is called back and introduced. One that
+// has failed over missed little, and may be the root of a mesh, so its pushes are never gathered.
+func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) {
+	count := r.count(peer.Shard)
+	if !peer.Returning {
+		peer.callAt = newcomers.book(now, &count.newcomersUntil, r.Rand)
+		return
+	}
+	peer.callAt = returners.book(now, &count.returnersUntil, r.Rand)
+	if !failedOver {
+		if peer.callAt > now {
+			r.gather(peer)
+		}
+		peer.callAt = max(peer.callAt, now) + backlogTime
 	}
 }

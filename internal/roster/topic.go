@@ -197,11 +197,13 @@ func (r *Roster) seal(now time.Duration, t *topic) {
 	r.memory.Append(now, &t.window, sealed)
 	frame := run.Frame(t.name, sealed.Seal)
 	for m := range t.eager.All {
-		if m.placed && m.has == run.After() && run.Len() > 0 {
+		switch {
+		case m.peer.gathers && m.eager:
+		case m.placed && m.has == run.After() && run.Len() > 0:
 			r.Effects.Send(m.peer.link, frame)
 			m.has = run.Through()
 			r.Counters.Pushed += uint64(run.Len())
-		} else {
+		default:
 			r.Counters.Pushed += r.serve(m, new(answerBytes))
 		}
 		if !m.eager {

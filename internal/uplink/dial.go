@@ -13,10 +13,11 @@ const (
 	// maxBackoff is short because a sender must be back within 5 s of a partition's end.
 	maxBackoff = 1500 * time.Millisecond
 	// A peer with nothing to send waits this much longer after dials that time out. When a partition
-	// heals, senders then come back first, and the crowd evenly over the next 4 s.
-	minLeisure = 2 * time.Second
-	maxLeisure = 3 * time.Second
-	// crowdSpread replaces standbySpread for such a peer.
+	// heals, senders then come back first, and the crowd within 3 s.
+	minLeisure = time.Second
+	maxLeisure = 2 * time.Second
+	// Such a peer's standby waits for the crowd to have caught up, and is then spread more widely.
+	crowdWait   = 5 * time.Second
 	crowdSpread = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
 	standbySpread = 2 * time.Second
@@ -137,9 +138,9 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.measure((now - c.opened) / 3)
 		c.welcomed, c.pinged, c.failures = true, now, 0
 	}
-	spread := standbySpread
+	standbyWait := u.jitter(standbySpread)
 	if u.leisure > 0 {
-		spread = crowdSpread
+		standbyWait = crowdWait + u.jitter(crowdSpread)
 	}
 	u.User, u.Refusal, u.leisure = welcome.User, nil, 0
 	u.setClock(now, c, welcome.TimeMs)
@@ -150,7 +151,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 			// It was dialled as a hedge, and a full shard would refuse it just when it is needed.
 			u.hangUp(&u.standby)
 		}
-		u.standby.dialAt = max(u.standby.dialAt, now+u.jitter(spread))
+		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
 	}
