@@ -39,6 +39,8 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 	wantFailure(t, cluster.Try(t, "", append(create, "16")...), "add bridges or lower shard_peers")
 	networkKey := strings.Fields(cluster.Run(t, append(create, "3")...))[1]
 
+	wantFailure(t, cluster.Try(t, "", "network", "check", "--dir", in("net"), "--wait", "500ms"), "b1 does not answer")
+
 	certificate, secureWeb := writeCertificate(in("cert.pem"), in("key.pem")), map[string]string{}
 	for host, address := range addresses {
 		secureWeb[host] = cluster.FreeAddress(t)
@@ -46,7 +48,7 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 		launch(host, binary, "bridge", "--key", in(host, "bridge.pem"), "--map", in(host, "network.map"), "--dir", in(host, "data"), "--log-json",
 			"--listen", address, "--admin", cluster.FreeAddress(t), "--web", secureWeb[host], "--web-cert", in("cert.pem"), "--web-key", in("key.pem"))
 	}
-	cluster.Eventually(t, succeeds("network", "check", "--dir", in("net")))
+	cluster.Run(t, "network", "check", "--dir", in("net"), "--wait", "30s")
 	wantText(t, cluster.Run(t, "network", "publish", "--dir", in("net")), "b3 holds map version 1")
 	wantText(t, string(cluster.Must(os.ReadFile(in("b1.log")))), `"msg":"started"`)
 	browser, _, err := websocket.Dial(patient(t), "wss://"+secureWeb["b1"], &websocket.DialOptions{HTTPClient: certificate}) //nolint:bodyclose // Dial does.

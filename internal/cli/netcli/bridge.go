@@ -115,7 +115,7 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	adminRoutes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), node.Backup))
 	defer cli.ServeHTTP(admin, adminRoutes, logger)()
 	defer cli.ServeHTTP(web, node.WebHandler(), logger)()
-	config.Logger.Info("started", "listen", config.Listener.Addr(), "map_version", config.Map.Version, "release", cli.Version())
+	config.Logger.Info("started", "listen", config.Listener.Addr().String(), "map_version", config.Map.Version, "release", cli.Version())
 	select {
 	case <-node.Done():
 		return errors.Join(node.Err(), node.Close())

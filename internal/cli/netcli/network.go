@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,10 @@ import (
 	"github.com/shardline/shardline/internal/operate"
 )
 
-const hostsForm = "HOSTS is a file with a line for each bridge: NAME HOST:PORT KEY [zone=ZONE] [web=URL]"
+const (
+	hostsForm = "HOSTS is a file with a line for each bridge: NAME HOST:PORT KEY [zone=ZONE] [web=URL]"
+	checkGap  = 250 * time.Millisecond
+)
 
 func networkCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -132,8 +136,14 @@ func checkCommand() *cobra.Command {
 		Long:  "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.",
 		Args:  cli.Arguments(0, 0),
 	}
+	wait := cmd.Flags().Duration("wait", 0, "keep checking for this long, while bridges start")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
+		deadline := time.Now().Add(*wait)
 		survey, err := network.Survey(cmd.Context(), "")
+		for err == nil && len(survey.Faults(network.Map)) > 0 && time.Now().Before(deadline) {
+			time.Sleep(checkGap)
+			survey, err = network.Survey(cmd.Context(), "")
+		}
 		if err != nil {
 			return err
 		}
