@@ -151,9 +151,9 @@ func (l *Link) Read() (*wire.Frame, error) {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is over the limit of %d", size, wire.MaxFrameBytes)
 	}
 	body := make([]byte, size)
-	l.socket.inLargeFrame = size > recordBytes
+	l.socket.frameBytes = int(size)
 	_, err := io.ReadFull(l.stream, body)
-	if l.socket.inLargeFrame = false; err != nil {
+	if l.socket.frameBytes = 0; err != nil {
 		return nil, l.socket.cause(err)
 	}
 	frame := new(wire.Frame)

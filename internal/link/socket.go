@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -13,7 +12,7 @@ import (
 // borrows a buffer and moves many.
 const (
 	recordBytes    = 16 << 10
-	readAheadBytes = 256 << 10
+	readAheadBytes = 64 << 10
 )
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -36,10 +35,11 @@ type socket struct {
 	direct *direct
 	unsent atomic.Int64
 
-	// The reader alone uses these. unread is the rest of ahead.
-	inLargeFrame bool
-	ahead        *[]byte
-	unread       []byte
+	// The reader alone uses these. frameBytes is the size of the frame that it is in, and unread the
+	// rest of ahead.
+	frameBytes int
+	ahead      *[]byte
+	unread     []byte
 
 	mu       sync.Mutex
 	gathered *[]byte
@@ -52,10 +52,12 @@ type socket struct {
 func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, direct: newDirect(conn)} }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if len(s.unread) == 0 && s.inLargeFrame {
-		s.ahead = takeBuffer()
-		*s.ahead = slices.Grow(*s.ahead, readAheadBytes)
-		count, err := s.read((*s.ahead)[:readAheadBytes])
+	if len(s.unread) == 0 && s.frameBytes > recordBytes {
+		size := min(s.frameBytes, readAheadBytes)
+		if s.ahead = takeBuffer(); cap(*s.ahead) < size {
+			*s.ahead = make([]byte, 0, size)
+		}
+		count, err := s.read((*s.ahead)[:size])
 		if s.unread = (*s.ahead)[:count]; count == 0 {
 			return 0, err
 		}
