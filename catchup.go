@@ -27,6 +27,7 @@ type fetched struct {
 // catchUp is a download in progress.
 type catchUp struct {
 	lanes []*lane
+	early *peer.Early
 	// unfinished has nil for each lane that it has handed back. The download owns it until its end.
 	unfinished []*lane
 	ctx        context.Context
@@ -50,15 +51,18 @@ func (s *Subscription) startCatchUp() {
 	if len(s.wanting) == 0 {
 		return
 	}
-	if len(s.catchUps) == maxCatchUps {
+	if len(s.catchUps) >= maxCatchUps {
 		slices.MinFunc(s.catchUps, func(a, b *catchUp) int { return cmp.Compare(a.left(), b.left()) }).stop()
 		return
 	}
-	batch := s.wanting
-	c := &catchUp{lanes: batch, unfinished: slices.Clone(batch)}
+	s.launch(&catchUp{lanes: s.wanting})
+	s.wanting = nil
+}
+
+func (s *Subscription) launch(c *catchUp) {
+	batch, request := c.lanes, peer.Download{Early: c.early}
 	c.ctx, c.stop = context.WithCancel(s.ctx)
-	s.wanting, s.catchUps = nil, append(s.catchUps, c)
-	var request peer.Download
+	c.unfinished, s.catchUps = slices.Clone(batch), append(s.catchUps, c)
 	for _, l := range batch {
 		request.Queries = append(request.Queries, &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()})
 	}

@@ -137,7 +137,7 @@ type Head struct {
 
 // Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
 func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
-	spans, err := p.locate(ctx, channels, func(string) Position { return Now() })
+	spans, err := p.locate(ctx, channels, nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -150,19 +150,19 @@ func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 }
 
 // locate finds a position in each channel, and its head, as a quorum confirms them.
-func (p *Peer) locate(ctx context.Context, channels []string, position func(channel string) Position) ([]*wire.Span, error) {
+func (p *Peer) locate(ctx context.Context, channels []string, from map[string]Position, early *peer.Early) ([]*wire.Span, error) {
 	if err := checkChannels(channels); err != nil {
 		return nil, err
 	}
 	spans := make([]*wire.Span, len(channels))
-	request := peer.Download{Patience: readPatience, Span: func(i int, span *wire.Span) error {
+	request := peer.Download{Patience: readPatience, Early: early, Span: func(i int, span *wire.Span) error {
 		if spans[i] = span; span.Problem != nil {
 			return span.Problem
 		}
 		return nil
 	}}
 	for _, channel := range channels {
-		request.Queries = append(request.Queries, position(channel).query(channel))
+		request.Queries = append(request.Queries, from[channel].query(channel))
 	}
 	return spans, publicError(p.node.Fetch(ctx, request))
 }

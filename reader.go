@@ -98,7 +98,10 @@ func (s *Subscription) poll(live *peer.Live) {
 		s.ready = append(s.ready, step{notice: notice{Event: Event{Kind: EventStatus, State: s.state}}})
 		s.state = ""
 	}
-	if len(s.notices) > 0 {
+	for _, c := range s.begun {
+		s.launch(c)
+	}
+	if s.begun = nil; len(s.notices) > 0 {
 		// These move cursors, so the lanes are looked at after them.
 		s.announce(s.notices...)
 		s.notices = nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/shardline/shardline/internal/crowd"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -27,6 +28,8 @@ type Subscription struct {
 	// moved are the lanes that may have something to read, and notices the events that need no page.
 	moved   []*lane
 	notices []notice
+	// begun are the catch-ups that Add has asked for, until the reader takes them over.
+	begun []*catchUp
 	// state is the peer's newest state, if the reader has not been told it.
 	state State
 }
@@ -78,17 +81,36 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 	if err != nil {
 		return err
 	}
-	spans, err := s.peer.locate(ctx, channels, func(channel string) Position { return from[channel] })
+	var early *peer.Early
+	if isScreenful(from) {
+		early = new(peer.Early)
+	}
+	spans, err := s.peer.locate(ctx, channels, from, early)
 	s.peer.node.Locked(func(live *peer.Live) {
 		for i, l := range lanes {
 			if err != nil {
 				s.remove(live, l)
 			} else {
-				s.place(l, from[l.channel], spans[i])
+				s.place(l, from[l.channel], spans[i], early.Begun())
 			}
+		}
+		if early.Begun() {
+			s.begun = append(s.begun, &catchUp{lanes: lanes, early: early})
 		}
 	})
 	return err
+}
+
+// isScreenful reports whether the positions are known to lead to a few messages only. Those are asked
+// for with the positions. A longer download waits for the reader, and so goes behind any screenful.
+func isScreenful(from map[string]Position) bool {
+	var total uint64
+	for _, p := range from {
+		if total += p.last; p.cursor != nil || p.after != nil || total > crowd.SmallRead {
+			return false
+		}
+	}
+	return total > 0
 }
 
 // open joins the meshes first, so that live delivery is ready by the time the positions are.
@@ -110,7 +132,8 @@ func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
 	return lanes, err
 }
 
-func (s *Subscription) place(l *lane, from Position, span *wire.Span) {
+func (s *Subscription) place(l *lane, from Position, span *wire.Span, fetching bool) {
+	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, span.Through, fetching
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)
@@ -118,8 +141,10 @@ func (s *Subscription) place(l *lane, from Position, span *wire.Span) {
 		start = *from.cursor
 	}
 	l.cursor.Store(&start)
-	l.placed, l.epoch, l.target = true, span.Epoch, span.Through
-	s.notices = append(s.notices, events...)
+	if !fetching {
+		// Otherwise the catch-up sees the span too, and tells of them.
+		s.notices = append(s.notices, events...)
+	}
 	s.mark(l)
 }
 

@@ -40,22 +40,24 @@ func noise(random *rand.Rand) []byte {
 func fill(b *testing.B, peer *shardline.Peer, channel string, count int, payload func(*rand.Rand) []byte) {
 	const window = 1000
 	random, sends := rand.New(rand.NewPCG(1, 1)), []*shardline.Pending(nil)
-	for i := range count + window {
-		if i < count {
-			sends = append(sends, peer.SendAsync(channel, payload(random)))
-		}
-		if i >= window {
-			cluster.Must(sends[i-window].Wait(b.Context()))
+	for i := range count {
+		sends = append(sends, peer.SendAsync(channel, payload(random)))
+		for ; len(sends) > window || len(sends) > 0 && i == count-1; sends = sends[1:] {
+			cluster.Must(sends[0].Wait(b.Context()))
 		}
 	}
+}
+
+func liftBudgets(c *cluster.Cluster) {
+	c.Operate("network", "set", "--user-message-rate=1000000", "--user-message-burst=1000000", "--channel-message-rate=1000000",
+		"--channel-message-burst=1000000", "--channel-byte-rate=1000000000", "--channel-byte-burst=1000000000")
 }
 
 // BenchmarkHistory reads the same ranges through the Go package, the HTTP API and the command line.
 func BenchmarkHistory(b *testing.B) {
 	const large = 100_000
 	c := cluster.Up(b, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
-	c.Operate("network", "set", "--user-message-rate=1000000", "--user-message-burst=1000000", "--channel-message-rate=1000000",
-		"--channel-message-burst=1000000", "--channel-byte-rate=1000000000", "--channel-byte-burst=1000000000")
+	liftBudgets(c)
 	library, peer := c.Open(c.Options("reader")), c.Peers[0]
 	fill(b, library, "text", large, prose)
 	fill(b, library, "binary", large, noise)

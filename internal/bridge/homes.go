@@ -82,6 +82,10 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) ([]*wire.Span, *wire.Problem) {
 	b.hub.Lock()
 	source := b.feeds.Source(shard)
+	if !b.netmap.Load().HasSeat(b.name, shard) {
+		// If pages are to follow, their link is dialled while the ranges are found.
+		b.trunkTo(source, wire.Role_ROLE_PAGES)
+	}
 	b.hub.Unlock()
 	if source == b.name {
 		// On the feed link, the answer would wait behind the first runs of channels just joined.

@@ -38,7 +38,16 @@ type Download struct {
 	// SetAside is optional, and takes back a query whose home did not answer while others have
 	// pages to fetch. Without it the query is tried again after those.
 	SetAside func(query int) error
+	// Early is optional. A download without Run asks for pages all the same, and may leave them here.
+	// A download with Run, of the same ranges, begins with those.
+	Early *Early
 }
+
+// Early is a read whose pages are on their way before anyone takes them, which saves a round trip.
+type Early struct{ read *read }
+
+// Begun reports whether it holds a read.
+func (e *Early) Begun() bool { return e != nil && e.read != nil }
 
 // part is a query that is not finished. Once its range is known, the query names what is left.
 type part struct {
@@ -116,17 +125,19 @@ func (p *Peer) whyUnavailable(last error) error {
 }
 
 func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool) error {
-	request := &wire.Read{Descending: d.Descending}
-	for _, t := range d.parts {
-		request.Queries = append(request.Queries, t.query)
-	}
 	starting, started := context.WithDeadline(ctx, deadline)
 	defer started()
-	r, err := d.peer.startRead(starting, request, d.Run != nil, standby)
+	early := d.Early
+	d.Early = nil
+	r, err := d.start(starting, early, standby)
 	if err != nil {
 		return err
 	}
-	defer d.peer.stopRead(r, context.Canceled)
+	defer func() {
+		if !early.Begun() {
+			d.peer.stopRead(r, context.Canceled)
+		}
+	}()
 	var spans []*wire.Span
 	if err := d.peer.await(starting, r, spansTime, func(time.Duration) bool { spans = r.spans; return spans != nil }); err != nil {
 		return err
@@ -138,6 +149,9 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	if err == nil && setback != nil && d.SetAside != nil {
 		err = d.setAside(spans)
 	}
+	if err == nil && setback == nil && d.Run == nil && early != nil {
+		early.read = r
+	}
 	for err == nil && d.Run != nil {
 		var g *page
 		if g, err = d.peer.nextPage(ctx, r); err == nil {
@@ -148,6 +162,18 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 		return setback
 	}
 	return err
+}
+
+func (d *download) start(ctx context.Context, early *Early, standby bool) (r *read, err error) {
+	if early.Begun() {
+		r, early.read = early.read, nil
+		return r, nil
+	}
+	request := &wire.Read{Descending: d.Descending}
+	for _, t := range d.parts {
+		request.Queries = append(request.Queries, t.query)
+	}
+	return d.peer.startRead(ctx, request, d.Run != nil || early != nil, standby)
 }
 
 // takeSpans returns the problem of a query that is to be tried again, apart from any error.

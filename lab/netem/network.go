@@ -110,6 +110,21 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 	}
 }
 
+// Phone returns the dial function of a peer that is alone on a slow link.
+func Phone(roundTrip time.Duration, bytesPerS float64) func(context.Context, string) (net.Conn, error) {
+	down, up := &bottleneck{bytesPerS: bytesPerS}, &bottleneck{bytesPerS: bytesPerS}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if !sleep(roundTrip, ctx.Done()) {
+			return nil, ctx.Err()
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return newShaped(conn, roundTrip/2, down, up), nil
+	}
+}
+
 // gated passes nothing in either direction while it is cut, not even its end. As with TCP, what
 // was held back arrives after the heal.
 type gated struct {
