@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,7 +96,10 @@ func (p *peer) deliver(l *lane, through uint64) {
 }
 
 func (p *peer) tendDownloads() {
-	if len(p.wanting) > 0 && len(p.downloads) < maxCatchUps {
+	if len(p.wanting) > 0 {
+		if len(p.downloads) == maxCatchUps {
+			p.giveWay(slices.MinFunc(p.downloads, func(a, b *download) int { return cmp.Compare(a.left(), b.left()) }))
+		}
 		p.downloads, p.wanting = append(p.downloads, &download{lanes: p.wanting}), nil
 	}
 	for _, d := range p.downloads {
@@ -105,6 +109,31 @@ func (p *peer) tendDownloads() {
 			p.retry(d, 0)
 		}
 	}
+}
+
+// left is how many messages it is known to have still to bring.
+func (d *download) left() (messages uint64) {
+	for i, span := range d.spans {
+		if l := d.lanes[i]; l != nil && span.Problem == nil {
+			messages += span.Through - l.cursor
+		}
+	}
+	return messages
+}
+
+// giveWay stops a download, and leaves its lanes to the next.
+func (p *peer) giveWay(d *download) {
+	p.Send(d.link, &wire.ReadEnd{Id: d.id})
+	p.wanting = append(p.wanting, d.unfinished()...)
+	p.forget(d)
+}
+
+func (d *download) unfinished() []*lane {
+	return slices.DeleteFunc(d.lanes, func(l *lane) bool { return l == nil })
+}
+
+func (p *peer) forget(d *download) {
+	d.link, p.downloads = 0, slices.DeleteFunc(slices.Clone(p.downloads), func(other *download) bool { return other == d })
 }
 
 func (p *peer) attempt(d *download) {
@@ -142,8 +171,8 @@ func (p *peer) watch(d *download, id uint64) {
 
 // retry plans the next attempt, or ends a download that is whole.
 func (p *peer) retry(d *download, hint time.Duration) {
-	if d.lanes = slices.DeleteFunc(d.lanes, func(l *lane) bool { return l == nil }); len(d.lanes) == 0 {
-		d.link, p.downloads = 0, slices.DeleteFunc(slices.Clone(p.downloads), func(other *download) bool { return other == d })
+	if d.lanes, d.spans = d.unfinished(), nil; len(d.lanes) == 0 {
+		p.forget(d)
 		p.noteCaughtUp()
 		return
 	}
