@@ -108,6 +108,11 @@ type PeerCost struct {
 	ResidentMB    Spread `json:"resident_mb"`
 	PrivateMB     Spread `json:"private_mb"`
 	IdleCPUUSPerS Spread `json:"idle_cpu_us_per_s"`
+	// The means are over all peers, and say how many fit a machine.
+	MeanPrivateMB float64 `json:"mean_private_mb"`
+	MeanOpenFiles float64 `json:"mean_open_files"`
+	// MostOpenFiles is of a whole process.
+	MostOpenFiles int64 `json:"most_open_files"`
 }
 
 // BridgeCost is one bridge's cost. The report lists the busiest first.
@@ -117,6 +122,7 @@ type BridgeCost struct {
 	WireMBPerS float64 `json:"wire_mb_per_s"`
 	ResidentMB float64 `json:"resident_mb"`
 	Copies     float64 `json:"copies"`
+	OpenFiles  int64   `json:"open_files"`
 }
 
 // Return is a group of peers that came back together.

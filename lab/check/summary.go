@@ -94,6 +94,9 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 	for _, machine := range records {
 		peers.CPUUS += machine.Usage.CPUUS
 		peers.WireBytes += machine.Usage.WireBytes
+		peers.PrivateTotal += machine.Usage.PrivateTotal
+		peers.OpenFiles += machine.Usage.OpenFiles
+		peers.MostOpenFiles = max(peers.MostOpenFiles, machine.Usage.MostOpenFiles)
 		peers.CPUUSPerS.Merge(machine.Usage.CPUUSPerS)
 		peers.WireBytesPerS.Merge(machine.Usage.WireBytesPerS)
 		peers.ResidentBytes.Merge(machine.Usage.ResidentBytes)
@@ -103,14 +106,16 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 			bridges.CPUUS += used.CPUUS
 			bridges.WireBytes += used.WireBytes
 			cost := BridgeCost{Bridge: used.Bridge, Cores: ratio(used.CPUUS, durationUS), WireMBPerS: ratio(used.WireBytes, durationUS),
-				ResidentMB: ratio(used.ResidentBytes, megabyte), Copies: ratio(used.FeedReceived, used.FeedReceived-used.FeedDuplicates)}
+				ResidentMB: ratio(used.ResidentBytes, megabyte), Copies: ratio(used.FeedReceived, used.FeedReceived-used.FeedDuplicates),
+				OpenFiles: used.OpenFiles}
 			r.Bridges = append(r.Bridges, cost)
 			r.Cost.CopiesPerBridge = max(r.Cost.CopiesPerBridge, cost.Copies)
 		}
 	}
 	slices.SortStableFunc(r.Bridges, func(a, b BridgeCost) int { return cmp.Compare(b.Cores, a.Cores) })
 	r.Peer = PeerCost{spread(peers.CPUUSPerS, 1), spread(peers.WireBytesPerS, 1),
-		spread(peers.ResidentBytes, megabyte), spread(peers.PrivateBytes, megabyte), spread(peers.IdleCPUUSPerS, 1)}
+		spread(peers.ResidentBytes, megabyte), spread(peers.PrivateBytes, megabyte), spread(peers.IdleCPUUSPerS, 1),
+		ratio(peers.PrivateTotal, int64(r.Peers)*megabyte), ratio(peers.OpenFiles, int64(r.Peers)), peers.MostOpenFiles}
 	copies := figures.Copies
 	r.Cost.CPUUSPerDelivery = ratio(peers.CPUUS+bridges.CPUUS, figures.InWindow)
 	r.Cost.WireBytesPerDelivery = ratio(peers.WireBytes+bridges.WireBytes, figures.InWindow)

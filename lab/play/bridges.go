@@ -64,7 +64,7 @@ func (b *localBridge) usage() record.BridgeUsage {
 	if b.child.running() {
 		now := b.child.usage()
 		total.CPUUS += now.CPUUS
-		total.ResidentBytes = max(total.ResidentBytes, now.ResidentBytes)
+		total.ResidentBytes, total.OpenFiles = max(total.ResidentBytes, now.ResidentBytes), now.OpenFiles
 		if counts := b.child.counts.Load(); counts != nil {
 			total.WireBytes += counts.WireBytes
 			total.FeedReceived += counts.FeedReceived

@@ -147,6 +147,8 @@ func (c *child) usage() (used record.Usage) {
 	if process, err := procfs.NewProc(c.process.Pid); err == nil {
 		status, _ := process.NewStatus()
 		used.ResidentBytes, used.PrivateBytes = int64(status.VmHWM), int64(status.RssAnon)
+		files, _ := process.FileDescriptorsLen()
+		used.OpenFiles = int64(files)
 	}
 	return used
 }

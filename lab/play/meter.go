@@ -52,6 +52,9 @@ func (m *machine) meter(ctx context.Context) (peers record.PeerUsage, bridges []
 		cpu, wire := max(after.CPUUS-before.CPUUS, 0), max(after.WireBytes-before.WireBytes, 0)
 		peers.CPUUS += cpu
 		peers.WireBytes += wire
+		peers.PrivateTotal += after.PrivateBytes
+		peers.OpenFiles += after.OpenFiles
+		peers.MostOpenFiles = max(peers.MostOpenFiles, after.OpenFiles)
 		peers.CPUUSPerS.Add(perSecond(cpu, first, last)/count, count)
 		peers.WireBytesPerS.Add(perSecond(wire, first, last)/count, count)
 		peers.ResidentBytes.Add(after.ResidentBytes/count, count)

@@ -158,6 +158,8 @@ type Usage struct {
 	WireBytes int64
 	// ResidentBytes is its peak. PrivateBytes is at the end, without the program's file, which processes share.
 	ResidentBytes, PrivateBytes int64
+	// OpenFiles is at the end too. All but a few are sockets.
+	OpenFiles int64
 }
 
 // BridgeUsage sums all the lives of one bridge.
@@ -170,6 +172,8 @@ type BridgeUsage struct {
 // PeerUsage describes a machine's peer processes. The histograms hold one value for each peer: its
 // process's figure, divided by the peers in that process.
 type PeerUsage struct {
-	CPUUS, WireBytes                                                     int64
+	CPUUS, WireBytes int64
+	// PrivateTotal and OpenFiles are sums over the processes, and MostOpenFiles is one process's.
+	PrivateTotal, OpenFiles, MostOpenFiles                               int64
 	CPUUSPerS, WireBytesPerS, ResidentBytes, PrivateBytes, IdleCPUUSPerS Histogram
 }

@@ -24,6 +24,21 @@ func relaysVanish(g *generator) {
 
 func relaysFrozen(g *generator) { g.takeAway(g.relays(0.3), OpPause, OpResume, faultBegins, faultEnds) }
 
+func heavyChurn(g *generator) {
+	seconds := g.spec.Duration.Seconds()
+	for range g.round(0.01 * float64(g.spec.Peers) * seconds) {
+		peer, begins := g.random.IntN(g.spec.Peers), g.random.Float64()
+		ends := min(begins+(1+4*g.random.Float64())/seconds, 1)
+		switch {
+		case g.isAway(peer, period{g.at(begins), g.at(ends)}):
+		case g.random.IntN(2) == 0:
+			g.takeAway([]int{peer}, OpOffline, OpOnline, begins, ends)
+		default:
+			g.takeAway([]int{peer}, OpPause, OpResume, begins, ends)
+		}
+	}
+}
+
 func standIn(g *generator) {
 	g.killBridge(0.2, 0.3, DiskKept)
 	g.freezeBridge(0.45, 0.55)

@@ -21,6 +21,7 @@ var Scenarios = []Scenario{
 	{"bridge-cut-off", "that bridge is cut off, and later reconnected", Spec{}, modelWith(bridgeCutOff)},
 	{"relays-vanish", "30% of the reachable peers drop out at once", Spec{}, modelWith(relaysVanish)},
 	{"relays-frozen", "30% of the reachable peers freeze at once", Spec{}, modelWith(relaysFrozen)},
+	{"churn", "each second 1% of the peers drop out or freeze, for 1 to 5 s", Spec{}, modelWith(heavyChurn)},
 	{"storm", "a fifth of the peers return at once after 10 minutes", Spec{}, modelWith(storm)},
 	{"two-day-phones", "a quiet, a median and a town square phone return after two days", Spec{}, modelWith(twoDayPhones)},
 	{"overload", "ten times the posts in every channel, for the middle third", Spec{}, overload(fullChannels)},
