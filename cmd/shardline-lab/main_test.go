@@ -94,7 +94,7 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) {
 	}
 	if report.Cost.CPUUSPerDelivery == 0 || report.Cost.WireBytesPerDelivery < 900 || report.Cost.CopiesPerDelivery < 1 ||
 		report.CatchUpMS.Count < 2 || report.HistoryMS.Count != 1 ||
-report.Peer.MeanOpenFiles < 2 || report.Peer.MeanPrivateMB == 0 {
+		report.Peer.MeanOpenFiles < 2 || report.Peer.MeanPrivateMB == 0 {
 		t.Errorf("a figure is missing:\n%s", text)
 	}
 }

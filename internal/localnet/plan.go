@@ -13,8 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
@@ -54,6 +52,7 @@ type plan struct {
 
 	dir      string
 	network  *operate.Network
+	programs map[string]string
 	reserved []io.Closer
 	// err is the first failure to reserve a port or to write a node's file.
 	err error
@@ -123,7 +122,10 @@ func (p *plan) layOut() (nodes []Node, page string, err error) {
 	for _, folder := range []string{"config", "logs", "bin"} {
 		p.note(os.MkdirAll(p.path(folder), 0o700))
 	}
-	p.note(p.copyProgram())
+	self, err := os.Executable()
+	p.note(err)
+	p.programs, err = copyPrograms(self, p.path("bin"))
+	p.note(err)
 	page = p.reserve("page", "http")
 	bridges := make([]netmap.Bridge, p.Bridges)
 	for i := range bridges {
@@ -143,19 +145,6 @@ func (p *plan) layOut() (nodes []Node, page string, err error) {
 		nodes = append(nodes, p.peer(fmt.Sprintf("peer-%d", i), uint32(i%p.Shards)))
 	}
 	return nodes, page, cmp.Or(p.err, writeJSON(p.path(planFile), p))
-}
-
-// copyProgram keeps every argv valid after `go run` has deleted its own copy.
-func (p *plan) copyProgram() error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	program, err := os.ReadFile(self)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(p.path("bin", "shardline"), program, 0o700)
 }
 
 func (p *plan) openNetwork(bridges []netmap.Bridge) (err error) {
@@ -199,7 +188,7 @@ func (p *plan) node(name, role, address string, flags ...string) Node {
 	return Node{
 		Name: name, Role: role, Dir: p.path(name), Address: address, Log: p.path("logs", name+".log"),
 		Argv: append([]string{
-			p.path("bin", "shardline"), role, "--dir=" + p.path(name), "--key=" + p.config(name, ".pem"), "--listen=" + address,
+			p.programs[role], role, "--dir=" + p.path(name), "--key=" + p.config(name, ".pem"), "--listen=" + address,
 		}, flags...),
 	}
 }
