@@ -4,10 +4,8 @@ import (
 	"fmt"
 
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica"
 )
-
-// inRollCall is what a seat reports that it waits for, between its start and both others' answers.
-const inRollCall = "an answer from both other seats"
 
 // Absent says why a bridge is not running on the given map, or returns "".
 func (s Survey) Absent(m *netmap.Map, name string) string {
@@ -36,7 +34,7 @@ func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
 // heldUpBy reports whether a seat is uncleared because it has restarted while another is down.
 func (s Survey) heldUpBy(m *netmap.Map, name string, shard uint32, down string) bool {
 	seat := s.Of(name).Seat(shard)
-	return s.Of(down).Status == nil && s.Absent(m, name) == "" && seat != nil && seat.Waiting == inRollCall
+	return s.Of(down).Status == nil && s.Absent(m, name) == "" && seat != nil && seat.Waiting == replica.WaitingForAnswers
 }
 
 // Leader returns the bridge that leads a shard by its own account, or "".

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica"
 )
 
 var someKey = identity.Of(identity.Generate()).String()
@@ -101,8 +102,10 @@ func TestASeatMovesOnlyWhileTheOtherTwoAreCleared(t *testing.T) {
 	}
 	move := []Move{{From: "b0", To: "b3"}}
 	for cause, spoil := range map[string]func(Survey){
-		"":                  func(s Survey) { s[0].Status = nil },
-		"b1 is not cleared": func(s Survey) { s[1].Status.Shards[0].Cleared, s[1].Status.Shards[0].Waiting = false, inRollCall },
+		"": func(s Survey) { s[0].Status = nil },
+		"b1 is not cleared": func(s Survey) {
+			s[1].Status.Shards[0].Cleared, s[1].Status.Shards[0].Waiting = false, replica.WaitingForAnswers
+		},
 		"b2 is not cleared in shard 0: it waits for the log": func(s Survey) {
 			s[0].Status, s[2].Status.Shards[0].Cleared, s[2].Status.Shards[0].Waiting = nil, false, "the log"
 		},

@@ -16,7 +16,8 @@ const (
 	// A floor can come from an uncommitted tail that has since gone.
 	recallTicks = 30
 
-	waitingForAnswers = "an answer from both other seats"
+	// WaitingForAnswers is Status.Waiting from a seat's start until both others have answered.
+	WaitingForAnswers = "an answer from both other seats"
 
 	// MaxBatchBytes is where a proposal is cut. With one more send it still fits a frame.
 	MaxBatchBytes    = 512 << 10
@@ -46,7 +47,7 @@ type rollCall struct {
 
 func (r *Replica) beginRollCall() {
 	r.drain()
-	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: waitingForAnswers}
+	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: WaitingForAnswers}
 	r.reads.forget()
 	for seat := range r.peers {
 		r.peers[seat] = peer{nonce: r.nonce()}
@@ -154,7 +155,7 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	tally := r.tally()
 	if obstacle := r.obstacle(tally); obstacle != "" || !tally.onRecord {
 		r.roll.claiming, r.roll.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
-		r.roll.waiting = cmp.Or(obstacle, waitingForAnswers)
+		r.roll.waiting = cmp.Or(obstacle, WaitingForAnswers)
 		return
 	}
 	for seat, established := range tally.established {
