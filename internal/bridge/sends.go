@@ -19,6 +19,9 @@ const (
 	// was held up by its own link's, or by a pause of the bridge, and neither is an overload.
 	ordinaryChecks = 2500
 	sendQueueBytes = 8 << 20
+	// A link's turn at the check is a millisecond or so.
+	turnSends = 64
+	turnBytes = 256 << 10
 )
 
 // sendQueue holds a link's sends until their signatures are checked. Links take turns at that, so
@@ -27,6 +30,14 @@ type sendQueue struct {
 	waiting []queuedSend
 	bytes   int
 	checked atomic.Uint64
+}
+
+// turn returns how many sends are checked together.
+func (q *sendQueue) turn() (sends int) {
+	for bytes := 0; sends < min(len(q.waiting), turnSends) && bytes < turnBytes; sends++ {
+		bytes += q.waiting[sends].HeldBytes()
+	}
+	return sends
 }
 
 type queuedSend struct {
@@ -80,12 +91,12 @@ func (s *session) workSends(id wire.LinkID) {
 	defer s.mu.Unlock()
 	for q := &s.sends; len(q.waiting) > 0; {
 		overdue := sort.Search(len(q.waiting), func(i int) bool { return !s.overdue(q.waiting[i]) })
-		turn := q.waiting[:max(overdue, 1)]
+		turn := q.waiting[:cmp.Or(overdue, q.turn())]
 		s.mu.Unlock()
 		if overdue > 0 {
 			s.refuseSends(id, turn...)
 		} else {
-			s.takeSend(id, turn[0])
+			s.takeSends(id, turn)
 		}
 		s.mu.Lock()
 		for i, send := range turn {
@@ -95,7 +106,7 @@ func (s *session) workSends(id wire.LinkID) {
 	}
 }
 
-func (s *session) checkSend(send *wire.Send) *wire.Problem {
+func checkSend(send *wire.Send, signed bool) *wire.Problem {
 	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
 	if behind := send.Behind; err == nil && behind != nil {
 		err = chain.CheckName("send key", behind.Key)
@@ -107,43 +118,54 @@ func (s *session) checkSend(send *wire.Send) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
 	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
 		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
-	case !s.link.Remote.Verify(chain.SendStatement(s.notary.Network, send), send.Signature):
+	case !signed:
 		return wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
 	}
 	return nil
 }
 
-// takeSend passes an attempt to the home's leader. The bridge keeps nothing of it: the route
-// comes back in the ack, and the peer repeats what gets lost.
-func (s *session) takeSend(id wire.LinkID, send queuedSend) {
+// takeSends checks attempts, and passes them on with one turn at the lock and one write to each bridge.
+func (s *session) takeSends(id wire.LinkID, sends []queuedSend) {
 	s.checkers <- struct{}{}
-	problem := s.checkSend(send.Send)
+	signed := signedBy(s.link.Remote, s.notary.Network, sends)
 	<-s.checkers
-	s.checked.Add(1)
-	s.sends.checked.Add(1)
-	shard := s.netmap.Load().Home(send.Channel)
-	leader := s.host.Leader(shard)
+	s.checked.Add(uint64(len(sends)))
+	s.sends.checked.Add(uint64(len(sends)))
 	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	rights, attached := s.roster.Rights(id)
 	if !attached {
 		return
 	}
-	if leader = cmp.Or(leader, s.feeds.Leader(shard)); send.hedge || !s.hears(now, leader) {
+	for i, send := range sends {
+		problem := cmp.Or(checkSend(send.Send, signed[i]), rights.CheckPost(send.Channel, s.feeds.NetworkMs(now)))
+		if problem == nil {
+			problem = s.forward(now, id, send, rights.User)
+		}
+		if problem != nil {
+			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
+		}
+	}
+}
+
+// forward passes an attempt to the home's leader. The bridge keeps nothing of it: the route
+// comes back in the ack, and the peer repeats what gets lost.
+func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, user string) *wire.Problem {
+	shard := s.netmap.Load().Home(send.Channel)
+	leader := cmp.Or(s.host.Leader(shard), s.feeds.Leader(shard))
+	if send.hedge || !s.hears(now, leader) {
 		// The way to the leader may be what is broken. The feed's seat provably reaches it.
 		leader = cmp.Or(s.feeds.Source(shard), leader)
 	}
-	if problem = cmp.Or(problem, rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))); problem == nil {
-		if via := s.trunkTo(leader, wire.Role_ROLE_FEED); via != 0 {
-			s.hub.Send(via, &wire.Send{
-				Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-				ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: rights.User, Sender: s.link.Remote[:], Route: uint64(id),
-			})
-			return
-		}
-		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
+	via := s.trunkTo(leader, wire.Role_ROLE_FEED)
+	if via == 0 {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}
-	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
+	s.hub.Send(via, &wire.Send{
+		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: user, Sender: s.link.Remote[:], Route: uint64(id),
+	})
+	return nil
 }
 
 func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {

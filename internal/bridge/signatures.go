@@ -1,0 +1,26 @@
+package bridge
+
+import (
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+)
+
+// signedBy reports which sends a key has signed. Checked together, they cost a third as much each
+// as with the standard library, which has no such call.
+func signedBy(sender, network identity.Key, sends []queuedSend) []bool {
+	if len(sends) == 1 {
+		return []bool{ed25519.Verify(sender[:], chain.SendStatement(network, sends[0].Send), sends[0].Signature)}
+	}
+	key, err := ed25519.NewExpandedPublicKey(sender[:])
+	if err != nil {
+		return make([]bool, len(sends))
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(sends))
+	for _, send := range sends {
+		batch.AddExpanded(key, chain.SendStatement(network, send.Send), send.Signature)
+	}
+	_, signed := batch.Verify(nil)
+	return signed
+}
