@@ -3,10 +3,11 @@ package shardline
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/wire"
@@ -123,9 +124,16 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		pending.fail(ErrTooLarge)
 		return pending
 	}
-	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload)}
+	frame := &wire.Send{Channel: channel, Key: pending.key, Payload: payload}
+	if refusal := p.node.Refusal(frame); refusal != nil {
+		if pending.admit() {
+			pending.fail(publicError(refusal))
+		}
+		return pending
+	}
+	frame.Salt, frame.Payload = make([]byte, chain.SaltBytes), bytes.Clone(payload)
 	rand.Read(frame.Salt)
-	frame.Signature = ed25519.Sign(p.key, chain.SendStatement(p.network, frame))
+	frame.Signature = ed25519.Sign(ed25519.PrivateKey(p.key), chain.SendStatement(p.network, frame))
 	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
 		pending.fail(err)
 	}

@@ -49,17 +49,25 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	c.adjustedAt, c.heaviest = now, c.heaviest*math.Exp(-passed.Seconds())
 }
 
-// refuses judges a post by its own load, its user's and its channel's. A user who has been quiet
-// may post at any size, and a light one goes on in a channel that others have filled.
-func (c *ceiling) refuses(now time.Duration, user, channel, post float64, strain Strain) bool {
-	forUser, forChannel := c.load, max(c.load, ordinaryLoad)
+// refusesUser lets a user who has been quiet post at any size.
+func (c *ceiling) refusesUser(now time.Duration, user, post float64, strain Strain) bool {
+	most := c.load
 	if strain.queues(1) {
-		forUser = min(forUser, ordinaryLoad)
+		most = min(most, ordinaryLoad)
 	}
+	return c.note(now, user >= 1 && user+post > most)
+}
+
+// refusesChannel lets a light user go on in a channel that others have filled.
+func (c *ceiling) refusesChannel(now time.Duration, user, channel float64) bool {
+	most := max(c.load, ordinaryLoad)
 	if user < lightLoad {
-		forChannel *= 2
+		most *= 2
 	}
-	refused := user >= 1 && user+post > forUser || channel > forChannel
+	return c.note(now, channel > most)
+}
+
+func (c *ceiling) note(now time.Duration, refused bool) bool {
 	if refused {
 		c.refusedAt = now
 	}

@@ -143,6 +143,10 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 		d.reply(request, outcome, d.holders(d.replica.Committed()))
 		return nil, nil
 	}
+	if err == nil && send.ExpiresMs == 0 && d.unsavedThroughMs() != 0 {
+		d.reply(request, apply.Outcome{Problem: overloaded("the send was not saved in time", d.gate.spread(strain)), TimeMs: d.unsavedThroughMs()}, nil)
+		return nil, nil
+	}
 	if err == nil {
 		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
 		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)

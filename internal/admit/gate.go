@@ -109,7 +109,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	}
 	g.ceiling.adjust(now, strain)
 	if strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2) || strain.Bytes > maxQueueBytes {
-		return overloaded("the channel's shard is saving all that it can", g.spread(strain))
+		return overloaded("the channel's shard is saving all that it can", g.spread(strain)).WithPause()
 	}
 	limits, size := g.Limits, float64(len(send.Payload))
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
@@ -127,8 +127,11 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
-	if g.ceiling.refuses(now, user.load, channel.load, load, strain) {
-		return overloaded("the shard is behind, and this user or channel is among its busiest", g.spread(strain))
+	if g.ceiling.refusesUser(now, user.load, load, strain) {
+		return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()
+	}
+	if g.ceiling.refusesChannel(now, user.load, channel.load) {
+		return overloaded("the shard is behind, and this channel is among its busiest", g.spread(strain))
 	}
 	user.messages.spent++
 	channel.messages.spent++

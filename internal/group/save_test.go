@@ -145,3 +145,22 @@ func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 		t.Errorf("a repeat over the limit: %v", ack)
 	}
 }
+
+func TestAnAttemptWithoutAnExpiryOnlyAsks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.save("club", "saved", nil)
+	ask := func(key string) *wire.Ack {
+		send := newSend("club", key, nil)
+		send.ExpiresMs = 0
+		return c.send(send)
+	}
+	if ack := ask("saved"); chain.IDFromBytes(ack.Id) != id {
+		t.Errorf("a saved send: %v", ack)
+	}
+	c.await("the leader to vouch that the other was not saved", func() bool {
+		ack := ask("lost")
+		return ack.Problem.GetCode() == wire.Code_CODE_OVERLOADED && ack.Problem.RetryMs > 0 && ack.TimeMs >= id.Time().UnixMilli()
+	})
+	c.wantHistory("club", []chain.ID{id}, c.nodes...)
+}

@@ -24,8 +24,11 @@ import (
 const (
 	// keepBytes of applied log, and up to twice that, stay in memory for each seat.
 	keepBytes = 8 << 20
-	// maxWaitingBytes bounds the sends that admission has not looked at yet.
+	// maxWaitingBytes bounds the sends that admission has not looked at yet. More than a few bursts
+	// of them may wait only for maxWaitingTime, or they would expire unseen.
 	maxWaitingBytes = 32 << 20
+	fewWaitingBytes = 4 << 20
+	maxWaitingTime  = 250 * time.Millisecond
 )
 
 // seat drives one Replica. Its loop never waits for a write or a callback: the log, the state and
@@ -41,6 +44,8 @@ type seat struct {
 	events       *queue[func()]
 	requests     *queue[admit.Request]
 	waitingBytes atomic.Int64
+	// waitingSince is when the oldest request arrived, as of the loop's last turn.
+	waitingSince atomic.Int64
 	writes       *queue[*replica.Write]
 	jobs         *queue[stateJob]
 	answers      *queue[func()]
@@ -187,8 +192,10 @@ func (s *seat) loop() {
 // serve makes at most one entry, so that a flood of sends does not hold up Raft's traffic.
 func (s *seat) serve(now time.Duration) error {
 	if s.waiting = append(s.waiting, s.requests.take()...); len(s.waiting) == 0 {
+		s.waitingSince.Store(int64(now))
 		return nil
 	}
+	s.waitingSince.Store(int64(s.waiting[0].Arrived))
 	taken, err := s.desk.Serve(now, s.waiting)
 	bytes := 0
 	for _, request := range s.waiting[:taken] {
@@ -291,18 +298,30 @@ func (s *seat) finish() {
 	s.answers.close()
 }
 
+// makeRoom counts a request as waiting, unless too much waits already.
+func (s *seat) makeRoom(request admit.Request) bool {
+	limit, bytes := int64(maxWaitingBytes), int64(request.Bytes())
+	if request.Arrived-time.Duration(s.waitingSince.Load()) > maxWaitingTime {
+		limit = fewWaitingBytes
+	}
+	if s.waitingBytes.Add(bytes) > limit {
+		s.waitingBytes.Add(-bytes)
+		return false
+	}
+	return true
+}
+
 // Save makes one attempt to save a send, whose signature, grant, names and sizes have been checked.
 // It never blocks, and calls done exactly once, perhaps before it returns. Calls from one goroutine
 // are proposed in order.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
 	request, s := admit.Request{Send: send, Arrived: time.Since(h.started), Done: done}, h.seat(shard)
 	ack := &wire.Ack{}
-	switch bytes := int64(request.Bytes()); {
+	switch {
 	case s == nil:
 		ack.Problem = notSeated(shard)
-	case s.waitingBytes.Add(bytes) > maxWaitingBytes:
-		s.waitingBytes.Add(-bytes)
-		ack.Problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the shard's queue is full").WithRetry(time.Second/2 + rand.N(time.Second))
+	case !s.makeRoom(request):
+		ack.Problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the shard's queue is full").WithRetry(time.Second/2 + rand.N(time.Second)).WithPause()
 	case s.requests.put(request):
 		return
 	default:

@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-func (r *rig) force() { r.SetEpochs(r.now, func(string) uint32 { return 1 }) }
+func (r *rig) force() { r.SetHomes(r.now, func(string) Home { return Home{Epoch: 1} }) }
 
 func (r *rig) last() sentAttempt { return r.sent[len(r.sent)-1] }
 

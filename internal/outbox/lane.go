@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// hedgeAfter is how long a lane may make no progress before both links are tried.
 	hedgeAfter = 300 * time.Millisecond
+	// hedgeGap spaces the repeated hedges of many lanes, which would bury the answer that they wait for.
+	hedgeGap = 5 * time.Millisecond
 	// ackRoundTrips lead to the bridge, the leader and its quorum.
 	ackRoundTrips = 3
 	// setbackWait is the pause after an answer such as "no leader".
@@ -29,8 +32,8 @@ const (
 // and a stall or a setback starts the next from the first that is unsettled.
 type lane struct {
 	channel string
-	epoch   uint32
-	queue   []*Send
+	Home
+	queue []*Send
 	// ghost is the last send given up while it could still be saved.
 	ghost    *wire.Behind
 	forgetAt time.Duration
@@ -49,6 +52,13 @@ type lane struct {
 	rounds int
 	// stall is the last answer, if that was that the home cannot save.
 	stall *wire.Problem
+
+	// due is never later than the lane's deadline, and slot is its place in the schedule.
+	due  time.Duration
+	slot int
+	// turn is its place among the starved, since waitsSince.
+	turn       *list.Element
+	waitsSince time.Duration
 }
 
 func (l *lane) giveUpAt() time.Duration { return l.queue[0].addedAt + Patience }
@@ -66,7 +76,11 @@ func (o *Outbox) deadline(l *lane) time.Duration {
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
 
 func (o *Outbox) hedgeTime(now time.Duration, l *lane) time.Duration {
-	return (o.patience(now) + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
+	patience := o.patience(now)
+	if l.rounds > 0 {
+		patience = max(patience, min(time.Duration(o.lanes.Len())*hedgeGap, congestedTime))
+	}
+	return (patience + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
 }
 
 func (l *lane) progress(now, hedge time.Duration) {
@@ -107,19 +121,8 @@ func (o *Outbox) land(send *Send) {
 	}
 }
 
-func (o *Outbox) fillAll(now time.Duration) {
-	o.starved = false
-	for l := range o.lanes.All {
-		o.fill(now, l)
-	}
-}
-
 // fill attempts as many of a lane's sends as its window and the link allow.
-func (o *Outbox) fill(now time.Duration, l *lane) {
-	o.shed(now, l)
-	if len(l.queue) == 0 && now >= l.forgetAt {
-		o.lanes.Delete(l.channel)
-	}
+func (o *Outbox) fill(now time.Duration, l *lane) (wantsRoom bool) {
 	if len(l.queue) == 0 || l.link == 0 {
 		primary, _ := o.uplink.Links()
 		o.restart(l, primary)
@@ -131,8 +134,7 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) {
 		// A send in doubt cannot be refused, so it must not wait for room.
 		if o.flying >= o.limit && (l.sent > 0 || len(l.queue[0].open) == 0) {
-			o.starved = true
-			return
+			return true
 		}
 		if l.sent == 0 {
 			l.retryAt = now + o.hedgeTime(now, l)
@@ -145,6 +147,7 @@ func (o *Outbox) fill(now time.Duration, l *lane) {
 		o.flying += send.bytes()
 		l.sent++
 	}
+	return false
 }
 
 // routes leaves out a silent primary, since an attempt that is lost there would hold later sends
@@ -164,8 +167,10 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	o.lastAttempt++
 	frame := &wire.Send{
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
-		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.epoch,
-		ExpiresMs: o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs,
+		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch,
+	}
+	if !o.onlyAsks(now, send) {
+		frame.ExpiresMs = o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs
 	}
 	if l.sent > 0 {
 		before := l.queue[l.sent-1].Frame
@@ -173,10 +178,12 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.epoch}
+	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.Epoch}
 	send.attempts = append(send.attempts, frame.Attempt)
-	send.open = append(send.open, o.attempts[frame.Attempt])
-	send.expiresMs = max(send.expiresMs, frame.ExpiresMs)
+	if frame.ExpiresMs != 0 {
+		send.open = append(send.open, o.attempts[frame.Attempt])
+		send.expiresMs = max(send.expiresMs, frame.ExpiresMs)
+	}
 	o.links.Send(link, frame)
 }
 
@@ -185,8 +192,8 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 // saved behind it.
 func (o *Outbox) giveUp(now time.Duration, l *lane) {
 	problem := wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint)
-	if l.stall == nil && o.starved && o.patience(now) > hedgeAfter {
-		l.stall = tooSlow()
+	if l.stall == nil && o.starved.Len() > 0 && o.patience(now) > hedgeAfter {
+		l.stall = tooSlow(time.Second)
 	}
 	refused := l.stall != nil && len(l.queue[0].open) == 0
 	if refused {

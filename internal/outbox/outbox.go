@@ -33,6 +33,9 @@ type Uplink interface {
 	RTT() time.Duration
 }
 
+// Home is where a channel is saved.
+type Home struct{ Shard, Epoch uint32 }
+
 // Send is one message on its way.
 type Send struct {
 	// Frame has the channel, key, salt, payload and signature.
@@ -50,6 +53,8 @@ type Send struct {
 	open      []attempt
 	expiresMs int64
 	flying    bool
+	// unvouched is set once the home has been asked about those, and could not tell.
+	unvouched bool
 }
 
 func (s *Send) bytes() int { return s.Frame.HeldBytes() }
@@ -75,17 +80,20 @@ type attempt struct {
 
 // Outbox holds a peer's unsettled sends.
 type Outbox struct {
-	links   wire.Links
-	uplink  Uplink
-	epochOf func(channel string) uint32
+	links  wire.Links
+	uplink Uplink
+	homeOf func(channel string) Home
 
 	lanes       ordered.Map[string, *lane]
+	schedule    schedule
 	attempts    map[uint64]attempt
 	lastAttempt uint64
 	// sends and bytes count what is unsettled.
 	sends, bytes int
 	pace
-	seen linkState
+	// pauses are the homes that have lately refused this user, by shard.
+	pauses map[uint32]pause
+	seen   linkState
 }
 
 type linkState struct {
@@ -96,41 +104,38 @@ type linkState struct {
 // New returns an empty outbox.
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
-		links: links, uplink: uplink, epochOf: func(string) uint32 { return 0 },
+		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
 		attempts: map[uint64]attempt{}, pace: pace{limit: flightBytes},
 	}
 }
 
-// SetEpochs gives the epochs of a new map, and starts again the lanes whose home has a new one.
-func (o *Outbox) SetEpochs(now time.Duration, epochOf func(channel string) uint32) {
-	o.epochOf = epochOf
+// SetHomes follows a new map, and starts again the lanes whose home has a new epoch.
+func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
+	o.homeOf = homeOf
 	primary, _ := o.uplink.Links()
 	for l := range o.lanes.All {
-		if epoch := epochOf(l.channel); epoch != l.epoch {
+		if home := homeOf(l.channel); home != l.Home {
 			// The ghost is in the new epoch from its beginning, or never.
-			l.epoch, l.forgetAt, l.rounds = epoch, 0, 0
+			l.Home, l.forgetAt, l.rounds = home, 0, 0
 			o.restart(l, primary)
-			o.fill(now, l)
+			o.advance(now, l)
 		}
 	}
+	o.feed(now)
 }
 
 // Add queues a send behind the channel's earlier ones.
 func (o *Outbox) Add(now time.Duration, send *Send) {
-	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
-		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
+	if refusal := o.Refusal(now, send.Frame); refusal != nil {
+		send.Done(&wire.Ack{Problem: refusal})
 		return
 	}
-	l := o.lanes.Get(send.Frame.Channel)
-	if l == nil {
-		l = &lane{channel: send.Frame.Channel, epoch: o.epochOf(send.Frame.Channel), window: fullWindow}
-		o.lanes.Put(l.channel, l)
-	}
+	l := o.openLane(send.Frame.Channel)
 	send.lane, send.addedAt = l, now
 	l.queue = append(l.queue, send)
 	o.sends++
 	o.bytes += send.bytes()
-	o.fill(now, l)
+	o.advance(now, l)
 }
 
 // Sending reports whether any send is unsettled.
@@ -146,17 +151,24 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	delete(o.attempts, ack.Attempt)
 	l, problem := send.lane, ack.Problem
 	send.noteAnswer(made, problem)
-	if made.epoch != l.epoch {
+	if made.epoch != l.Epoch {
 		// Were this to settle the send, a new attempt could still save it, behind later sends.
 		return
 	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
-	if problem == nil || waited > congestedTime && (refusal || problem.Code == wire.Code_CODE_EXPIRED) {
-		// An early refusal has passed no queue, and other answers are late because of an election.
-		o.answered(now, waited, send.bytes())
+	if problem == nil {
+		o.drained(now, send.bytes())
+	}
+	// An early refusal has passed no queue, and other answers are late because of an election.
+	if overflowed := waited > congestedTime/2 && (refusal || problem.GetCode() == wire.Code_CODE_EXPIRED); problem == nil || overflowed {
+		o.answered(now, waited, send.bytes(), overflowed || waited > congestedTime)
+	}
+	if made.expiresMs == 0 && problem.GetCode() == wire.Code_CODE_EXPIRED {
+		send.unvouched = true
 	}
 	if refusal {
+		o.notePause(now, l, problem)
 		// It also speaks for attempts that were lost with a link.
 		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return a.epoch == made.epoch && a.expiresMs < ack.TimeMs })
 	}
@@ -182,9 +194,10 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		}
 		l.setback(now, problem)
 	}
-	if o.fill(now, l); o.starved && o.flying < o.limit {
-		o.fillAll(now)
-	}
+	// The room that the lane has freed goes first to those that were starved.
+	o.endTurn(l)
+	o.feed(now)
+	o.advance(now, l)
 }
 
 // anyBridgeWouldSay reports whether a permanent problem must also befall the attempts still open.
@@ -206,32 +219,30 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 			o.restart(l, primary)
 		}
 	}
-	o.fillAll(now)
+	for l := range o.lanes.All {
+		o.advance(now, l)
+	}
 }
 
 // Tick hedges the lanes that have stalled, and gives up the sends that are out of time.
 func (o *Outbox) Tick(now time.Duration) {
-	for l := range o.lanes.All {
-		switch {
-		case now < o.deadline(l):
-		case len(l.queue) == 0:
-			o.lanes.Delete(l.channel)
+	for now >= o.schedule.next() {
+		switch l := o.schedule[0]; {
+		case now < o.deadline(l) || len(l.queue) == 0:
 		case now >= l.giveUpAt():
 			o.giveUp(now, l)
 		default:
 			o.retry(l)
 		}
+		o.advance(now, o.schedule[0])
 	}
-	o.fillAll(now)
+	o.feed(now)
 }
 
 // Deadline returns when Tick is next due.
 func (o *Outbox) Deadline() time.Duration {
-	deadline := wire.Never
-	for _, l := range o.lanes.Values() {
-		deadline = min(deadline, o.deadline(l))
-	}
-	return deadline
+	_, shedAt := o.firstStarved()
+	return min(o.schedule.next(), shedAt)
 }
 
 // Close gives up every send.
@@ -239,6 +250,7 @@ func (o *Outbox) Close(now time.Duration) {
 	for l := range o.lanes.All {
 		if len(l.queue) > 0 {
 			o.giveUp(now, l)
+			o.advance(now, l)
 		}
 	}
 }

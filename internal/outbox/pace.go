@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"container/list"
+	"math"
+	"time"
+)
 
 const (
 	// flightBytes keeps the attempts of all channels well inside a link's queue.
@@ -20,8 +24,13 @@ const (
 type pace struct {
 	// flying is the bytes of the present rounds, and limit the most that may be.
 	flying, limit int
-	// starved is whether a lane waits for room in flight.
-	starved bool
+	// starved are the lanes that wait for room in flight, in turn.
+	starved list.List
+	// drain is the bytes that were saved in about the second before drainAt.
+	drain   float64
+	drainAt time.Duration
+	// bookedUntil is when the sends that were refused so far will have had their turn.
+	bookedUntil time.Duration
 	// ackTime is how long an answer is given, until slowUntil.
 	ackTime, slowUntil time.Duration
 	// Every answer since behindSince, and until behindUntil, has been slow or has left a lane starved.
@@ -39,16 +48,25 @@ func (p *pace) patience(now time.Duration) time.Duration {
 	return hedgeAfter
 }
 
+func (p *pace) drained(now time.Duration, bytes int) {
+	p.drain, p.drainAt = p.drain*math.Exp(-(now-p.drainAt).Seconds())+float64(bytes), now
+}
+
+// perSecond returns the bytes that are being saved a second, or a trickle.
+func (p *pace) perSecond(now time.Duration) int {
+	p.drained(now, 0)
+	return max(int(p.drain), minFlightBytes)
+}
+
 // answered takes how long an attempt of some size waited, besides the round trips.
-func (p *pace) answered(now, waited time.Duration, bytes int) {
+func (p *pace) answered(now, waited time.Duration, bytes int, slow bool) {
 	if ackTime := min(2*waited, maxAckTime); ackTime > p.patience(now)*3/4 {
 		p.ackTime, p.slowUntil = max(ackTime, hedgeAfter), now+slowTime
 	}
-	slow := waited > congestedTime
 	if now >= p.behindUntil {
 		p.behindSince = now
 	}
-	if p.behindUntil = now; slow || p.starved {
+	if p.behindUntil = now; slow || p.starved.Len() > 0 {
 		p.behindUntil += slowTime
 	}
 	lasting := p.behindUntil > now && now-p.behindSince >= lastingTime
@@ -56,7 +74,7 @@ func (p *pace) answered(now, waited time.Duration, bytes int) {
 		p.congestedUntil = now + slowTime
 	}
 	switch {
-	case now >= p.congestedUntil:
+	case now >= p.congestedUntil && now >= p.bookedUntil:
 		p.limit = flightBytes
 	case waited < congestedTime/2:
 		p.limit = min(p.limit+bytes/2, flightBytes)

@@ -54,7 +54,10 @@ func (c *Core) SetMap(now time.Duration, m *netmap.Map) bool {
 	c.Map = m
 	c.Mesh.SetMap(now, m)
 	c.Uplink.SetMap(now, m)
-	c.Outbox.SetEpochs(now, m.EpochOf)
+	c.Outbox.SetHomes(now, func(channel string) outbox.Home {
+		shard := m.Home(channel)
+		return outbox.Home{Shard: shard, Epoch: m.Shards[shard].Epoch}
+	})
 	c.Outbox.CheckLinks(now)
 	return true
 }

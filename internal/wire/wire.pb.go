@@ -853,10 +853,12 @@ func (*Frame_Inspect) isFrame_Kind() {}
 func (*Frame_Report) isFrame_Kind() {}
 
 type Problem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	RetryMs       uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
+	Detail  string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryMs uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
+	// With a refused send: for this long, the user's sends to any channel of that home are in vain.
+	PauseMs       uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +910,13 @@ func (x *Problem) GetDetail() string {
 func (x *Problem) GetRetryMs() uint32 {
 	if x != nil {
 		return x.RetryMs
+	}
+	return 0
+}
+
+func (x *Problem) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
 	}
 	return 0
 }
@@ -2345,7 +2354,8 @@ type Send struct {
 	Salt      []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	Payload   []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	// In the home's group time. The attempt is not saved later than this.
+	// In the home's group time. The attempt is not saved later than this. With 0 it only asks: the answer
+	// is the ID, a refusal with time_ms, or CODE_EXPIRED if the home cannot vouch for earlier attempts.
 	ExpiresMs int64   `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Behind    *Behind `protobuf:"bytes,8,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The home's epoch in the sender's map. A home in any other answers CODE_UNAVAILABLE.
@@ -3686,11 +3696,12 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x05group\x18$ \x01(\fH\x00R\x05group\x121\n" +
 	"\ainspect\x18% \x01(\v2\x15.shardline.v1.InspectH\x00R\ainspect\x12\x18\n" +
 	"\x06report\x18& \x01(\fH\x00R\x06reportB\x06\n" +
-	"\x04kind\"d\n" +
+	"\x04kind\"\x7f\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
-	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\"9\n" +
+	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\x12\x19\n" +
+	"\bpause_ms\x18\x04 \x01(\rR\apauseMs\"9\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +

@@ -840,6 +840,11 @@ func (m *Problem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryMs))
 		i--
@@ -3740,6 +3745,9 @@ func (m *Problem) SizeVT() (n int) {
 	if m.RetryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryMs))
 	}
+	if m.PauseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6378,6 +6386,25 @@ func (m *Problem) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
+			}
+			m.PauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

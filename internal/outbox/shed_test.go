@@ -1,0 +1,128 @@
+package outbox
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+func (r *rig) post(channel string) (outcome **wire.Ack) {
+	outcome = new(*wire.Ack)
+	r.Add(r.now, &Send{Frame: &wire.Send{Channel: channel, Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) { *outcome = ack }})
+	return outcome
+}
+
+func (r *rig) pass(d time.Duration) {
+	for end := r.now + d; r.now < end; r.now += time.Millisecond {
+		r.Tick(r.now)
+	}
+}
+
+// strainedRig has homes by the first letter of a channel's name. That of "a" has just asked for a pause of 1 s.
+func strainedRig(first func(*rig)) *rig {
+	r := newRig(0, true)
+	r.SetHomes(0, func(channel string) Home { return Home{Shard: uint32(channel[0])} })
+	first(r)
+	r.post("a-refused")
+	r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Problem: tooSlow(2 * time.Second).WithPause()})
+	return r
+}
+
+func TestAPauseHoldsBackOnlyItsOwnHome(t *testing.T) {
+	r := strainedRig(func(*rig) {})
+	r.sent = nil
+	if paused := *r.post("a-other"); paused.GetProblem().Retry() < 2*time.Second || len(r.sent) > 0 {
+		t.Errorf("in the pause a send came to %v, with %d attempts", paused, len(r.sent))
+	}
+	if r.post("b"); len(r.sent) != 1 {
+		t.Errorf("another home's send had %d attempts", len(r.sent))
+	}
+	r.pass(time.Second)
+	if r.post("a-later"); r.last().Channel != "a-later" {
+		t.Error("the pause did not end")
+	}
+}
+
+func TestHintsSpreadABacklogOut(t *testing.T) {
+	r := strainedRig(func(*rig) {})
+	const backlog = 10_000
+	returning := map[time.Duration]int{}
+	for range backlog {
+		returning[(*r.post("a")).Problem.Retry().Truncate(time.Second)]++
+	}
+	for second, sends := range returning {
+		if second > maxHint || sends > backlog/4 {
+			t.Errorf("%d of %d sends come back after %v", sends, backlog, second)
+		}
+	}
+}
+
+func TestALateSendInDoubtIsAskedAboutAndNotSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer func(nowMs int64) *wire.Ack
+		want   func(outcome *wire.Ack, next sentAttempt) bool
+	}{
+		"it was not saved": {
+			func(nowMs int64) *wire.Ack {
+				return &wire.Ack{Problem: tooSlow(time.Second), TimeMs: nowMs + lifetime.Milliseconds()}
+			},
+			func(outcome *wire.Ack, _ sentAttempt) bool {
+				return outcome.GetProblem().GetCode() == wire.Code_CODE_OVERLOADED
+			},
+		},
+		"it was saved": {
+			func(int64) *wire.Ack { return &wire.Ack{} },
+			func(outcome *wire.Ack, _ sentAttempt) bool { return outcome != nil && outcome.Problem == nil },
+		},
+		"the home cannot tell": {
+			func(nowMs int64) *wire.Ack {
+				return &wire.Ack{Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}, TimeMs: nowMs}
+			},
+			func(outcome *wire.Ack, next sentAttempt) bool { return outcome == nil && next.ExpiresMs != 0 },
+		},
+	} {
+		var outcome **wire.Ack
+		r := strainedRig(func(r *rig) { outcome = r.post("a") })
+		r.pass(lateAge + time.Second)
+		if r.last().ExpiresMs != 0 {
+			t.Fatalf("after %v it made an attempt that can be saved", r.last().at)
+		}
+		ack := c.answer(r.now.Milliseconds())
+		ack.Attempt = r.last().Attempt
+		r.Ack(r.now, ack)
+		if r.pass(2 * setbackWait); !c.want(*outcome, r.last()) {
+			t.Errorf("%s: the outcome is %v, and the last attempt %v", name, *outcome, r.last().Send)
+		}
+	}
+}
+
+func TestStarvedLanesTakeTurns(t *testing.T) {
+	r := newRig(0, true)
+	for len(r.sent) == r.sends {
+		r.post("busy-" + strconv.Itoa(r.sends%2))
+	}
+	r.post("quiet")
+	for range 100 {
+		r.post("busy-0")
+		r.post("busy-1")
+	}
+	for i := 0; r.last().Channel != "quiet"; i++ {
+		if i > 101 {
+			t.Fatal("the busy lanes keep all the room that they free")
+		}
+		r.Ack(0, &wire.Ack{Attempt: r.sent[i].Attempt})
+	}
+}
+
+func TestManyStalledLanesRepeatTheirHedgesSlowly(t *testing.T) {
+	const lanes = 300
+	r := newRig(0, true)
+	for lane := range lanes {
+		r.post(strconv.Itoa(lane))
+	}
+	if r.pass(1500 * time.Millisecond); len(r.sent) != 3*lanes {
+		t.Errorf("%d sends had %d attempts, not the first and one hedge on both links", lanes, len(r.sent))
+	}
+}
