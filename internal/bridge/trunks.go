@@ -103,7 +103,7 @@ func (b *Bridge) watchTrunks(now time.Duration) {
 
 func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
 	if t.up {
-		b.config.Logger.Warn("lost the link to a bridge", "bridge", t.bridge, "role", t.role, "error", cause)
+		b.config.Logger.Warn("lost the link to a bridge", "other", t.bridge, "role", t.role.String(), "error", cause)
 	}
 	b.hub.Close(t.link, nil)
 	delete(b.trunks.byLink, t.link)
