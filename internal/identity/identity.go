@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+
+	fast "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Key is a public key. Its text form is unpadded base64url, as in a JWK's "x".
@@ -55,8 +57,9 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 // Public returns the key as the standard library takes it.
 func (k Key) Public() ed25519.PublicKey { return k[:] }
 
-// Verify reports whether the key signed message.
-func (k Key) Verify(message, signature []byte) bool { return ed25519.Verify(k[:], message, signature) }
+// Verify reports whether the key signed message. It is the largest cost of a delivery, and takes
+// the standard library half as long again.
+func (k Key) Verify(message, signature []byte) bool { return fast.Verify(k[:], message, signature) }
 
 // Signer is the short name of a bridge in seals and tickets. A map keeps it unique.
 func (k Key) Signer() uint32 { return binary.BigEndian.Uint32(k[:]) }
