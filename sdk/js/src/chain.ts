@@ -133,3 +133,20 @@ export class Run extends Records {
     return hash;
   }
 }
+
+let rehearsed = false;
+
+/** Checks blank records once, so that the engine has compiled this code by the time a screenful comes. */
+export function rehearse(): void {
+  if (rehearsed) return;
+  rehearsed = true;
+  const [count, size] = [300, 1 << 10];
+  const bytes = new Uint8Array(count * size);
+  const data = view(bytes);
+  for (let i = 0; i < count; i++) {
+    data.setUint32(i * size, size - KIND);
+    data.setUint8(i * size + KIND, KIND_MESSAGE);
+    data.setUint32(i * size + ID + ID_BYTES - 4, i + 1);
+  }
+  new Run("", 0, new Uint8Array(HASH_BYTES), bytes).messagesSince(0);
+}

@@ -1,5 +1,5 @@
 import { Archive } from "./archive.js";
-import type { Message } from "./chain.js";
+import { type Message, rehearse } from "./chain.js";
 import { closedError } from "./errors.js";
 import type { Incoming } from "./frames.js";
 import { History, type HistoryOptions, type HistoryPage } from "./history.js";
@@ -85,6 +85,8 @@ export class Client {
       client.timer = setInterval(() => client.tick(), TICK_MS);
       globalThis.addEventListener?.("online", client.backOnline);
       client.wake();
+      // After the first dial has left, when there is nothing to do but wait for it.
+      setTimeout(rehearse);
       return client;
     } catch (error) {
       await options.storage?.close();
