@@ -1,4 +1,4 @@
-import type { Client, Progress, Status } from "@shardline/client";
+import type { Client, Message, Progress, Status } from "@shardline/client";
 import { arrange, count, find, html, onSubmit } from "./dom.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
@@ -42,16 +42,16 @@ export class Chat {
       this.rooms.get(post.channel)?.track(post);
       this.changed();
     });
-    await Promise.all(channels.map(([name, readSeq]) => this.join(name, readSeq)));
+    const stored = await Promise.all(channels.map(([name]) => client.stored(name, SCREENFUL)));
+    for (const [i, [name, readSeq]] of channels.entries()) this.join(name, readSeq, stored[i] ?? []);
     this.listen();
     this.showStatus(client.status);
     await this.enter(new URLSearchParams(location.search).get("channel") ?? channels[0]?.[0] ?? "general");
   }
 
-  private async join(name: string, readSeq: number): Promise<Room> {
+  private join(name: string, readSeq: number, stored: Message[]): Room {
     const { client } = this;
     const room = new Room(name, readSeq, client, () => this.changed());
-    const stored = await client.stored(name, SCREENFUL);
     client.subscribe(name, (event) => (event.kind === "ended" ? notify(event.error) : room.take(event)), {
       start: { last: SCREENFUL },
     });
@@ -62,7 +62,7 @@ export class Chat {
   }
 
   private async enter(name: string): Promise<void> {
-    const room = this.rooms.get(name) ?? (await this.join(name, 0));
+    const room = this.rooms.get(name) ?? this.join(name, 0, await this.client.stored(name, SCREENFUL));
     if (this.open) this.open.browsing = false;
     this.open = room;
     const url = new URL(location.href);

@@ -89,7 +89,7 @@ export class Client {
       setTimeout(rehearse);
       return client;
     } catch (error) {
-      await options.storage?.close();
+      await (await options.storage)?.close();
       throw error;
     }
   }
@@ -146,6 +146,12 @@ export class Client {
     this.checkOpen();
     if (limit !== Infinity) checkCount("the limit", limit);
     return this.archive.newest(channel, limit);
+  }
+
+  /** Calls `grant` now, as when the user has joined a private channel. What follows it has the new rights. */
+  async refreshGrant(): Promise<void> {
+    this.checkOpen();
+    await this.uplink.grants.refresh();
   }
 
   /** Drops the links until `connect`. Posts queue up and subscriptions keep their places. */

@@ -1,6 +1,7 @@
 import { decodeJwt } from "jose";
 import { Backoff } from "./backoff.js";
 import { asError, ShardlineError } from "./errors.js";
+import { checkKind } from "./limits.js";
 
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
@@ -40,12 +41,21 @@ export class Grants {
     return this.grant.token;
   }
 
+  /** Asks the application now. A request that is under way may be older than the reason for this one. */
+  async refresh(): Promise<void> {
+    await this.fetching;
+    this.fetching ??= this.fetch();
+    await this.fetching;
+    if (this.error) throw this.error;
+  }
+
   lapsed(networkMs: number): boolean {
     return !this.grant || networkMs + MARGIN_MS >= this.grant.expiresMs;
   }
 
   /** A bridge turned the grant down. */
-  discard(): void {
+  discard(reason: Error): void {
+    this.error = reason;
     this.grant = undefined;
   }
 
@@ -55,7 +65,9 @@ export class Grants {
       timer = setTimeout(() => reject(new Error("it gave no answer in 15 s")), FETCH_TIMEOUT_MS);
     });
     try {
-      const token = (await Promise.race([Promise.resolve().then(this.ask), late])).trim();
+      const answer = await Promise.race([Promise.resolve().then(this.ask), late]);
+      checkKind("its result", typeof answer === "string", "the JWT as a string");
+      const token = answer.trim();
       const { iat, exp } = decodeJwt(token);
       if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
       const isNew = token !== this.grant?.token;

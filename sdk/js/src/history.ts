@@ -5,7 +5,7 @@ import { Deferred } from "./deferred.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
 import { firstIdAt, formatId, parseId, seqAt } from "./id.js";
-import { checkCount, checkName, MAX_CHANNELS } from "./limits.js";
+import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { Query, Reader, Reads } from "./reads.js";
 
@@ -41,6 +41,8 @@ export interface HistoryPage {
 function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
   checkName("channel name", channel);
   checkCount("the limit", limit, MAX_LIMIT);
+  checkKind("from", ["newest", "oldest"].includes(from), '"newest" or "oldest"');
+  checkKind("after and before", ![after, before].some((at) => typeof at === "number"), "message IDs or Dates");
   const bound = (at?: string | Date) => (typeof at === "string" ? parseId(at) : at && firstIdAt(at));
   return { channel, afterId: bound(after), beforeId: bound(before), limit: BigInt(limit), newest: from === "newest" };
 }

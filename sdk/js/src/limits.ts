@@ -8,8 +8,14 @@ export const MAX_FRAME_BYTES = 2 << 20;
 export const MAX_CHANNELS = 2000;
 export const SALT_BYTES = 16;
 
+/** For callers without a type checker, whose mistake would otherwise be a wrong answer or an obscure error. */
+export function checkKind(what: string, fits: boolean, kind: string): void {
+  if (!fits) throw new ShardlineError("invalid", `${what} must be ${kind}`);
+}
+
 /** Checks a channel name or a send key; `what` says which. */
 export function checkName(what: string, name: string): void {
+  checkKind(`the ${what}`, typeof name === "string", "a string");
   const size = utf8(name).length;
   if (size === 0 || size > MAX_NAME_BYTES) {
     throw new ShardlineError("invalid", `the ${what} has ${size} bytes, and needs 1 to ${MAX_NAME_BYTES}`);

@@ -1,6 +1,6 @@
 import { ShardlineError } from "./errors.js";
 import { PublicKey } from "./identity.js";
-import { checkCount } from "./limits.js";
+import { checkCount, checkKind } from "./limits.js";
 import type { SocketClass } from "./link.js";
 import { MemoryStorage, type Storage } from "./storage.js";
 
@@ -38,6 +38,10 @@ export type Settings = Required<Omit<Options, "network">> & { network: PublicKey
 
 export function settle(options: Options): Settings {
   const { keep = 1000, channels = [], storage = new MemoryStorage(), WebSocket = globalThis.WebSocket } = options;
+  checkKind("network", typeof options.network === "string", "the network's public key");
+  checkKind("bridges", Array.isArray(options.bridges), "an array of URLs");
+  checkKind("grant", typeof options.grant === "function", "a function that returns a grant");
+  checkKind("storage", !(storage instanceof Promise), "awaited");
   if (keep !== Infinity) checkCount("keep", keep);
   if (!WebSocket) throw new ShardlineError("invalid", 'there is no WebSocket here: pass that of the "ws" package');
   if (!crypto.subtle) throw new ShardlineError("invalid", "WebCrypto needs a page from https:// or localhost");

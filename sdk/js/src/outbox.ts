@@ -7,7 +7,7 @@ import { exactText } from "./frames.js";
 import { type Ack, SendSchema } from "./gen/wire_pb.js";
 import { epochAt, formatId, seqAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
-import { checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
+import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
 import { Pace } from "./pace.js";
 import { type Decisions, type Moment, Pipeline, type Terms } from "./pipeline.js";
 import { type Draft, sendStatement } from "./statements.js";
@@ -105,6 +105,11 @@ export class Outbox implements Decisions<Entry> {
   }
 
   async add(channel: string, content: Uint8Array | string, key = base64url.encode(randomBytes(16))): Promise<Post> {
+    checkKind(
+      "the payload",
+      typeof content === "string" || content?.[Symbol.toStringTag] === "Uint8Array",
+      "a string or a Uint8Array",
+    );
     const payload = typeof content === "string" ? utf8(content) : new Uint8Array(content);
     checkName("channel name", channel);
     checkName("send key", key);

@@ -4,7 +4,7 @@ import type { Run } from "./chain.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Follower } from "./follower.js";
 import type { Joined, Run as RunFrame, Span } from "./gen/wire_pb.js";
-import { checkCount, checkName, MAX_CHANNELS } from "./limits.js";
+import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
 import type { Reader, Reads } from "./reads.js";
@@ -53,6 +53,7 @@ export class Subscriptions {
     checkName("channel name", name);
     checkCount("the number of subscriptions", this.channels.size + 1, MAX_CHANNELS);
     if (typeof start === "object") checkCount("last", start.last);
+    else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
     if (after) checkCount("the cursor's seq", after.seq);
     if (after) checkCount("the cursor's epoch", after.epoch, 2 ** 32 - 1);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);

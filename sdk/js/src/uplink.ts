@@ -38,9 +38,9 @@ export class Uplink implements LinkOwner {
   error?: Error;
   readonly watchdog = new Watchdog();
   readonly dialler: Dialler;
+  readonly grants: Grants;
 
   private readonly links = new Set<Link>();
-  private readonly grants: Grants;
   private enabled = true;
   private clockOffsetMs = 0;
 
@@ -213,7 +213,7 @@ export class Uplink implements LinkOwner {
   private takeGoodbye(link: Link, problem: Problem): void {
     const now = performance.now();
     const error = fromProblem(problem);
-    if (problem.code === Code.DENIED) this.grants.discard();
+    if (problem.code === Code.DENIED) this.grants.discard(error);
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
     if (problem.code === Code.SHARD_FULL && link === this.primary) {
       this.dialler.shardFull(now, problem.retryMs);

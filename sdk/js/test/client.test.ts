@@ -44,6 +44,24 @@ describe("sending", () => {
     await expect(network.client("u", { bridges: ["127.0.0.1:1"] })).rejects.toThrow("not a ws://");
   });
 
+  test("a caller without a type checker is told its mistakes", async () => {
+    const mistakes: Record<string, () => unknown> = {
+      "the payload": () => writer.send("typos", { text: "hello" } as never),
+      "the channel name": () => writer.send(7 as never, "hello"),
+      start: () => listen(writer, "typos", { start: "start" as never }),
+      from: () => writer.history("typos", { from: "desc" as never }),
+      "after and before": () => writer.history("typos", { after: Date.now() as never }),
+      bridges: () => network.client("u", { bridges: network.urls[0] as never }),
+      storage: () => network.client("u", { storage: Promise.resolve(new MemoryStorage()) as never }),
+    };
+    for (const [what, mistake] of Object.entries(mistakes)) {
+      await expect(Promise.resolve().then(mistake)).rejects.toThrow(`${what} must be`);
+    }
+    expect(await network.texts("typos")).toEqual([]);
+  });
+});
+
+describe("the outbox", () => {
   test("posts written offline outlast the client", async () => {
     const storage = new MemoryStorage();
     const first = await network.client("traveller", { storage });
@@ -228,6 +246,29 @@ describe("access", () => {
     down = false;
     await waiting;
     await expect.poll(() => heard.texts).toEqual(["renewed", "waited"]);
+  });
+
+  test("a refreshed grant opens a private channel at once", async () => {
+    let prefix: string | undefined = "public/";
+    const grant = (key: string) => (prefix ? network.grant("joiner", key, { prefix }) : Promise.reject("it is down"));
+    const client = await network.client("joiner", { grant });
+    await expect(say(client, "private/club", ["too soon"])).rejects.toMatchObject({ code: "denied" });
+    prefix = undefined;
+    await expect(client.refreshGrant()).rejects.toThrow("it is down");
+    prefix = "private/";
+    await client.refreshGrant();
+    const heard = listen(client, "private/club", { start: "beginning" });
+    await say(client, "private/club", ["let in"]);
+    await expect.poll(() => heard.texts).toEqual(["let in"]);
+  });
+
+  test("the status goes on naming a bad grant between tries", async () => {
+    const client = await network.client("forger", { grant: () => network.grant("forger", writer.identity) });
+    const causes: unknown[] = [];
+    client.on("status", ({ error }) => error?.message.includes("grant") && causes.push(error.message));
+    await sleep(2000);
+    await failure(client).toMatch(/bad grant/);
+    expect(causes).not.toContain("there is no grant");
   });
 
   test("the status names a wrong network key or a bad grant", async () => {

@@ -92,6 +92,15 @@ test("going offline, catching up and scrolling back show each message once", asy
     .toEqual([...numbered("missed", 400), "written offline"]);
 });
 
+test("a reload keeps the messages, and the order of the channels", async () => {
+  const page = await visit("regular");
+  await type(page, ...numbered("line", 20));
+  await shown(page, '[data-state="saved"] .text').toEqual(numbered("line", 20));
+  await page.reload();
+  await shown(page).toEqual(numbered("line", 20));
+  await shown(page, "#channels bdi").toEqual(["general", "garden-club", "book-swap", "bike-repair"]);
+});
+
 test("what users write stays text", async () => {
   const markup = '<img src=x onerror="document.title=1"><b>bold</b>';
   const page = await visit(markup);
