@@ -26,7 +26,8 @@ func Read(path string) (ed25519.PrivateKey, error) {
 	parsed, err := jwt.ParseEdPrivateKeyFromPEM(bytes.TrimLeft(text, "\ufeff \t\r\n"))
 	private, ok := parsed.(ed25519.PrivateKey)
 	if err != nil || !ok {
-		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form: %w", path, err)
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form: want unindented UTF-8 text with "+
+			"-----BEGIN PRIVATE KEY-----, as from `shardline key` or `openssl genpkey -algorithm ed25519`", path)
 	}
 	return private, nil
 }

@@ -69,7 +69,7 @@ func (l Limits) check() error {
 		return errors.New("every limit must be positive")
 	}
 	if l.ChannelByteBurst < chain.MaxPayloadBytes {
-		return fmt.Errorf("channel_byte_burst must hold the largest payload, %d bytes", chain.MaxPayloadBytes)
+		return fmt.Errorf("--channel-byte-burst must hold the largest payload, %d bytes", chain.MaxPayloadBytes)
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (m *Map) checkCapacity() error {
 		peers := m.Limits.ShardPeers * (2*len(shards) + mostShared) / 6
 		if peers > m.Limits.BridgeLinks {
 			return fmt.Errorf("with one bridge down, %q would hold %d peers, over its limit of %d links: "+
-				"add bridges or lower shard_peers", bridge.Name, peers, m.Limits.BridgeLinks)
+				"add bridges or lower --shard-peers", bridge.Name, peers, m.Limits.BridgeLinks)
 		}
 	}
 	return nil
