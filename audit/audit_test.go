@@ -21,7 +21,7 @@ func FuzzParseWindow(f *testing.F) {
 	f.Add("1799109895,1799109907.5,node5")
 	f.Add("NaN,1")
 	f.Fuzz(func(t *testing.T, text string) {
-		if window, err := parseWindow("stall", text); err == nil && (window.From < 0 || window.From > window.To) {
+		if window, err := parseWindow("stall", text, 0); err == nil && (window.From < 0 || window.From > window.To) {
 			t.Errorf("%q gave %+v", text, window)
 		}
 	})

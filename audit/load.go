@@ -4,28 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
-	"github.com/shardline/shardline/internal/keyfile"
 )
 
-const (
-	openTime      = time.Minute
-	grantLifetime = 5 * time.Minute
-)
+// crashGap is the time between two phones' crashes.
+const crashGap = 20 * time.Second
 
 type loadFlags struct {
 	load.Config
 	prefix, network, issuer string
-	apis, bridges           []string
+	apis, bridges, webs     []string
+	lurkers, phoneCount     int
+	lapses                  bool
 	peers, channels, flood  int
 	duration                time.Duration
 }
@@ -52,6 +50,10 @@ func loadCommand() *cobra.Command {
 	flags.StringVar(&f.issuer, "issuer", "", "with --network: the file of a grant issuer's private key")
 	flags.IntVar(&f.peers, "peers", 8, "with --network: peers to run, two for each user, every third a leaf")
 	flags.IntVar(&f.flood, "flood", 0, "with --network: posts a second from one more peer, which heeds no hint")
+	flags.IntVar(&f.lurkers, "lurkers", 2, "with --network: more peers, which only listen")
+	flags.StringSliceVar(&f.webs, "web", nil, "with --network: bridges' WebSocket URLs, to run TypeScript clients")
+	flags.IntVar(&f.phoneCount, "phones", 2, "with --web: TypeScript clients, which are killed in mid-send by turns")
+	flags.BoolVar(&f.lapses, "lapses", false, "with --network: let the first peer's and the first phone's grants run out again and again")
 	cmd.MarkFlagsRequiredTogether("network", "bridge", "issuer")
 	cmd.MarkFlagsOneRequired("api", "network")
 	return cmd
@@ -70,55 +72,27 @@ func (f *loadFlags) run(ctx context.Context, dir string) (err error) {
 		}
 		f.Peers = append(f.Peers, peer)
 	}
-	var flooder *load.Peer
-	if f.network != "" {
-		if flooder, err = f.openAll(ctx); err != nil {
-			return err
-		}
-	}
 	if f.Out, err = record.Create(dir, f.Name); err != nil {
 		return err
 	}
+	own := &devices{loadFlags: f}
+	if f.network != "" {
+		if err := own.openAll(ctx); err != nil {
+			return err
+		}
+	}
 	running := load.Start(f.Config)
-	if flooder != nil && f.flood > 0 {
-		running.Flood(flooder, f.Channels[0], f.flood, 1000, f.duration)
+	if own.flooder != nil {
+		running.Flood(own.flooder, f.Channels[0], f.flood, 1000, f.duration)
 	}
 	fmt.Println("posting from", time.Now().Unix())
-	time.Sleep(f.duration)
+	end := time.Now().Add(f.duration)
+	for turn := 0; len(own.phones) > 0 && time.Until(end) > 2*crashGap; turn++ {
+		time.Sleep(crashGap)
+		err = errors.Join(err, running.Crash(own.phones[turn%len(own.phones)], rand.N(300*time.Millisecond), time.Second))
+	}
+	time.Sleep(time.Until(end))
 	running.Finish()
 	fmt.Println("finished at", time.Now().Unix())
-	return f.Out.Close()
-}
-
-// openAll starts peers of the Go package, which last as long as the process.
-func (f *loadFlags) openAll(ctx context.Context) (flooder *load.Peer, err error) {
-	issuer, err := keyfile.Read(f.issuer)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, openTime)
-	defer cancel()
-	open := func(name, user, prefix string, index int) *load.Peer {
-		options := shardline.Options{
-			Network: f.network, Bridges: f.bridges, Channels: []string{f.Channels[index%len(f.Channels)]},
-			Grant: load.Grants(issuer, f.Name+"/"+user, prefix, grantLifetime),
-		}
-		if index%3 != 0 && err == nil {
-			options.Listener, err = net.Listen("tcp", ":0")
-		}
-		var peer *shardline.Peer
-		if err == nil {
-			peer, err = shardline.Open(ctx, options)
-		}
-		if err != nil {
-			return nil
-		}
-		return load.Library(f.Name+"/"+name, peer)
-	}
-	for i := range f.peers {
-		f.Peers = append(f.Peers, open(fmt.Sprint("device-", i), fmt.Sprint("user-", i/2), f.prefix, i))
-	}
-	f.Stranger = open("stranger", "stranger", "not-"+f.prefix, 0)
-	flooder = open("flooder", "flooder", f.prefix, 0)
-	return flooder, err
+	return errors.Join(err, f.Out.Close(), own.close())
 }

@@ -9,15 +9,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/audit/fault"
+	"github.com/shardline/shardline/audit/phone"
+	"github.com/shardline/shardline/audit/rig"
 )
 
 var errBroken = errors.New("the audit failed")
 
 func main() {
 	root := &cobra.Command{Use: "audit", Short: "Check a network against its promises", SilenceUsage: true}
-	root.AddCommand(runCommand(), loadCommand(), checkCommand(), bridgeCommand())
+	root.AddCommand(runCommand(), buildCommand(), loadCommand(), checkCommand(), bridgeCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
+	}
+}
+
+func buildCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "build FOLDER", Short: "Build all that a run on other machines needs", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return errors.Join(rig.Build(args[0]), phone.Build(args[0]))
+		},
 	}
 }
 
@@ -28,7 +39,8 @@ func bridgeCommand() *cobra.Command {
 		RunE: func(*cobra.Command, []string) error { return b.Run() },
 	}
 	for name, value := range map[string]*string{
-		"dir": &b.Dir, "key": &b.Key, "map": &b.Map, "listen": &b.Listen, "admin": &b.Admin, "conditions": &b.Conditions,
+		"dir": &b.Dir, "key": &b.Key, "map": &b.Map, "listen": &b.Listen, "admin": &b.Admin, "web": &b.Web,
+		"conditions": &b.Conditions,
 	} {
 		cmd.Flags().StringVar(value, name, "", "")
 	}

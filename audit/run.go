@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/audit/phone"
 	"github.com/shardline/shardline/audit/rig"
 )
 
@@ -20,7 +21,7 @@ func runCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "run [SCENARIO...]", Short: "Play scenarios of faults on this machine, and check each"}
 	cmd.Long = cmd.Short + ". Without names it plays them all.\n"
 	for _, s := range rig.Scenarios {
-		cmd.Long += fmt.Sprintf("\n  %-13s %s", s.Name, s.About)
+		cmd.Long += fmt.Sprintf("\n  %-15s %s", s.Name, s.About)
 		cmd.ValidArgs = append(cmd.ValidArgs, s.Name)
 	}
 	cmd.Args = cobra.OnlyValidArgs
@@ -40,6 +41,11 @@ func runCommand() *cobra.Command {
 		chosen := slices.DeleteFunc(slices.Clone(rig.Scenarios), func(s rig.Scenario) bool {
 			return len(names) > 0 && !slices.Contains(names, s.Name)
 		})
+		if slices.ContainsFunc(chosen, func(s rig.Scenario) bool { return s.Phones > 0 }) {
+			if err := phone.Build(options.Bin); err != nil {
+				return err
+			}
+		}
 		if failed := runAll(dir, chosen, options, max(*parallel, 1)); len(failed) > 0 {
 			return fmt.Errorf("%w in %q with seed %d: their records and logs are in %s", errBroken, failed, options.Seed, dir)
 		}

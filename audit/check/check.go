@@ -36,6 +36,8 @@ const (
 	Position    Promise = "position"
 	OnTime      Promise = "on-time"
 	Status      Promise = "status"
+	Back        Promise = "back"
+	Outbox      Promise = "outbox"
 	History     Promise = "history"
 	Heads       Promise = "heads"
 	Reset       Promise = "reset"
@@ -50,12 +52,14 @@ type checker struct {
 	// slack is how far apart the recording machines' clocks may be.
 	slack    time.Duration
 	channels map[string]*channel
-	report   *Report
+	// seen has the posts that anyone saw as messages.
+	seen   map[*record.Post]bool
+	report *Report
 }
 
 // Check holds a record against every promise. Slack is how far apart its machines' clocks may be.
 func Check(r *record.Record, slack time.Duration) *Report {
-	c := &checker{Record: r, slack: slack, channels: map[string]*channel{}, report: newReport(r)}
+	c := &checker{Record: r, slack: slack, channels: map[string]*channel{}, seen: map[*record.Post]bool{}, report: newReport(r)}
 	c.gather()
 	for _, ch := range c.channels {
 		c.checkChannel(ch)
@@ -70,7 +74,11 @@ func Check(r *record.Record, slack time.Duration) *Report {
 		c.checkHeads(heads)
 	}
 	for _, stream := range r.Streams {
-		c.checkStream(stream)
+		if stream.Forbidden {
+			c.checkForbidden(stream)
+		} else {
+			c.checkStream(stream)
+		}
 	}
 	if c.report.Saved == 0 || len(c.report.delays) == 0 {
 		c.breach(Evidence, "the record has no saved post that was delivered live")
@@ -94,7 +102,12 @@ func (c *checker) windows(kind record.WindowKind, names ...string) (found []*rec
 
 // excuses returns the windows in which service by a peer in the channels is not promised.
 func (c *checker) excuses(peer string, channels ...string) []*record.Window {
-	return slices.Concat(c.windows(record.Stall, channels...), c.windows(record.Away, peer))
+	return slices.Concat(c.windows(record.Stall, channels...), c.absences(peer))
+}
+
+// absences returns the windows in which a peer was away, or may have been taken to have no grant.
+func (c *checker) absences(peer string) []*record.Window {
+	return slices.Concat(c.windows(record.Away, peer), c.lapses(peer))
 }
 
 // touches reports whether a call overlaps any of the windows, or the time allowed to recover from one.
@@ -114,7 +127,7 @@ func (c *checker) checkCall(what string, call record.Call, want record.Outcome, 
 	if hinted && call.Hint <= 0 {
 		c.breach(Answered, "%s through %s at %v was %s without a retry hint", what, call.Peer, call.Began, call.Outcome)
 	}
-	final := call.Outcome == record.Denied || call.Outcome == record.KeyReused
+	final := call.Outcome == record.Denied && !c.touches(call, c.lapses(call.Peer)) || call.Outcome == record.KeyReused
 	if call.Outcome != want && call.Outcome != record.Dropped && (final || !c.touches(call, c.excuses(call.Peer, channels...))) {
 		c.breach(Available, "%s through %s from %v to %v was %s: %s", what, call.Peer, call.Began, call.Ended, call.Outcome, call.Detail)
 	}

@@ -33,7 +33,7 @@ type story struct {
 }
 
 func newStory() *story {
-	s := &story{events: []*record.Event{{Kind: record.EventReady, Asked: at(0), At: at(0.1)}}}
+	s := &story{events: []*record.Event{{Kind: record.EventReady, Asked: at(0), At: at(0.1), Peer: "p"}}}
 	s.Streams = []*record.Stream{{Name: "s", Channels: []string{"c"}, Peer: "p"}}
 	s.whole = &record.Query{Call: call(100, record.OK), Channel: "c", CompleteUntil: at(100)}
 	s.Queries = []*record.Query{s.whole}
@@ -105,6 +105,49 @@ func (s *story) restoreTwice(reset uint64, seconds float64) {
 	}
 	s.whole.Messages[3] = s.messages[3]
 	s.save(message(5, 2, 30, "k6"))
+}
+
+// stray saves the fourth post again in a new epoch, after its sender's next.
+func (s *story) stray() {
+	s.fork(3)
+	s.window(record.Forced, 3.5, 9)
+	s.save(message(5, 1, 11, "k4"))
+	s.Posts = s.Posts[:5]
+	s.window(record.Stall, 4, 9)
+}
+
+func (s *story) tell(seconds float64, kind, state string) {
+	s.events = append(s.events, &record.Event{Kind: kind, At: at(seconds), Channel: "c", State: state})
+}
+
+// cut has the subscriber's peer cut off from second 20 to 30.
+func (s *story) cut(back float64) {
+	w := record.Cut([]string{"p"}, 100*time.Millisecond)
+	w.From, w.To = at(20), at(30)
+	s.Windows = append(s.Windows, &w)
+	s.tell(22, record.EventStatus, "connecting")
+	s.tell(back, record.EventStatus, "connected")
+}
+
+// lapse leaves a peer without a grant from second 40 to 60.
+func (s *story) lapse(peer string) {
+	s.window(record.Lapse, 40, 60).Peers = []string{peer}
+	s.tell(40.5, record.EventDenied, "")
+}
+
+// saveThrough has another peer send a fifth post at second 50.
+func (s *story) saveThrough(peer string) {
+	s.save(message(5, 0, 50, "k5"))
+	s.Posts[4].Attempts[0].Peer = peer
+}
+
+// restart has the subscriber's app go on from the client's storage, and get the messages after it again.
+func (s *story) restart(stored uint64) {
+	s.window(record.Away, 20, 21)
+	s.events = append(s.events, &record.Event{Kind: record.EventStored, At: at(21), Channel: "c", Seq: stored})
+	for _, m := range s.messages[stored:] {
+		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(22), Message: &m})
+	}
 }
 
 func (s *story) check() *check.Report {
@@ -181,6 +224,21 @@ var tales = []tale{
 		s.events = append(s.events, &record.Event{Kind: record.EventStatus, At: at(22), State: "stale"})
 	}},
 
+	{"back from a cut just in time", "", func(s *story) { s.cut(33.29) }},
+	{"back from a cut too late", check.Back, func(s *story) { s.cut(33.31) }},
+
+	{"denied in a lapse", "", func(s *story) { s.lapse("p"); s.fail(record.Denied, 0) }},
+	{"denied in another peer's lapse", check.Available, func(s *story) { s.lapse("q"); s.fail(record.Denied, 0) }},
+	{"a post in a lapse", check.Access, func(s *story) { s.lapse("q"); s.saveThrough("q") }},
+	{"a delivery in a lapse", check.Access, func(s *story) { s.lapse("p"); s.saveThrough("q") }},
+	{"a read in a lapse", check.Access, func(s *story) { s.lapse("p"); s.ask(record.Query{}, 1, 2, 3, 4) }},
+	{"a lapse that is not told", check.Access, func(s *story) { s.window(record.Lapse, 40, 60) }},
+	{"a subscription without a grant", check.Access, func(s *story) { s.Streams[0].Forbidden = true }},
+
+	{"a phone's stored post lost", check.Outbox, func(s *story) { s.fail(record.Queued, 0); s.window(record.Away, 50, 51) }},
+	{"a phone that goes on from its storage", "", func(s *story) { s.restart(2) }},
+	{"a phone's cursor stored ahead of its handler", check.ExactlyOnce, func(s *story) { s.events = s.events[:4]; s.restart(4) }},
+
 	{"right ranges", "", func(s *story) {
 		s.ask(record.Query{After: s.messages[0].ID, Before: s.messages[3].ID}, 2, 3)
 		s.ask(record.Query{Since: s.messages[1].Time, Until: s.messages[3].Time, Descending: true}, 3, 2)
@@ -216,6 +274,18 @@ var tales = []tale{
 	{"a reset to the start, from an abandoned epoch", "", func(s *story) { s.restoreTwice(0, 24) }},
 	{"a reset to neither the fork nor the start", check.Reset, func(s *story) { s.restoreTwice(1, 24) }},
 	{"late after a second restore", check.OnTime, func(s *story) { s.restoreTwice(3, 26) }},
+	{"a stray attempt saved after a later post", check.SenderOrder, func(s *story) { s.stray() }},
+	{"a post in a new epoch, after a later one in the old", check.SenderOrder, func(s *story) {
+		s.fork(3)
+		s.window(record.Forced, 3.5, 9)
+		s.Posts[4].N = 0
+	}},
+	{"an undone post that another device still held", "", func(s *story) {
+		s.stray()
+		held := record.Attempt{Call: call(3.9, record.Dropped)}
+		held.Peer, s.Posts[3].Attempts[0].Peer = "q", "p"
+		s.Posts[3].Attempts = append([]record.Attempt{held}, s.Posts[3].Attempts...)
+	}},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -13,8 +13,9 @@ type reader struct {
 	// ready is when the stream first became so, and connected whether this connection has.
 	ready     record.Time
 	connected bool
-	// asked is when this connection was asked for.
+	// asked is when this connection was asked for, and via the peer.
 	asked record.Time
+	via   string
 	place map[string]uint64
 	held  map[string][]*saved
 	// had outlasts a reset, after which a post may come again under a new ID.
@@ -35,6 +36,11 @@ func (c *checker) checkStream(stream *record.Stream) {
 		case record.EventExpired:
 			c.checkExpiry(r.Name, c.channel(e.Channel), e.Seq, e.At)
 			r.place[e.Channel] = e.Seq
+		case record.EventStored:
+			if e.Seq > r.place[e.Channel] {
+				c.breach(ExactlyOnce, "%s had stored %s up to #%d at %v, and was given only #%d", r.Name, e.Channel, e.Seq, e.At, r.place[e.Channel])
+			}
+			r.place[e.Channel], r.held[e.Channel] = e.Seq, r.held[e.Channel][:r.upTo(e.Channel, e.Seq)]
 		case record.EventCaughtUp:
 			if !slices.ContainsFunc(c.channel(e.Channel).during(r.asked, e.At), func(l *log) bool {
 				return r.place[e.Channel] >= l.ackedBefore(r.asked.Add(-c.slack))
@@ -57,30 +63,22 @@ func (c *checker) checkStream(stream *record.Stream) {
 	}
 	if r.Peer != "" {
 		c.checkStatus(r, events)
+		c.checkReturns(r, events)
+		c.checkDenials(r, events)
 	}
 }
 
-// checkStatus wants a subscriber to know, within the promised time, that silence may not mean that nothing is new.
-func (c *checker) checkStatus(r *reader, events []*record.Event) {
-	for _, w := range c.excuses(r.Peer, r.Channels...) {
-		due := w.From.Add(deliveryTime)
-		if !w.Silent || due > w.To {
-			continue
-		}
-		state := "connected"
-		for _, e := range events {
-			if e.Kind == record.EventStatus && e.At <= due {
-				state = e.State
-			}
-		}
-		if state == "connected" {
-			c.breach(Status, "%s on %s was still %s at %v, and no news could reach it since %v", r.Name, r.Peer, state, due, w.From)
-		}
+// upTo returns how many of the messages that the reader holds have at most a seq.
+func (r *reader) upTo(channel string, seq uint64) int {
+	count := len(r.held[channel])
+	for count > 0 && r.held[channel][count-1].Seq > seq {
+		count--
 	}
+	return count
 }
 
 func (c *checker) takeReady(r *reader, e *record.Event) {
-	r.connected, r.asked = true, e.Asked
+	r.connected, r.asked, r.via = true, e.Asked, e.Peer
 	if r.ready != 0 {
 		return
 	}
@@ -117,6 +115,9 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)
 	}
 	r.place[m.Channel], r.held[m.Channel] = m.Seq, append(r.held[m.Channel], m)
+	if c.lapsed(r.via, m.Time, e.At) {
+		c.breach(Access, "%s got %s #%d through %s at %v, which was saved after its grant had expired", r.Name, m.Channel, m.Seq, r.via, e.At)
+	}
 	c.report.Deliveries++
 	if start, deadline, bound := c.deadline(r, m, e.At); bound {
 		if e.At > deadline {
@@ -141,7 +142,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 	excuses := c.excuses(r.Peer, m.Channel)
 	start = m.post.Attempts[0].Began
 	for i, a := range m.post.Attempts {
-		excuses = append(excuses, c.windows(record.Away, a.Peer)...)
+		excuses = append(excuses, c.absences(a.Peer)...)
 		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(m.post.Attempts) {
 			break
 		}
@@ -160,11 +161,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 }
 
 func (c *checker) takeReset(r *reader, e *record.Event) {
-	ch, held := c.channel(e.Channel), r.held[e.Channel]
-	keep := len(held)
-	for keep > 0 && held[keep-1].Seq > e.Seq {
-		keep--
-	}
+	ch, held, keep := c.channel(e.Channel), r.held[e.Channel], r.upTo(e.Channel, e.Seq)
 	switch {
 	case !slices.ContainsFunc(c.windows(record.Forced, e.Channel), func(w *record.Window) bool { return w.From <= e.At }):
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)

@@ -16,7 +16,9 @@ func (c *checker) checkQuery(q *record.Query) {
 		}
 		return
 	}
-	c.checkCall(what, q.Call, record.OK, q.Channel)
+	if c.checkCall(what, q.Call, record.OK, q.Channel); (q.Outcome == record.OK || len(q.Messages) > 0) && c.lapsed(q.Peer, q.Began, q.Ended) {
+		c.breach(Access, "%s read %s at %v, after its grant had expired", q.Peer, q.Channel, q.Began)
+	}
 	ch := c.channel(q.Channel)
 	c.checkExpiry(what, ch, q.ExpiredThrough, q.Ended)
 	var err error
@@ -97,6 +99,9 @@ func (c *checker) checkExpiry(what string, ch *channel, through uint64, at recor
 func (c *checker) checkHeads(h *record.Heads) {
 	if c.checkCall("a call for heads", h.Call, record.OK, h.Channels...); h.Outcome != record.OK {
 		return
+	}
+	if c.lapsed(h.Peer, h.Began, h.Ended) {
+		c.breach(Access, "%s got heads at %v, after its grant had expired", h.Peer, h.Began)
 	}
 	if !slices.EqualFunc(h.Channels, h.Heads, func(name string, head record.Message) bool { return name == head.Channel }) {
 		c.breach(Heads, "the heads of %q came as %+v", h.Channels, h.Heads)

@@ -143,6 +143,7 @@ func (c *checker) gather() {
 	for _, ch := range c.channels {
 		for _, m := range ch.byID {
 			m.post = posts[name{m.Channel, m.User, m.Key, m.Digest}]
+			c.seen[m.post] = true
 		}
 		c.buildLogs(ch)
 	}

@@ -24,6 +24,8 @@ type Report struct {
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
 	delays []delay
+	// slowestReturn is the longest that a peer took to be connected after a cut.
+	slowestReturn time.Duration
 }
 
 type delay struct {
@@ -64,10 +66,20 @@ func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "  %d posts saved, %d deliveries, %d resets, %d queries, %d calls for heads; attempts %v\n  %s\n",
 		r.Saved, r.Deliveries, r.Resets, len(r.record.Queries), len(r.record.Heads), r.Attempts, r.waits(0, never))
+	lapses := 0
 	for _, w := range r.record.Windows {
-		if w.Kind == record.Fault {
+		switch w.Kind {
+		case record.Fault:
 			fmt.Fprintf(&text, "  %v to %v %s: %s\n", w.From, w.To, w.Name, r.waits(w.From, w.To))
+		case record.Lapse:
+			lapses++
 		}
+	}
+	if lapses > 0 {
+		fmt.Fprintf(&text, "  %d grants lapsed\n", lapses)
+	}
+	if r.slowestReturn > 0 {
+		fmt.Fprintf(&text, "  the slowest return from a cut took %v\n", r.slowestReturn)
 	}
 	for _, promise := range slices.Sorted(maps.Keys(r.Broken)) {
 		breaches := r.Broken[promise]

@@ -44,12 +44,21 @@ func (c *checker) checkOrder(l *log) {
 		if first := places[m.post]; first != nil && !c.mayBeGone(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
-		// Across a forced epoch a retry can save a post again, after its successors.
-		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && last.epoch == m.epoch {
+		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && !sentAgainElsewhere(m, last) {
 			c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, last.Key, last.Seq)
 		}
 		places[m.post], lastOf[m.post.Lane] = m, m
 	}
+}
+
+// sentAgainElsewhere reports whether a force undid a post that one device still had unsettled, while another
+// had settled it and sent the later one. Order is not kept across devices.
+func sentAgainElsewhere(m, later *saved) bool {
+	undone := slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK && a.ID != m.ID })
+	return undone && slices.ContainsFunc(m.post.Attempts, func(open record.Attempt) bool {
+		return open.Outcome != record.OK && open.MayHaveSaved() &&
+			slices.ContainsFunc(later.post.Attempts, func(a record.Attempt) bool { return a.Peer != open.Peer })
+	})
 }
 
 // checkOrigin wants an attempt that may have saved the message, at about the message's time.
@@ -66,6 +75,8 @@ func (c *checker) checkOrigin(m *saved) {
 		c.breach(OneMessage, "the key %s took a second payload as %s #%d", m.Key, m.Channel, m.Seq)
 	case first < 0:
 		c.breach(NeverSaved, "%s was %s at %v, and is %s #%d", m.Key, m.post.Attempts[0].Outcome, m.post.Attempts[0].Ended, m.Channel, m.Seq)
+	case !slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.MayHaveSaved() && !c.lapsed(a.Peer, a.Began, m.Time.Add(margin)) }):
+		c.breach(Access, "%s was saved as %s #%d at %v, after its sender's grant had expired", m.Key, m.Channel, m.Seq, m.Time)
 	case m.Time.Add(margin) < m.post.Attempts[first].Began || m.Time.Add(-margin) > m.acked:
 		c.breach(IDOrder, "%s #%d has the time %v, and was sent at %v and acknowledged at %v",
 			m.Channel, m.Seq, m.Time.Time(), m.post.Attempts[first].Began, m.acked)
@@ -89,7 +100,8 @@ func (c *checker) checkPost(post *record.Post) {
 	what := "the send of " + post.Key + " to " + post.Channel
 	for _, a := range post.Attempts {
 		want := record.OK
-		switch overloaded := post.Flood || c.touches(a.Call, c.windows(record.Overload, post.Channel)); {
+		overloaded := post.Flood || c.touches(a.Call, c.windows(record.Overload, post.Channel))
+		switch {
 		case post.Want == record.KeyReused && a.Outcome == record.OK && c.keyMayBeFree(post, a.Ended):
 			want = record.OK
 		case a.Outcome == record.Refused && overloaded:
@@ -98,11 +110,15 @@ func (c *checker) checkPost(post *record.Post) {
 			want = post.Want
 		}
 		c.checkCall(what, a.Call, want, post.Channel)
-		if took := a.Ended.Sub(a.Began); took > sendTime && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
+		retrying := a.Patient && (overloaded || c.touches(a.Call, c.excuses(a.Peer, post.Channel)))
+		if took := a.Ended.Sub(a.Began); took > sendTime && !retrying && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
 			c.breach(Answered, "%s at %v was %s only after %v", what, a.Began, a.Outcome, took)
 		}
 		if a.Outcome == record.OK {
 			c.checkAck(what, post, a)
+		}
+		if a.Outcome == record.Queued && post.Want == "" && !c.seen[post] {
+			c.breach(Outbox, "%s was in the storage of %s at %v, and was never saved", what, a.Peer, a.Ended)
 		}
 	}
 	if last := post.Attempts[len(post.Attempts)-1]; !post.Flood && post.Want == "" && last.Outcome == record.Dropped &&

@@ -20,7 +20,7 @@ const ConditionsPath = "/conditions"
 
 // Bridge is the product's bridge under Conditions. Its fields are the flags of `shardline bridge`,
 // and the conditions to start under, as JSON.
-type Bridge struct{ Dir, Key, Map, Listen, Admin, Conditions string }
+type Bridge struct{ Dir, Key, Map, Listen, Admin, Web, Conditions string }
 
 // Run serves until the bridge fails.
 func (b Bridge) Run() (err error) {
@@ -60,7 +60,14 @@ func (b Bridge) Run() (err error) {
 		}
 		node.Set(next)
 	})
-	failed := make(chan error, 1)
+	failed := make(chan error, 2)
+	if b.Web != "" {
+		web, err := net.Listen("tcp", b.Web)
+		if err != nil {
+			return err
+		}
+		go func() { failed <- http.Serve(node.Listen(web), running.WebHandler()) }()
+	}
 	go func() { failed <- http.ListenAndServe(b.Admin, routes) }()
 	select {
 	case err := <-failed:

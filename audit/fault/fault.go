@@ -18,6 +18,10 @@ type Conditions struct {
 	// Mute holds up what the node writes to these addresses, and Deaf what it reads from them.
 	// A link between bridges obeys the conditions of the one that dialled.
 	Mute, Deaf []string
+	// DeafBefore holds up what the node reads from the peers' links that were opened before that time.
+	DeafBefore time.Time
+	// Redial, if set, is how often a dial that is held up tries again, as TCP repeats a lost SYN.
+	Redial time.Duration
 	// RoundTrip is that of a bridge's links, if every bridge has the same. A link keeps the one that it began with.
 	RoundTrip time.Duration
 	// BytesPerSecond, if set, caps what the node reads from each link.

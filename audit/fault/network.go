@@ -23,7 +23,9 @@ func (n *Node) dialAsBridge(ctx context.Context, address string) (net.Conn, erro
 
 func (n *Node) dial(ctx context.Context, dialler *net.Dialer, address, far string) (net.Conn, error) {
 	for n.mute(far) || n.deaf(far) {
-		if time.Sleep(poll); ctx.Err() != nil {
+		select {
+		case <-time.After(max(n.get().Redial, poll)):
+		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
@@ -55,7 +57,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return delay(c, roundTrip/2), nil
 	}
 	// A peer process cannot delay its half.
-	return &conn{Conn: delay(c, roundTrip), node: l.node, far: Peers}, nil
+	return &conn{Conn: delay(c, roundTrip), node: l.node, far: Peers, accepted: time.Now()}, nil
 }
 
 // conn behaves as TCP does over a cut: nothing is lost, nothing passes, and not even a close is heard.
@@ -63,6 +65,7 @@ type conn struct {
 	net.Conn
 	node                        *Node
 	far                         string
+	accepted                    time.Time
 	closed                      atomic.Bool
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 }
@@ -79,6 +82,10 @@ func (c *conn) hold(cut func(string) bool, deadline *atomic.Pointer[time.Time]) 
 	return net.ErrClosed
 }
 
+func (c *conn) deaf(far string) bool {
+	return c.node.deaf(far) || !c.accepted.IsZero() && c.accepted.Before(c.node.get().DeafBefore)
+}
+
 func (c *conn) Read(p []byte) (int, error) {
 	count, err := c.Conn.Read(p)
 	if rate := c.node.get().BytesPerSecond; rate > 0 {
@@ -88,7 +95,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			time.Sleep(min(poll, time.Until(due)))
 		}
 	}
-	if held := c.hold(c.node.deaf, &c.readDeadline); held != nil {
+	if held := c.hold(c.deaf, &c.readDeadline); held != nil {
 		return 0, held
 	}
 	return count, err

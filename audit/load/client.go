@@ -1,5 +1,6 @@
 // Package load plays an app's users against a network, and records all that they send and get.
-// It reaches the product only as an app can: by the HTTP API, the command line and the Go package.
+// It reaches the product only as an app can: by the HTTP API, the command line, the Go package and the
+// TypeScript client.
 package load
 
 import (
@@ -28,6 +29,24 @@ type client interface {
 	heads(ctx context.Context, heads *record.Heads) error
 	// follow connects once, and returns when that connection ends.
 	follow(ctx context.Context, s *subscriber) error
+}
+
+// pipeliner is a client that can send without waiting. The posts of one launcher are saved in order.
+type pipeliner interface{ pipeline() launcher }
+
+type (
+	launcher func(post *record.Post, payload []byte) awaiter
+	awaiter  func(ctx context.Context, attempt *record.Attempt) error
+)
+
+func (p *Peer) isCommand() bool {
+	_, is := p.client.(command)
+	return is
+}
+
+func (p *Peer) isPhone() bool {
+	_, is := p.client.(*Phone)
+	return is
 }
 
 // problem is an answer other than success.

@@ -2,11 +2,8 @@ package load
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/audit/record"
@@ -17,16 +14,6 @@ type library struct{ peer *shardline.Peer }
 // Library returns the peer behind the Go package.
 func Library(name string, peer *shardline.Peer) *Peer {
 	return &Peer{Name: name, User: peer.Status().User, client: library{peer}}
-}
-
-// Grants does what docs/access.md asks of an app's backend: it lets a user read and post under a prefix.
-func Grants(issuer ed25519.PrivateKey, user, prefix string, lifetime time.Duration) func(context.Context, string) (string, error) {
-	return func(_ context.Context, identity string) (string, error) {
-		scope, now := map[string]any{"prefixes": []string{prefix}}, time.Now()
-		return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-			"sub": user, "identity": identity, "iat": now.Unix(), "exp": now.Add(lifetime).Unix(), "read": scope, "post": scope,
-		}).SignedString(issuer)
-	}
 }
 
 func problemOf(err error) error {
@@ -50,15 +37,22 @@ func problemOf(err error) error {
 }
 
 func (l library) send(ctx context.Context, post *record.Post, payload []byte, attempt *record.Attempt) error {
-	return await(ctx, l.peer.SendAsync(post.Channel, payload, shardline.WithKey(post.Key)), attempt)
+	return l.pipeline()(post, payload)(ctx, attempt)
 }
 
-func await(ctx context.Context, pending *shardline.Pending, attempt *record.Attempt) error {
-	ack, err := pending.Wait(ctx)
-	if err == nil {
-		attempt.ID, attempt.Seq, attempt.SavedBy = ack.ID.String(), ack.Seq, ack.SavedBy
+func (l library) pipeline() launcher {
+	var behind []shardline.SendOption
+	return func(post *record.Post, payload []byte) awaiter {
+		pending := l.peer.SendAsync(post.Channel, payload, append(behind, shardline.WithKey(post.Key))...)
+		behind = []shardline.SendOption{shardline.Behind(pending)}
+		return func(ctx context.Context, attempt *record.Attempt) error {
+			ack, err := pending.Wait(ctx)
+			if err == nil {
+				attempt.ID, attempt.Seq, attempt.SavedBy = ack.ID.String(), ack.Seq, ack.SavedBy
+			}
+			return problemOf(err)
+		}
 	}
-	return problemOf(err)
 }
 
 func messageOf(m shardline.Message) record.Message {

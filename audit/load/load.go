@@ -27,6 +27,10 @@ type Config struct {
 	Channels []string
 	// Peers each post to every channel, and stay subscribed to them all.
 	Peers []*Peer
+	// Lurkers only stay subscribed, so no send hurries their return from a cut.
+	Lurkers []*Peer
+	// Lapsing are the backends of those peers whose grants lapse.
+	Lapsing []*Lapsing
 	// Stranger has no grant for Channels. It may be nil.
 	Stranger *Peer
 	// Rate is posts a second, from all peers together.
@@ -74,6 +78,9 @@ func Start(config Config) *Load {
 			l.spawn(&l.talkers, func(random *rand.Rand) { l.talk(random, peer, channel, gap) })
 		}
 	}
+	for i, peer := range l.Lurkers {
+		l.spawn(&l.listeners, func(*rand.Rand) { l.stay(peer, len(l.Peers)+i) })
+	}
 	for i := range roamers {
 		l.spawn(&l.listeners, func(random *rand.Rand) { l.roam(random, i) })
 	}
@@ -98,6 +105,11 @@ func (l *Load) spawn(group *sync.WaitGroup, client func(*rand.Rand)) {
 // Call it once the faults have ended.
 func (l *Load) Finish() {
 	l.stopTalking()
+	var ending sync.WaitGroup
+	for _, backend := range l.Lapsing {
+		ending.Go(backend.end)
+	}
+	ending.Wait()
 	timer := time.AfterFunc(settleTime, l.stopSettling)
 	l.talkers.Wait()
 	timer.Stop()

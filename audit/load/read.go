@@ -94,10 +94,12 @@ func (l *Load) readAll() map[string]shardline.Cursor {
 	heads := map[string]shardline.Cursor{}
 	// A channel may have its only acks on other machines.
 	channels := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(l.Channels), maps.Keys(l.acked)))))
+	// A phone reads only by the page.
+	peers := slices.DeleteFunc(slices.Clone(l.Peers), (*Peer).isPhone)
 	for i, channel := range channels {
 		for turn, whole := i, 0; whole < 2 && ctx.Err() == nil; turn++ {
 			query := &record.Query{Channel: channel}
-			if l.ask(ctx, l.Peers[turn%len(l.Peers)], query); query.Outcome != record.OK {
+			if l.ask(ctx, peers[turn%len(peers)], query); query.Outcome != record.OK {
 				pause(ctx, waitAfter(query.Call))
 				continue
 			}

@@ -20,6 +20,8 @@ type lane struct {
 	channel string
 	name    string
 	count   int
+	// queued says that a post may still be in the peer's own outbox, so no other device may take the next.
+	queued bool
 }
 
 type draft struct {
@@ -77,12 +79,15 @@ func (l *lane) note(d *draft, attempt record.Attempt) {
 
 // device returns any peer of the lane's user.
 func (l *lane) device() *Peer {
+	if l.queued {
+		return l.peer
+	}
 	return pick(l.random, slices.DeleteFunc(slices.Clone(l.Peers), func(p *Peer) bool { return p.User != l.peer.User }))
 }
 
 // talk is a polite sender: it follows hints, and settles each post before the next.
 func (l *Load) talk(random *rand.Rand, peer *Peer, channel string, gap time.Duration) {
-	_, pipelines := peer.client.(library)
+	_, pipelines := peer.client.(pipeliner)
 	for lane := l.newLane(random, peer, channel); pause(l.talking, about(random, gap)); {
 		if pipelines && random.IntN(40) == 0 {
 			lane.burst(2 + random.IntN(20))
@@ -103,13 +108,16 @@ func (l *lane) post(size int) {
 		defer cancel()
 	}
 	for last := l.attempt(first, l.peer, d); last.Outcome != record.OK; last = l.attempt(l.settling, l.device(), d) {
+		if l.leavesQueued(last) {
+			return
+		}
 		// Some refused posts are never repeated, to see that they stay unsaved.
 		unsaved := !slices.ContainsFunc(d.Attempts, record.Attempt.MayHaveSaved)
 		if unsaved && l.random.IntN(3) == 0 || !pause(l.settling, waitAfter(last.Call)) {
 			return
 		}
 	}
-	if _, typed := l.peer.client.(command); typed {
+	if l.queued = false; l.peer.isCommand() {
 		return
 	}
 	switch l.random.IntN(40) {
@@ -123,6 +131,13 @@ func (l *lane) post(size int) {
 	}
 }
 
+// leavesQueued reports whether the lane's own phone has taken the post over, to save it after its restart.
+func (l *lane) leavesQueued(attempt record.Attempt) bool {
+	left := attempt.Outcome == record.Queued && attempt.Peer == l.peer.Name
+	l.queued = l.queued || left
+	return left
+}
+
 func waitAfter(call record.Call) time.Duration {
 	if call.Outcome == record.Dropped {
 		return 0
@@ -130,17 +145,19 @@ func waitAfter(call record.Call) time.Duration {
 	return max(call.Hint, 50*time.Millisecond)
 }
 
-// launch starts an attempt by the Go package, and returns the function that waits for it.
-func (l *lane) launch(d *draft, options ...shardline.SendOption) (*shardline.Pending, func() record.Attempt) {
+// launch starts an attempt, and returns the function that waits for it.
+func (l *lane) launch(d *draft, send launcher) func() record.Attempt {
 	began := record.Now()
-	pending := l.peer.client.(library).peer.SendAsync(d.Channel, d.payload, append(options, shardline.WithKey(d.Key))...)
-	return pending, func() (attempt record.Attempt) {
-		l.peer.call(l.settling, &attempt.Call, func(ctx context.Context) error { return await(ctx, pending, &attempt) })
+	await := send(&d.Post, d.payload)
+	return func() (attempt record.Attempt) {
+		l.peer.call(l.settling, &attempt.Call, func(ctx context.Context) error { return await(ctx, &attempt) })
 		attempt.Began = began
 		l.note(d, attempt)
 		return attempt
 	}
 }
+
+func (l *lane) pipeline() launcher { return l.peer.client.(pipeliner).pipeline() }
 
 // burst sends posts without waiting, and repeats in order those that fail.
 func (l *lane) burst(count int) {
@@ -152,15 +169,14 @@ func (l *lane) burst(count int) {
 	}
 	for hint := time.Duration(0); len(drafts) > 0; pause(l.settling, hint) {
 		var waits []func() record.Attempt
-		var behind []shardline.SendOption
+		send := l.pipeline()
 		for _, d := range drafts {
-			pending, wait := l.launch(d, behind...)
-			waits, behind = append(waits, wait), []shardline.SendOption{shardline.Behind(pending)}
+			waits = append(waits, l.launch(d, send))
 		}
 		var failed []*draft
 		hint = 0
 		for i, wait := range waits {
-			if attempt := wait(); attempt.Outcome != record.OK && l.settling.Err() == nil {
+			if attempt := wait(); attempt.Outcome != record.OK && !l.leavesQueued(attempt) && l.settling.Err() == nil {
 				failed, hint = append(failed, drafts[i]), max(hint, waitAfter(attempt.Call))
 			}
 		}
@@ -190,7 +206,7 @@ func (l *Load) Stock(peer *Peer, channels []string) {
 	posting.Wait()
 }
 
-// Burst has a peer of the Go package post count messages at once, which is ordinary use.
+// Burst has a phone or a peer of the Go package post count messages at once, which is ordinary use.
 func (l *Load) Burst(peer *Peer, channel string, count int) {
 	l.spawn(&l.talkers, func(random *rand.Rand) { l.newLane(random, peer, channel).burst(count) })
 }
@@ -204,7 +220,7 @@ func (l *Load) Flood(peer *Peer, channel string, rate, size int, duration time.D
 		for began := time.Now(); time.Since(began) < duration && pause(l.talking, 5*time.Millisecond); {
 			for due := int(time.Since(began).Seconds() * float64(rate)); lane.count < due; {
 				d := lane.draft(size)
-				_, wait := lane.launch(d)
+				wait := lane.launch(d, lane.pipeline())
 				d.Flood, d.payload = true, nil
 				waiting.Go(func() {
 					wait()
@@ -215,8 +231,9 @@ func (l *Load) Flood(peer *Peer, channel string, rate, size int, duration time.D
 	})
 }
 
-// trespass tries to post and read without a grant.
+// trespass tries to post, read and subscribe without a grant.
 func (l *Load) trespass(random *rand.Rand) {
+	s := l.newSubscriber(record.Stream{Name: "trespasses", Channels: l.Channels[:1], After: "start", Forbidden: true})
 	for pause(l.talking, about(random, 300*time.Millisecond)) {
 		lane := l.newLane(random, l.Stranger, pick(random, l.Channels))
 		d := lane.draft(100)
@@ -224,5 +241,6 @@ func (l *Load) trespass(random *rand.Rand) {
 		lane.attempt(l.settling, l.Stranger, d)
 		l.Out.Write(record.Entry{Post: &d.Post})
 		l.ask(l.settling, l.Stranger, &record.Query{Channel: lane.channel, Limit: 5, Forbidden: true})
+		s.connect(l.talking, l.Stranger)
 	}
 }

@@ -26,6 +26,7 @@ type subscriber struct {
 	out         *record.Writer
 	lastEventID string
 	asked       record.Time
+	peer        string
 	messages    int
 	// afterEvent runs between events, while nothing is read.
 	afterEvent func()
@@ -35,10 +36,15 @@ type subscriber struct {
 	cursors map[string]shardline.Cursor
 }
 
-func (l *Load) subscribe(stream record.Stream) *subscriber {
+func (l *Load) newSubscriber(stream record.Stream) *subscriber {
 	stream.Name = l.Name + "." + stream.Name
-	s := &subscriber{Stream: stream, out: l.Out, afterEvent: func() {}}
 	l.Out.Write(record.Entry{Stream: &stream})
+	return &subscriber{Stream: stream, out: l.Out, afterEvent: func() {}}
+}
+
+// subscribe returns a subscriber that must have every message at the end.
+func (l *Load) subscribe(stream record.Stream) *subscriber {
+	s := l.newSubscriber(stream)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.subscribers = append(l.subscribers, s)
@@ -55,7 +61,7 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 	s.mu.Lock()
 	switch kind {
 	case record.EventReady:
-		s.cursors, event.Asked, event.Cursors = data.Cursors, s.asked, map[string]uint64{}
+		s.cursors, event.Asked, event.Peer, event.Cursors = data.Cursors, s.asked, s.peer, map[string]uint64{}
 		for channel, cursor := range data.Cursors {
 			event.Cursors[channel] = cursor.Seq
 		}
@@ -65,9 +71,9 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		if s.cursors != nil {
 			s.cursors[message.Channel], _ = cursorOf(message.ID)
 		}
-	case record.EventCaughtUp:
+	case record.EventCaughtUp, record.EventDenied:
 		event.Channel = data.Channel
-	case record.EventReset, record.EventExpired:
+	case record.EventReset, record.EventExpired, record.EventStored:
 		event.Channel, event.Seq = data.Channel, data.Cursor.Seq
 		s.cursors[data.Channel] = data.Cursor
 	}
@@ -77,7 +83,7 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 }
 
 func (s *subscriber) connect(ctx context.Context, peer *Peer) {
-	s.asked = record.Now()
+	s.asked, s.peer = record.Now(), peer.Name
 	call := &record.Call{Peer: peer.Name, Began: s.asked}
 	conclude(ctx, call, peer.client.follow(ctx, s))
 	s.write(record.Event{Kind: record.EventClosed, Call: call})
@@ -99,7 +105,7 @@ func (l *Load) allReached(heads map[string]shardline.Cursor) bool {
 // stay is a subscriber that stays connected.
 func (l *Load) stay(peer *Peer, index int) {
 	stream := record.Stream{Name: fmt.Sprint("stays-", index), Channels: l.Channels, Peer: peer.Name}
-	if _, typed := peer.client.(command); typed || index%2 == 0 {
+	if peer.isCommand() || peer.isPhone() || index%2 == 0 {
 		stream.After = "start"
 	}
 	for s := l.subscribe(stream); l.listening.Err() == nil; {
@@ -109,10 +115,7 @@ func (l *Load) stay(peer *Peer, index int) {
 
 // anyResumable picks a peer that can take a subscriber's place.
 func (l *Load) anyResumable(random *rand.Rand) *Peer {
-	return pick(random, slices.DeleteFunc(slices.Clone(l.Peers), func(p *Peer) bool {
-		_, typed := p.client.(command)
-		return typed
-	}))
+	return pick(random, slices.DeleteFunc(slices.Clone(l.Peers), func(p *Peer) bool { return p.isCommand() || p.isPhone() }))
 }
 
 // roam joins late, from any kind of position, and keeps leaving and resuming on another peer.

@@ -49,6 +49,15 @@ func (w *Writer) Write(entry Entry) {
 	w.err = cmp.Or(w.err, err)
 }
 
+// Note opens a window, now unless it has a From, and returns the function that closes it.
+func (w *Writer) Note(window Window) (end func()) {
+	window.From = cmp.Or(window.From, Now())
+	return func() {
+		window.To = Now()
+		w.Write(Entry{Window: &window})
+	}
+}
+
 // Close ends the file. One that was never closed does not read.
 func (w *Writer) Close() error {
 	w.mu.Lock()

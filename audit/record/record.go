@@ -62,6 +62,8 @@ const (
 	Dropped Outcome = "dropped"
 	// Hung is a call that got no answer.
 	Hung Outcome = "hung"
+	// Queued is a send that the TypeScript client had stored when its process died. Nobody repeats it.
+	Queued Outcome = "queued"
 )
 
 // Call is one request to a peer.
@@ -80,6 +82,8 @@ type Attempt struct {
 	ID      string   `json:"id,omitempty"`
 	Seq     uint64   `json:"seq,omitempty"`
 	SavedBy []string `json:"saved_by,omitempty"`
+	// Patient marks the TypeScript client, which retries by itself instead of ending a send refused or unknown.
+	Patient bool `json:"patient,omitempty"`
 }
 
 // MayHaveSaved reports whether the promises let this attempt have saved its post.
@@ -149,9 +153,11 @@ type Stream struct {
 	Last  int    `json:"last,omitempty"`
 	// Peer is set for a subscriber that stays connected there, and reads at once.
 	Peer string `json:"peer,omitempty"`
+	// Forbidden marks a subscriber that no grant allows.
+	Forbidden bool `json:"forbidden,omitempty"`
 }
 
-// The kinds of Event that the checker looks at. The first six are the product's.
+// The kinds of Event that the checker looks at. The first seven are the product's.
 const (
 	EventReady    = "ready"
 	EventMessage  = "message"
@@ -159,6 +165,9 @@ const (
 	EventExpired  = "expired"
 	EventCaughtUp = "caught_up"
 	EventStatus   = "status"
+	EventDenied   = "denied"
+	// EventStored says where the messages end that a restarted TypeScript client has stored. Its app goes on from there.
+	EventStored = "stored"
 	// EventClosed has the Call of one connection.
 	EventClosed = "closed"
 	// EventEnd says that the stream was given the time to get all that was acknowledged before Due.
@@ -176,9 +185,10 @@ type Event struct {
 	Seq     uint64            `json:"seq,omitempty"`
 	State   string            `json:"state,omitempty"`
 	Call    *Call             `json:"call,omitempty"`
-	// Asked is when the connection that became ready was asked for.
-	Asked Time `json:"asked,omitempty"`
-	Due   Time `json:"due,omitempty"`
+	// Asked is when the connection that became ready was asked for, and Peer where.
+	Asked Time   `json:"asked,omitempty"`
+	Peer  string `json:"peer,omitempty"`
+	Due   Time   `json:"due,omitempty"`
 }
 
 // WindowKind says what a Window changes in the promises.
@@ -192,6 +202,8 @@ const (
 	Stall WindowKind = "stall"
 	// Away is a time in which Peers (or all, if none) were down, frozen or cut off.
 	Away WindowKind = "away"
+	// Lapse is a time in which Peers held no current grant.
+	Lapse WindowKind = "lapse"
 	// Overload is a time in which any send to Channels (or all, if none) may be refused.
 	Overload WindowKind = "overload"
 	// Unwritable is a time in which Bridge could not save anything.
@@ -212,8 +224,15 @@ type Window struct {
 	Peers    []string      `json:"peers,omitempty"`
 	Bridge   string        `json:"bridge,omitempty"`
 	Keep     time.Duration `json:"keep,omitempty"`
-	// Silent marks a Stall or an Away in which no news can reach a subscriber, who must be told so.
+	// Silent marks a window in which no news can reach a subscriber, whose status must say so.
 	Silent bool `json:"silent,omitempty"`
+	// Back, if set, is how soon after an Away its peers must be connected again.
+	Back time.Duration `json:"back,omitempty"`
+}
+
+// Cut is the window of peers that are cut off from everything, in a network with the given round trip.
+func Cut(peers []string, roundTrip time.Duration) Window {
+	return Window{Kind: Away, Peers: peers, Silent: true, Back: 3*time.Second + 3*roundTrip}
 }
 
 // Covers reports whether the window names a channel, a peer, or the load of a peer named LOAD/PEER.

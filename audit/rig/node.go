@@ -140,8 +140,9 @@ type seatStatus struct {
 }
 
 type bridgeStatus struct {
-	Name   string
-	Shards []seatStatus
+	Name       string
+	MapVersion uint64 `json:"map_version"`
+	Shards     []seatStatus
 }
 
 func (n *node) status() (status bridgeStatus, err error) {
@@ -150,6 +151,16 @@ func (n *node) status() (status bridgeStatus, err error) {
 		return status, err
 	}
 	return status, json.Unmarshal(text, &status)
+}
+
+func (n *node) awaitMapAfter(version uint64) {
+	await(n.Name+" to have the new map", func() error {
+		status, err := n.status()
+		if err == nil && status.MapVersion <= version {
+			err = fmt.Errorf("it has version %d", status.MapVersion)
+		}
+		return err
+	})
 }
 
 func (s bridgeStatus) leads() bool {

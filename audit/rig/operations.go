@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,15 +25,18 @@ func (r *rig) copyMapTo(b *node) { must(operate.WriteMap(r.config(b.Name, ".map"
 
 // add starts a new bridge without seats.
 func (r *rig) add() *node {
-	name, address, adminAddress := fmt.Sprint("bridge-", len(r.bridges)), r.reserve(""), r.reserve("")
+	name, address, adminAddress, web := fmt.Sprint("bridge-", len(r.bridges)), r.reserve(""), r.reserve(""), r.reserve("")
 	key, hosts, dir := r.config(name, ".pem"), r.config(name, ".hosts"), filepath.Join(r.dir, name)
-	must(os.WriteFile(hosts, []byte(name+" "+address+" "+r.operate("key", key)), 0o600))
+	must(os.WriteFile(hosts, []byte(name+" "+address+" "+strings.TrimSpace(r.operate("key", key))+" web=ws://"+web), 0o600))
 	r.operate("network", "add", hosts)
 	b := &node{Node: localnet.Node{
 		Name: name, Dir: dir, Address: address, Admin: "http://" + adminAddress, Log: filepath.Join(r.dir, "logs", name+".log"),
-		Argv: []string{r.program(), "bridge", "--dir", dir, "--key", key, "--map", r.config(name, ".map"), "--listen", address, "--admin", adminAddress},
+		Argv: []string{
+			r.program(), "bridge", "--dir", dir, "--key", key, "--map", r.config(name, ".map"),
+			"--listen", address, "--admin", adminAddress, "--web", web,
+		},
 	}}
-	r.bridges = append(r.bridges, b)
+	r.bridges = append(r.bridges, r.equip(b))
 	r.copyMapTo(b)
 	b.launch()
 	await(name+" to run", func() error {
@@ -150,7 +154,10 @@ func (r *rig) force(loss syscall.Signal) {
 }
 
 // backUp backs up two bridges, which cover every shard, and returns the function that restores them.
-func (r *rig) backUp() (restore func()) {
+func (r *rig) backUp() (restore func()) { return r.backUpThen(func() {}) }
+
+// backUpThen has the restore do something before the bridges start.
+func (r *rig) backUpThen(beforeStart func()) (restore func()) {
 	kept, command := r.shuffled()[:2], []string{"network", "force", "all", "--yes"}
 	folder := need(os.MkdirTemp(r.dir, "backup-"))
 	forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
@@ -171,6 +178,7 @@ func (r *rig) backUp() (restore func()) {
 			for _, b := range r.bridges {
 				r.copyMapTo(b)
 			}
+			beforeStart()
 		})
 		forced()
 		r.rest(outage)

@@ -4,12 +4,10 @@ package rig
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,12 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/audit/check"
 	"github.com/shardline/shardline/audit/fault"
 	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
-	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/localnet"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
@@ -54,12 +50,6 @@ func Build(bin string) error {
 	return nil
 }
 
-// device is a peer of the Go package, in this process.
-type device struct {
-	*load.Peer
-	faults fault.Node
-}
-
 type rig struct {
 	Options
 	Scenario
@@ -68,9 +58,12 @@ type rig struct {
 	out            *record.Writer
 	bridges, peers []*node
 	devices        []*device
-	channels       []string
-	load           *load.Load
-	closers        []io.Closer
+	phones         []*load.Phone
+	// lapsing are the backends that withhold grants.
+	lapsing  []*load.Lapsing
+	channels []string
+	load     *load.Load
+	closers  []io.Closer
 }
 
 // abort carries a failure out of a scenario, which would otherwise be half error handling.
@@ -157,6 +150,9 @@ func (r *rig) startNodes() {
 		for _, address := range []string{n.Address, strings.TrimPrefix(cmp.Or(n.Admin, n.API), "http://")} {
 			r.reserve(address)
 		}
+		if n.Web != "" {
+			r.reserve(strings.TrimPrefix(n.Web, "ws://"))
+		}
 		if n.Role == localnet.RolePeer {
 			r.peers = append(r.peers, n)
 		} else {
@@ -169,8 +165,6 @@ func (r *rig) startNodes() {
 
 // equip has a bridge run under conditions, if the scenario needs that.
 func (r *rig) equip(n *node) *node {
-	// Nobody uses the port for browsers, and another program may take it while the bridge is down.
-	n.Argv = slices.DeleteFunc(n.Argv, func(arg string) bool { return strings.HasPrefix(arg, "--web=") })
 	if r.conditions {
 		n.Argv[0], n.conditions = filepath.Join(r.Bin, "audit"), &fault.Conditions{RoundTrip: r.roundTrip}
 	}
@@ -185,43 +179,3 @@ func (r *rig) reserve(preferred string) string {
 }
 
 func (r *rig) netmap() *netmap.Map { return need(operate.Open(r.dir)).Map }
-
-func (r *rig) startLoad() {
-	m := r.netmap()
-	for shard := range uint32(shards) {
-		for _, prefix := range []string{"audit/busy", "audit/quiet", "audit/lively", "audit/still"} {
-			r.channels = append(r.channels, localnet.ChannelIn(m, shard, prefix))
-		}
-	}
-	var peers []*load.Peer
-	for _, n := range r.peers {
-		peers = append(peers, need(load.HTTP(n.Name, n.API, n.Token)))
-	}
-	peers[0] = load.Command(peers[0], r.program(), r.peers[0].Dir, !r.refuses)
-	for i := range cmp.Or(r.deviceCount, 8) {
-		// Each user has two devices, in different shards.
-		r.devices = append(r.devices, r.open(fmt.Sprint("device-", i), fmt.Sprint("user-", i/2), "audit/", i))
-		peers = append(peers, r.devices[i].Peer)
-	}
-	r.load = load.Start(load.Config{
-		Name: r.Name, Seed: r.Seed, Channels: r.channels, Peers: peers, Rate: r.Rate, Out: r.out,
-		Stranger: r.open("stranger", "stranger", "elsewhere/", 0).Peer,
-	})
-}
-
-// open starts a peer of the Go package. Every third one is a leaf.
-func (r *rig) open(name, user, prefix string, index int) *device {
-	m, d := r.netmap(), &device{}
-	options := shardline.Options{
-		Network: m.Network.String(), Bridges: []string{r.bridges[0].Address}, Shard: new(index % shards), Dial: d.faults.DialAsPeer,
-		Grant: load.Grants(need(keyfile.Read(filepath.Join(r.dir, operate.IssuerKeyFile))), user, prefix, grantLifetime),
-	}
-	if index%3 != 0 {
-		options.Listener = d.faults.Listen(need(net.Listen("tcp", "127.0.0.1:0")))
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	peer := need(shardline.Open(ctx, options))
-	d.Peer, r.closers = load.Library(name, peer), append(r.closers, peer)
-	return d
-}

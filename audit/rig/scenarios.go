@@ -17,6 +17,12 @@ type Scenario struct {
 	refuses bool
 	// peerCount is peer processes, and deviceCount peers of the Go package. Both default to 8.
 	peerCount, deviceCount int
+	// lurkerCount is further peers of the Go package, which never post.
+	lurkerCount int
+	// Phones is TypeScript clients, at most one for each shard.
+	Phones int
+	// lapses has the grants of half the devices and phones run out again and again.
+	lapses bool
 }
 
 // Quick is a small scenario for two cores.
@@ -51,5 +57,13 @@ var Scenarios = []Scenario{
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
 	{Name: "wrong-backup", About: "an old backup restored by mistake, and then the newer one", play: wrongBackup},
 	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},
+	{Name: "strays", About: "shards forced while a bridge holds attempts of posts that the force undoes", play: strays, conditions: true, Phones: 2},
+	{Name: "interrupted", About: "a replacement and a restore, each with a power cut in the middle", play: interrupted, conditions: true},
+	{Name: "returns", About: "peers, some of them idle, cut off for 6 to 20 s", play: returns, conditions: true, deviceCount: 12, lurkerCount: 24},
+	{Name: "returns-far", About: "the same over 300 ms round trips", play: returns, conditions: true, deviceCount: 12, lurkerCount: 24, roundTrip: 300 * time.Millisecond},
+	{Name: "grants", About: "grants renewed, expired and given back while bridges fail and clocks are wrong", play: grants, conditions: true, lapses: true, Phones: 2},
+	{Name: "phones", About: "TypeScript clients killed in mid-send and suspended, while bridges fail", play: phones, conditions: true, Phones: 4},
+	{Name: "phones-operated", About: "TypeScript clients through a rolling restart, replacements and a rebalance", play: operated, Phones: 4},
+	{Name: "phones-stalled", About: "TypeScript clients through two bridges down, a long blackout and a restore", play: stalled, Phones: 4},
 	Quick,
 }

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,14 +26,14 @@ func (r *rig) operate(args ...string) string {
 	return string(output)
 }
 
-// note opens a window in the record, and returns the function that closes it.
-func (r *rig) note(window record.Window) (end func()) {
-	window.From = cmp.Or(window.From, record.Now())
-	return func() {
-		window.To = record.Now()
-		r.out.Write(record.Entry{Window: &window})
-	}
+// begin runs an operator's command in the background, and returns the function that waits for its success.
+func (r *rig) begin(args ...string) (finish func()) {
+	done := make(chan error, 1)
+	go func() { done <- attempt(func() { r.operate(args...) }) }()
+	return func() { must(<-done) }
 }
+
+func (r *rig) note(window record.Window) (end func()) { return r.out.Note(window) }
 
 func (r *rig) label(format string, args ...any) (end func()) {
 	return r.note(record.Window{Kind: record.Fault, Name: fmt.Sprintf(format, args...)})

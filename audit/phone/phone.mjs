@@ -1,0 +1,66 @@
+// An app on the TypeScript client. It takes requests as JSON lines, and answers each under the request's `call`.
+// Writes to a pipe are synchronous, so all that it has said outlives a SIGKILL.
+import { createInterface } from "node:readline";
+import { Client } from "@shardline/client";
+import { FileStorage } from "@shardline/client/node";
+import { WebSocket } from "ws";
+
+const { dir, network, bridges, channels } = JSON.parse(process.argv[2]);
+const say = (line) => process.stdout.write(`${JSON.stringify(line)}\n`);
+const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
+
+let granted;
+const grant = (identity) =>
+  new Promise((resolve, reject) => {
+    granted = ({ token, error }) => (error ? reject(new Error(error)) : resolve(token));
+    say({ kind: "grant", identity });
+  });
+const opened = FileStorage.open(dir).then((storage) =>
+  Client.open({ network, bridges, channels, storage, grant, WebSocket }),
+);
+
+const requests = {
+  async send(client, { channel, key, payload }, reply) {
+    const post = await client.send(channel, Buffer.from(payload ?? "", "base64"), { key });
+    reply({ kind: "queued" });
+    try {
+      reply({ kind: "done", ...(await post.saved) });
+    } catch (error) {
+      throw post.maybeSaved ? { code: "unknown", message: error.message } : error;
+    }
+  },
+
+  async history(client, { channels, after, before, since, until, limit, from }, reply) {
+    const bound = (id, ms) => id || (ms ? new Date(ms) : undefined);
+    const pages = await client.history(channels, { after: bound(after, since), before: bound(before, until), limit, from });
+    reply({ kind: "done", pages: pages.map((page) => ({ ...page, messages: page.messages.map(plain) })) });
+  },
+
+  // Without `cursors` it goes on from the storage's, and first says where the stored messages end.
+  async follow(client, { channels, cursors }, reply) {
+    client.on("status", ({ state }) => reply({ kind: "status", state }));
+    reply({ kind: "status", state: client.status.state });
+    for (const channel of cursors ? [] : channels) {
+      const [last] = await client.stored(channel, 1);
+      reply({ kind: "stored", channel, cursor: { seq: last?.seq ?? 0, epoch: last?.epoch ?? 0 } });
+    }
+    for (const channel of channels) {
+      const handler = ({ kind, messages, cursor, error }) => {
+        if (kind === "ended") reply({ kind: "failed", code: error.code, detail: error.message });
+        else reply({ kind, channel, messages: messages?.map(plain), cursor: cursor && { seq: cursor.seq, epoch: cursor.epoch } });
+      };
+      client.subscribe(channel, handler, { start: "beginning", after: cursors?.[channel] });
+    }
+  },
+};
+
+createInterface({ input: process.stdin })
+  .on("line", (text) => {
+    const request = JSON.parse(text);
+    if (request.kind === "grant") return granted(request);
+    const reply = (line) => say({ call: request.call, ...line });
+    opened
+      .then((client) => requests[request.kind](client, request, reply))
+      .catch((error) => reply({ kind: "failed", code: error.code, detail: error.message, retryAfterMs: error.retryAfterMs }));
+  })
+  .on("close", () => process.exit());

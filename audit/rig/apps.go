@@ -1,0 +1,97 @@
+package rig
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/audit/fault"
+	"github.com/shardline/shardline/audit/record"
+)
+
+// These scenarios are about what happens to an app's devices: cuts, crashes and grants that run out.
+
+func returns(r *rig) {
+	for _, seconds := range []time.Duration{6, 9, 13, 20} {
+		r.cutOff(len(r.devices)/3, seconds*time.Second)
+		r.rest(outage)
+	}
+}
+
+// cutOff differs from isolate in that a dial is not answered the moment the cut ends, and the return is timed.
+func (r *rig) cutOff(count int, lasts time.Duration) {
+	var chosen []*device
+	var names []string
+	for _, i := range r.random.Perm(len(r.devices))[:count] {
+		chosen, names = append(chosen, r.devices[i]), append(names, r.devices[i].Name)
+	}
+	defer r.label("%d peers cut off for %v", count, lasts)()
+	defer r.note(record.Cut(names, r.roundTrip))()
+	everyone := []string{fault.Peers}
+	for _, d := range chosen {
+		d.faults.Set(fault.Conditions{Mute: everyone, Deaf: everyone, Redial: time.Second})
+		defer d.faults.Set(fault.Conditions{})
+	}
+	r.rest(lasts)
+}
+
+// singleFaults does to bridges what no client may notice.
+func singleFaults(r *rig) {
+	r.down(r.busiest(), "disk kept", outage, func() {})
+	r.freeze(r.busiest(), outage)
+	for _, i := range r.random.Perm(len(kindsOfCut))[:3] {
+		r.cut(r.busiest(), kindsOfCut[i], outage)
+	}
+	b := r.busiest()
+	r.down(b, "disk emptied", time.Second, b.wipe)
+}
+
+func grants(r *rig) {
+	// First a lapse without a fault, and one under each wrong clock.
+	r.rest(2 * outage)
+	r.skew(-day, 3*outage)
+	r.skew(day, 3*outage)
+	singleFaults(r)
+}
+
+func phones(r *rig) {
+	crash := func(lasts time.Duration) func() {
+		var crashing sync.WaitGroup
+		failures := make([]error, len(r.phones))
+		for _, i := range r.random.Perm(len(r.phones))[:len(r.phones)/2] {
+			after := time.Duration(r.random.Int64N(int64(300 * time.Millisecond)))
+			crashing.Go(func() { failures[i] = r.load.Crash(r.phones[i], after, lasts) })
+		}
+		return func() {
+			crashing.Wait()
+			for _, err := range failures {
+				must(err)
+			}
+		}
+	}
+	singleFaults(r)
+	for range 6 {
+		crash(0)()
+		r.rest(time.Second)
+	}
+	// With their bridge frozen, the phones die holding posts that are in doubt.
+	for range 2 {
+		restarted := crash(time.Second)
+		r.freeze(r.busiest(), 3*time.Second)
+		restarted()
+	}
+	defer r.label("a phone suspended")()
+	must(r.load.Suspend(r.phones[r.random.IntN(len(r.phones))], 3*outage))
+	r.rest(outage)
+}
+
+func operated(r *rig) {
+	drain(r)
+	replace(r)
+}
+
+func stalled(r *rig) {
+	twoDown(r)
+	r.blackout(func() { r.rest(3 * outage) })
+	r.rest(outage)
+	r.backUp()()
+}
