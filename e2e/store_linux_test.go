@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +23,8 @@ import (
 var storeMB = flag.Int("store-mb", 1400, "the payloads in BenchmarkLargeStore, which needs three times that on disk")
 
 // fillUnevenly posts to channels in a random order, the first of them most often.
-func fillUnevenly(b *testing.B, peer *shardline.Peer, channels []string, count int) {
-	source := rand.NewChaCha8([32]byte{})
+func fillUnevenly(b *testing.B, peer *shardline.Peer, seed byte, channels []string, count int) {
+	source := rand.NewChaCha8([32]byte{seed})
 	ranks, sends := rand.NewZipf(rand.New(source), 1.1, 1, uint64(len(channels)-1)), []*shardline.Pending(nil)
 	for i := range count {
 		payload := make([]byte, payloadBytes)
@@ -78,7 +79,12 @@ func BenchmarkLargeStore(b *testing.B) {
 	homes[0].Kill()
 	homes = homes[1:]
 	count := *storeMB * 1_000_000 / payloadBytes
-	fillUnevenly(b, c.Open(c.Options("sender")), channels, count)
+	var senders sync.WaitGroup
+	for seed := range byte(4) {
+		sender := c.Open(c.Options(fmt.Sprint("sender-", seed)))
+		senders.Go(func() { fillUnevenly(b, sender, seed, channels, count/4) })
+	}
+	senders.Wait()
 	options := c.Options("reader")
 	options.Shard, options.Bridges, options.Dial = new(1), []string{outsider.Address}, onlyTo(outsider)
 	reader := c.Open(options)

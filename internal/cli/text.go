@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -30,10 +31,7 @@ func Printable(text string) string { return string(appendPrintable(nil, text)) }
 
 func appendPrintable(dst []byte, text string) []byte {
 	for text != "" {
-		plain := 0
-		for plain < len(text) && text[plain]-' ' <= '~'-' ' {
-			plain++
-		}
+		plain := plainPrefix(text)
 		if dst, text = append(dst, text[:plain]...), text[plain:]; text == "" {
 			break
 		}
@@ -45,6 +43,35 @@ func appendPrintable(dst []byte, text string) []byte {
 		}
 	}
 	return dst
+}
+
+// plainPrefix counts the bytes before the first that is not printable ASCII, eight at a time.
+func plainPrefix(text string) (count int) {
+	const ones = 0x0101010101010101
+	for ; count+8 <= len(text); count += 8 {
+		if word := binary.LittleEndian.Uint64([]byte(text[count : count+8])); ((word-' '*ones)|(word+ones)|word)&(0x80*ones) != 0 {
+			break
+		}
+	}
+	for count < len(text) && text[count]-' ' <= '~'-' ' {
+		count++
+	}
+	return count
+}
+
+// appendUnescaped is appendPrintable for the inside of one of the API's JSON strings.
+func appendUnescaped(dst []byte, text string) []byte {
+	for {
+		plain, _, found := strings.Cut(text, `\`)
+		if dst = appendPrintable(dst, plain); !found {
+			return dst
+		}
+		r, _, rest, err := strconv.UnquoteChar(text[len(plain):], '"')
+		if err != nil {
+			r, rest = '\\', text[len(plain)+1:]
+		}
+		dst, text = appendPrintable(dst, string(r)), rest
+	}
 }
 
 func printableLines(text string) string {
@@ -86,10 +113,17 @@ func (p printer) message(line []byte) error {
 		_, _ = p.Write(line)
 		return p.WriteByte('\n')
 	}
-	// encoding/json would take ten times as long as fetching the message did.
+	// encoding/json would take ten times as long as fetching the message did. The payload comes last,
+	// and its name with bare quotes cannot be part of another field.
+	mark := ""
+	fields, payload, isText := strings.Cut(string(line), `,"text":"`)
+	if !isText {
+		mark = "[base64] "
+		fields, payload, _ = strings.Cut(fields, `,"base64":"`)
+	}
 	var saved time.Time
-	var channel, seq, user, text string
-	gjson.ParseBytes(line).ForEach(func(name, value gjson.Result) bool {
+	var channel, seq, user string
+	gjson.Parse(fields).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "time":
 			saved = value.Time()
@@ -99,18 +133,14 @@ func (p printer) message(line []byte) error {
 			seq = value.Raw
 		case "user":
 			user = value.Str
-		case "text":
-			text = value.Str
-		case "base64":
-			text = "[base64] " + value.Str
 		}
 		return true
 	})
 	out := saved.Local().AppendFormat(p.AvailableBuffer(), time.DateTime)
-	for _, part := range [...]string{" ", channel, " #", seq, " <", user, "> ", text} {
+	for _, part := range [...]string{" ", channel, " #", seq, " <", user, "> ", mark} {
 		out = appendPrintable(out, part)
 	}
-	_, err := p.Write(append(out, '\n'))
+	_, err := p.Write(append(appendUnescaped(out, strings.TrimSuffix(payload, `"}`)), '\n'))
 	return err
 }
 

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/httpapi"
 )
 
 func TestOrdinaryTextIsPrintedAsItIs(t *testing.T) {
@@ -29,6 +34,23 @@ func FuzzPrintable(f *testing.F) {
 		safe := printableJSON(line)
 		if json.Unmarshal(line, &want) != nil || json.Unmarshal(safe, &got) != nil || got != want || strings.ContainsFunc(string(safe), steers) {
 			t.Errorf("%s is printed as %s", line, safe)
+		}
+	})
+}
+
+func FuzzReadableMessage(f *testing.F) {
+	f.Add(`x","text":"`, "eight by\x7ftes, \"quoted\" C:\\new\n\u2028\x1b[2J caf\u00e9\"}")
+	f.Add("ann", "")
+	f.Fuzz(func(t *testing.T, user, text string) {
+		if !utf8.ValidString(user + " " + text) {
+			return
+		}
+		var out strings.Builder
+		p, saved := printer{Writer: bufio.NewWriter(&out)}, time.Unix(1e9, 0)
+		line, _ := json.Marshal(httpapi.Message{Channel: "club", Seq: 7, Time: saved, User: user, Text: &text})
+		want := saved.Format(time.DateTime) + " club #7 <" + Printable(user) + "> " + Printable(text) + "\n"
+		if err := errors.Join(p.message(line), p.Flush()); err != nil || out.String() != want {
+			t.Errorf("%s is printed as %q, not %q: %v", line, out.String(), want, err)
 		}
 	})
 }

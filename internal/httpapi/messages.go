@@ -85,6 +85,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			// A failed write cancels the request's context, which ends the loop.
 			_, _ = batch.WriteTo(w)
 			begun = true
+			threads.noteBatch()
 		}
 	}
 	end := history.End()

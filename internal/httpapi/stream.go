@@ -114,6 +114,9 @@ func (s *stream) pending() *bytes.Buffer {
 }
 
 func (s *stream) flush() {
+	if s.pending().Len() >= batchBytes {
+		threads.noteBatch()
+	}
 	_, _ = s.pending().WriteTo(s.w)
 	_ = http.NewResponseController(s.w).Flush()
 	batches.Put(s.batch)
