@@ -40,8 +40,7 @@ type headcount struct {
 	recent     int
 	recentFrom time.Duration
 	told       report
-	// These are how far ahead the arrivals have booked their meshes.
-	newcomersUntil, returnersUntil time.Duration
+	booked     turns
 }
 
 type report struct {

@@ -33,19 +33,21 @@ func (s settling) book(now time.Duration, booked *time.Duration, random *rand.Ra
 	return *booked - free
 }
 
+// turns are how far ahead each kind of a shard's arrivals have booked.
+type turns struct{ newcomers, returners, movers time.Duration }
+
 // bookSettling gives a new member the time from which it is called back and introduced. One that
 // has failed over missed little, and may be the root of a mesh, so its pushes are never gathered.
 func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) {
-	count := r.count(peer.Shard)
-	if !peer.Returning {
-		peer.callAt = newcomers.book(now, &count.newcomersUntil, r.Rand)
-		return
-	}
-	peer.callAt = returners.book(now, &count.returnersUntil, r.Rand)
-	if !failedOver {
-		if peer.callAt > now {
+	switch booked := &r.count(peer.Shard).booked; {
+	case !peer.Returning:
+		peer.callAt = newcomers.book(now, &booked.newcomers, r.Rand)
+	case failedOver:
+		peer.callAt = returners.book(now, &booked.movers, r.Rand)
+	default:
+		turn := returners.book(now, &booked.returners, r.Rand)
+		if peer.callAt = max(turn, now) + backlogTime; turn > now {
 			r.gather(peer)
 		}
-		peer.callAt = max(peer.callAt, now) + backlogTime
 	}
 }

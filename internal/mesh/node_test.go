@@ -1,0 +1,62 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const firstBridge, nextBridge, parent wire.LinkID = 1, 2, 3
+
+// rig is a leaf with a parent in one channel, and a record of what it did.
+type rig struct {
+	*Node
+	closed []wire.LinkID
+	join   *wire.Join
+}
+
+func (r *rig) Send(_ wire.LinkID, m wire.Message) {
+	if join, ok := m.(*wire.Join); ok {
+		r.join = join
+	}
+}
+func (r *rig) Close(link wire.LinkID, _ *wire.Problem) { r.closed = append(r.closed, link) }
+func (r *rig) Dial(string, identity.Key) wire.LinkID   { return parent }
+func (r *rig) Advanced(string)                         {}
+func (r *rig) Denied(string, *wire.Problem)            {}
+func (r *rig) NetworkMs(now time.Duration) int64       { return now.Milliseconds() }
+func (r *rig) RTT() time.Duration                      { return 0 }
+func (r *rig) Suspect(time.Duration)                   {}
+
+func newRig() *rig {
+	r, other := &rig{}, identity.Key{1}
+	r.Node = New(Config{Effects: r, Uplink: r, Rand: rand.New(rand.NewPCG(1, 0))})
+	r.SetMap(0, &netmap.Map{Shards: make([]netmap.Shard, 1), DialRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
+	r.SetBridge(0, firstBridge, 0)
+	r.Join([]string{"club"})
+	r.FromBridge(0, wire.Wrap(chain.At(0, chain.Hash{}).Frame("club", nil)))
+	r.FromBridge(0, wire.Wrap(&wire.Introduce{
+		Channel: "club", Ticket: &wire.Ticket{}, Contacts: []*wire.Contact{{Identity: other[:], Address: "192.0.2.1:7400"}},
+	}))
+	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: []uint64{other.Hop()}}))
+	return r
+}
+
+func TestEdgesOutliveAFailoverButNotAnExile(t *testing.T) {
+	const lastBeat = time.Minute
+	for silence, kept := range map[time.Duration]bool{2 * time.Second: true, exileTime + time.Second: false} {
+		r := newRig()
+		// A bridge that reports a stale home has still been heard.
+		r.FromBridge(lastBeat, wire.Wrap(&wire.Beat{Stale: []uint32{0}}))
+		r.SetBridge(lastBeat+silence, nextBridge, 0)
+		if fed := r.join.Wants[0].Eager; fed == kept || (len(r.closed) == 0) != kept {
+			t.Errorf("after %v of silence: the bridge is asked to push: %v; closed %v", silence, fed, r.closed)
+		}
+	}
+}
