@@ -17,7 +17,15 @@ processes: the proportional size was 5.3 MB.
 | `shardline-peer`, which links no store, Raft or metrics, in five channels | 14 MB |
 
 **Choice.** A second program from the same commands. Small folios, or unmapping the text after the start, would change
-the figure and save no memory. `up` still runs its peers from the whole program, since `go run` builds only one.
+the figure and save no memory. The whole program cannot get there: its text and read-only data alone are 20.7 MB, and
+the linker already drops its unused methods.
+
+`up` runs its peers from `shardline-peer` when the same version lies beside it, as in a release. In five channels they
+are then 14.4–14.5 MB resident with 2.3–2.6 MB private, against 24.8–25.1 and 3.5–3.7 (two runs each). Under `go run` there
+is only the whole program. Having `up` compile the other would add an 11 MB file to memory to save 9 MB over eight peers.
+
+The side-by-side run had the same flaw: GossipSub's peer was a program of its own, and ours was the whole lab, at 28 MB.
+It now runs `shardline-lab-peer`.
 
 **Threads.** CPU for each delivery, streamed over HTTP at 20 messages a second, with the settings run side by side:
 
