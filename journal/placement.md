@@ -24,5 +24,18 @@ pushes and 6% off their feeds. I had expected far more. Large channels make most
 way, and a club in one shard is still split among three bridges. With 12 bridges nearly all of them need nearly every
 feed. It costs uneven shards and a cold start about 2 to 3 s longer, since a full shard refers newcomers on.
 
+**On real processes**, with the 1,000 peers, traces and method of [mesh-edges.md](mesh-edges.md): 4 shards, 4 bridges.
+
+| | smallest channel, calm | hash, calm | smallest channel, churn | hash, churn |
+| --- | --- | --- | --- | --- |
+| Deliveries by peers | 76.5–76.9% | 72.3–75.6% | 76.0–76.8% | 68.9–72.9% |
+| CPU a delivery, µs, by seed | 233, 249, 228 | 226, 252, 237 | 240, 237, 204 | 238, 262, 202 |
+| Bytes a delivery | 1,399–1,403 | 1,399–1,404 | 1,426–1,434 | 1,428–1,440 |
+| Copies | 1.00 | 1.00 | 1.00 | 1.00 |
+| p99; max | 34; 37–49 ms | 34–35; 38–60 ms | 34–47 ms; 1.22–1.23 s | 34–36 ms; 1.22–1.28 s |
+| The largest shard | 309–316 | 263–272 | 309–313 | 262–269 |
+
+The peers' share is higher by channel in all six pairs, by 1 to 8 points. CPU, bytes and waits show no difference.
+
 It stays. The saving should grow with the number of shards, where a scattered club has one member on each bridge, but the
 hash was not run at a million peers.
