@@ -48,6 +48,29 @@ from its own leader as notice of that, which saves a further 0.7 s.
 At first the lead went back to the first seat after 2 s. With real processes at 300 ms, that second change came just as the
 stalled sends had found the new leader, and deliveries took 5.0 to 5.4 s. It now waits 5 s, and for all three to be in touch.
 
+## A busy leader
+Under the race detector on a loaded machine, a burst of 1,000 sends sometimes cost the leader its seat. Timing each part of the
+loop's turn showed why: heartbeats came only from the loop, and one turn that looked up 340 keys and wrote an entry took up to
+1.2 s, with waits of up to 0.65 s for a processor between turns. A cold disk could do the same to the look-ups in production.
+
+Shorter turns would not cure the waits between them, and a longer timeout slows every real failover. So a timer now sends pulses
+while the loop is late. They go on the other link, since the loop was often held inside its own write. A frozen or dead process
+sends none, so those failovers are as fast as before; a loop that alone is stuck is replaced 1.5 s later than it was.
+
+Pulses alone were not enough. A starved follower's timer can run while its reader does not, so a seat whose own ticks come late now
+doubles its timeouts. And `select` let steady work put a due tick off at random, so that several turns passed for one.
+
+The test was six copies at once of `go test -race -short -parallel 32 ./internal/group` on two cores, without the four tests that use the disk.
+
+| | the burst lost its leader |
+| --- | --- |
+| Before | 12 of 48 |
+| Pulses | 2 of 12 |
+| And doubled timeouts | 4 of 60 |
+| And no tick put off | 2 of 36, neither after a follower's timeout |
+
+I did not trace the last two. A leader also gives up its seat when its own write is slow, or when it hears nobody.
+
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the
 lease. TCP cannot do that, and the driver reports a close after the link's frames, so the model was corrected and the limit kept.

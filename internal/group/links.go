@@ -97,6 +97,14 @@ func (ls *links) to(key identity.Key) *link.Link {
 	return nil
 }
 
+// from returns the link that a bridge has dialled, or nil.
+func (ls *links) from(key identity.Key) *link.Link {
+	if p := ls.partner(key); p != nil {
+		return p.in.Load()
+	}
+	return nil
+}
+
 func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*link.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
@@ -116,7 +124,7 @@ func (ls *links) keepDialling(p *partner) {
 		began := time.Now()
 		l, err := ls.dial(p.ctx, p.address, p.key)
 		if err == nil {
-			if err = p.keepAlive(l); time.Since(began) > maxRedial {
+			if err = ls.keepAlive(p, l); time.Since(began) > maxRedial {
 				pause = minRedial
 			}
 		}
@@ -130,7 +138,7 @@ func (ls *links) keepDialling(p *partner) {
 }
 
 // keepAlive offers a link for sending until the other end stops answering pings.
-func (p *partner) keepAlive(l *link.Link) error {
+func (ls *links) keepAlive(p *partner, l *link.Link) error {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	go func() {
@@ -146,13 +154,11 @@ func (p *partner) keepAlive(l *link.Link) error {
 	p.out.Store(l)
 	defer p.out.Store(nil)
 	for {
-		frame, err := l.ReadWithin(deadTime)
+		packet, err := readPacket(l, deadTime)
 		if err != nil {
 			return err
 		}
-		if goodbye := frame.GetGoodbye(); goodbye != nil {
-			return goodbye
-		}
+		ls.host.deliver(p.key, packet)
 	}
 }
 
@@ -198,14 +204,18 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		older.Close()
 	}
 	for ; err == nil; packet, err = readPacket(l, 2*deadTime) {
-		if s, envelope := h.seat(packet.Shard), packet.GetEnvelope(); s != nil && envelope != nil {
-			s.from(p.key, func(from int) { s.core.Receive(from, envelope) })
-		}
+		h.deliver(p.key, packet)
 	}
 	if p.in.CompareAndSwap(l, nil) {
 		for _, s := range *h.seats.Load() {
 			s.from(p.key, s.core.Disconnected)
 		}
+	}
+}
+
+func (h *Host) deliver(key identity.Key, packet *savepb.Packet) {
+	if s, envelope := h.seat(packet.Shard), packet.GetEnvelope(); s != nil && envelope != nil {
+		s.from(key, func(from int) { s.core.Receive(from, envelope) })
 	}
 }
 

@@ -109,8 +109,8 @@ func TestRivalsForOneKeyInFlightSaveOneMessage(t *testing.T) {
 	}
 }
 
-// It needs one leader throughout, so it does not share the process with the other tests' clusters.
 func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
 	c.publish(func(m *netmap.Map) {
 		m.Limits = netmap.DefaultLimits()

@@ -58,6 +58,8 @@ type seat struct {
 	waiting   []admit.Request
 	waiters   []waiter
 	unflushed []*link.Link
+	// disarmPulses is nil unless the seat led at its last tick.
+	disarmPulses func()
 
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
@@ -169,6 +171,7 @@ func (s *seat) loop() {
 		if ticked {
 			s.core.Tick()
 			s.repeatWishes()
+			s.armPulses()
 		}
 		if err := s.serve(now); err != nil {
 			s.host.fail(err)
@@ -178,14 +181,24 @@ func (s *seat) loop() {
 		s.show()
 		s.release(now)
 		s.reply(now)
-		ticked = false
-		select {
-		case <-s.ctx.Done():
-		case <-s.events.ready:
-		case <-s.requests.ready:
-		case <-ticker.C:
-			ticked = true
-		}
+		ticked = s.awaitWork(ticker.C)
+	}
+}
+
+// awaitWork returns once there is work, and reports whether a tick is due. Steady work must not put that off.
+func (s *seat) awaitWork(ticks <-chan time.Time) bool {
+	select {
+	case <-s.ctx.Done():
+	case <-s.events.ready:
+	case <-s.requests.ready:
+	case <-ticks:
+		return true
+	}
+	select {
+	case <-ticks:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -217,8 +230,7 @@ func (s *seat) perform(out replica.Output) {
 	s.writes.put(out.Writes...)
 	for _, m := range out.Messages {
 		l := s.host.links.to(s.layout.Keys[m.To])
-		packet := &savepb.Packet{Shard: s.shard, Kind: &savepb.Packet_Envelope{Envelope: m.Envelope}}
-		if l != nil && l.Queue(wire.Group(savepb.Encode(packet))) {
+		if l != nil && l.Queue(s.frame(m.Envelope)) {
 			s.unflushed = append(s.unflushed, l)
 		}
 	}
@@ -231,6 +243,10 @@ func (s *seat) perform(out replica.Output) {
 			go s.sendSnapshot(s.netmap.Seated(s.shard)[offer.To], s.layout.Epoch, offer)
 		}
 	}
+}
+
+func (s *seat) frame(e *savepb.Envelope) wire.Group {
+	return savepb.Encode(&savepb.Packet{Shard: s.shard, Kind: &savepb.Packet_Envelope{Envelope: e}})
 }
 
 func (s *seat) show() {

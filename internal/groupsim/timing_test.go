@@ -74,6 +74,20 @@ func TestNoFailoverWithoutAFault(t *testing.T) {
 	})
 }
 
+func TestSeatsOnABusyMachineWaitLonger(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		term := a.status().Term
+		w.run(time.Second)
+		b.process.frozen, c.process.frozen = true, true
+		w.run(300 * ms)
+		a.process.frozen = true
+		b.thaw()
+		c.thaw()
+		w.never(1200*ms, "busy followers held an election", func() bool { return b.status().Term != term })
+		w.must(time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+	})
+}
+
 func TestOneWrongClockDoesNotMoveGroupTime(t *testing.T) {
 	script(t, fair, func(w *world, a, _, c *bridge) {
 		onTime := func() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,9 @@ const (
 	// the sends that a failover held up have got through.
 	steadyTicks = 50
 	retryTicks  = 40
+	// A tick that comes lateTicks after the last shows a busy machine, for the next busyTicks.
+	lateTicks = 2
+	busyTicks = 20
 
 	// A write this slow makes a seat reluctant to lead. A leader waits longer, so that when all
 	// three disks stall, it has heard that before it would hand over.
@@ -43,6 +47,8 @@ type election struct {
 	quietUntil int
 	slowUntil  int
 	draining   bool
+	tickedAt   time.Duration
+	busyUntil  int
 	// committed is the leader's commit index a tick ago.
 	committed uint64
 	// inherited is where the log ended when the leader last changed.
@@ -62,6 +68,23 @@ func (r *Replica) Disconnected(seat int) {
 	if r.leader() == seat {
 		r.loseLeader()
 		r.campaignIfDue()
+	}
+}
+
+// Pulses returns what a driver may send for a leader whose next Tick is late. They put off an
+// election, and do nothing else.
+func (r *Replica) Pulses() (pulses []Message) {
+	for _, seat := range r.others() {
+		if boot := r.peers[seat].boot; boot != 0 && r.Leads() {
+			pulses = append(pulses, r.address(seat, boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: r.node.BasicStatus().GetTerm()}}))
+		}
+	}
+	return pulses
+}
+
+func (r *Replica) takePulse(from int, term uint64) {
+	if r.leader() == from && r.node.BasicStatus().GetTerm() == term {
+		r.vote.leaderAt = r.ticks
 	}
 }
 
@@ -93,18 +116,30 @@ func (r *Replica) writeTakes(ticks int) bool {
 	return len(r.writing) > 0 && r.ticks-r.writing[0].issuedAt >= ticks
 }
 
+// allow doubles a timeout on a busy machine, where word may have come and not yet been read.
+func (r *Replica) allow(ticks int) int {
+	if r.ticks < r.vote.busyUntil {
+		return 2 * ticks
+	}
+	return ticks
+}
+
 func (r *Replica) tickElection() {
+	if r.vote.tickedAt != 0 && r.clock.elapsed-r.vote.tickedAt > lateTicks*TickInterval {
+		r.vote.busyUntil = r.ticks + busyTicks
+	}
+	r.vote.tickedAt = r.clock.elapsed
 	slow := slowFollowerTicks
 	if r.Leads() {
 		slow = slowLeaderTicks
 	}
-	if r.writeTakes(slow) {
+	if r.writeTakes(r.allow(slow)) {
 		r.vote.slowUntil = r.ticks + reluctantTicks
 	}
 	switch {
 	case r.Leads():
 		r.tickLeader()
-	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > silenceTicks:
+	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > r.allow(silenceTicks):
 		r.loseLeader()
 	}
 	r.campaignIfDue()
@@ -120,7 +155,7 @@ func (r *Replica) tickLeader() {
 			p.steady = min(p.steady, 0)
 		}
 	}
-	if r.ticks-heardAt >= quorumTicks {
+	if r.ticks-heardAt >= r.allow(quorumTicks) {
 		r.resign()
 		return
 	}

@@ -75,6 +75,10 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 	if e.Boot != r.peers[from].boot {
 		return
 	}
+	if term := e.GetPulse(); term != 0 {
+		r.takePulse(from, term)
+		return
+	}
 	r.hear(from, e)
 	if m := r.open(from, e); m != nil && m.GetType() != raftpb.MsgSnap {
 		r.step(from, e, m)

@@ -625,6 +625,7 @@ type Envelope struct {
 	//	*Envelope_Challenge
 	//	*Envelope_Answer
 	//	*Envelope_WantTimeMs
+	//	*Envelope_Pulse
 	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -789,6 +790,15 @@ func (x *Envelope) GetWantTimeMs() int64 {
 	return 0
 }
 
+func (x *Envelope) GetPulse() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_Pulse); ok {
+			return x.Pulse
+		}
+	}
+	return 0
+}
+
 type isEnvelope_Kind interface {
 	isEnvelope_Kind()
 }
@@ -815,6 +825,11 @@ type Envelope_WantTimeMs struct {
 	WantTimeMs int64 `protobuf:"varint,15,opt,name=want_time_ms,json=wantTimeMs,proto3,oneof"`
 }
 
+type Envelope_Pulse struct {
+	// The leader of this term is alive, but too busy for a heartbeat. The rest of the envelope may be old.
+	Pulse uint64 `protobuf:"varint,17,opt,name=pulse,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Kind() {}
 
 func (*Envelope_Call) isEnvelope_Kind() {}
@@ -824,6 +839,8 @@ func (*Envelope_Challenge) isEnvelope_Kind() {}
 func (*Envelope_Answer) isEnvelope_Kind() {}
 
 func (*Envelope_WantTimeMs) isEnvelope_Kind() {}
+
+func (*Envelope_Pulse) isEnvelope_Kind() {}
 
 type Call struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1197,7 +1214,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x01(\v2\x18.shardline.save.v1.MarksH\x00R\x05marks\x12\x12\n" +
 	"\x03run\x18\x05 \x01(\fH\x00R\x03run\x12/\n" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xa2\x04\n" +
+	"\x04kind\"\xba\x04\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1219,7 +1236,8 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +
 	"\x06answer\x18\x0e \x01(\v2\x19.shardline.save.v1.AnswerH\x00R\x06answer\x12\"\n" +
 	"\fwant_time_ms\x18\x0f \x01(\x03H\x00R\n" +
-	"wantTimeMsB\x06\n" +
+	"wantTimeMs\x12\x16\n" +
+	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulseB\x06\n" +
 	"\x04kind\"l\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1324,6 +1342,7 @@ func file_replica_savepb_save_proto_init() {
 		(*Envelope_Challenge)(nil),
 		(*Envelope_Answer)(nil),
 		(*Envelope_WantTimeMs)(nil),
+		(*Envelope_Pulse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
