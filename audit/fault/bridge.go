@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/operate"
@@ -52,6 +53,7 @@ func (b Bridge) Run() (err error) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", running.AdminHandler())
+	routes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), running.Backup))
 	routes.HandleFunc("POST "+ConditionsPath, func(w http.ResponseWriter, r *http.Request) {
 		var next Conditions
 		if err := json.NewDecoder(r.Body).Decode(&next); err != nil {
