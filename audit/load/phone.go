@@ -49,6 +49,11 @@ func (p *Phone) Close() error {
 	return nil
 }
 
+// Cut begins or ends a time in which the phone reaches nobody.
+func (p *Phone) Cut(cut bool) error {
+	return ask(p.process.Load(), phone.Request{"kind": "cut", "cut": cut}, func(reply) {})(context.Background())
+}
+
 // Crash kills a phone in the middle of a burst of posts, and starts it again after a time.
 func (l *Load) Crash(p *Phone, after, lasts time.Duration) error {
 	defer l.Out.Note(record.Window{Kind: record.Away, Peers: []string{p.Name}})()

@@ -9,6 +9,29 @@ const { dir, network, bridges, channels } = JSON.parse(process.argv[2]);
 const say = (line) => process.stdout.write(`${JSON.stringify(line)}\n`);
 const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
 
+// In a cut nothing passes, and a dial tries again once a second, as TCP repeats a lost SYN.
+let cut = false;
+const sockets = new Map();
+class CuttableSocket extends WebSocket {
+  constructor(url, protocols) {
+    const finishRequest = (request) => (cut ? setTimeout(finishRequest, 1000, request) : request.end());
+    super(url, protocols, { finishRequest });
+    this.on("upgrade", ({ socket }) => sockets.set(this, socket));
+    this.on("open", () => cut && this.hold());
+    this.on("close", () => sockets.delete(this));
+  }
+
+  hold() {
+    this.pause();
+    sockets.get(this).cork();
+  }
+
+  release() {
+    this.resume();
+    sockets.get(this).uncork();
+  }
+}
+
 let granted;
 const grant = (identity) =>
   new Promise((resolve, reject) => {
@@ -16,10 +39,16 @@ const grant = (identity) =>
     say({ kind: "grant", identity });
   });
 const opened = FileStorage.open(dir).then((storage) =>
-  Client.open({ network, bridges, channels, storage, grant, WebSocket }),
+  Client.open({ network, bridges, channels, storage, grant, WebSocket: CuttableSocket }),
 );
 
 const requests = {
+  cut(_, request, reply) {
+    cut = request.cut;
+    for (const socket of sockets.keys()) socket[cut ? "hold" : "release"]();
+    reply({ kind: "done" });
+  },
+
   async send(client, { channel, key, payload }, reply) {
     const post = await client.send(channel, Buffer.from(payload ?? "", "base64"), { key });
     reply({ kind: "queued" });

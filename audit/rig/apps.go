@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/audit/fault"
+	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
 )
 
@@ -24,12 +25,20 @@ func (r *rig) cutOff(count int, lasts time.Duration) {
 	for _, i := range r.random.Perm(len(r.devices))[:count] {
 		chosen, names = append(chosen, r.devices[i]), append(names, r.devices[i].Name)
 	}
-	defer r.label("%d peers cut off for %v", count, lasts)()
+	var phones []*load.Phone
+	for _, i := range r.random.Perm(len(r.phones))[:len(r.phones)/2] {
+		phones, names = append(phones, r.phones[i]), append(names, r.phones[i].Name)
+	}
+	defer r.label("%d peers cut off for %v", len(names), lasts)()
 	defer r.note(record.Cut(names, r.roundTrip))()
 	everyone := []string{fault.Peers}
 	for _, d := range chosen {
 		d.faults.Set(fault.Conditions{Mute: everyone, Deaf: everyone, Redial: time.Second})
 		defer d.faults.Set(fault.Conditions{})
+	}
+	for _, p := range phones {
+		must(p.Cut(true))
+		defer func() { must(p.Cut(false)) }()
 	}
 	r.rest(lasts)
 }
