@@ -126,3 +126,14 @@ func TestManyStalledLanesRepeatTheirHedgesSlowly(t *testing.T) {
 		t.Errorf("%d sends had %d attempts, not the first and one hedge on both links", lanes, len(r.sent))
 	}
 }
+
+func TestUnsettledSendsPastTheirNumberAreRefusedWithAHint(t *testing.T) {
+	r := newRig(32_768, true)
+	if refusal := (*r.post("another")).GetProblem(); len(r.outcomes) > 0 || refusal.GetCode() != wire.Code_CODE_OVERLOADED || refusal.RetryMs == 0 {
+		t.Fatalf("%d sends within the limit have ended, and one more came to %v", len(r.outcomes), refusal)
+	}
+	r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt})
+	if outcome := *r.post("another"); outcome != nil {
+		t.Errorf("with room for one again, a send came to %v", outcome)
+	}
+}

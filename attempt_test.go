@@ -1,0 +1,181 @@
+package shardline_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// bareLink is a peer's link without the peer, so that a test can write its own attempts.
+func bareLink(t *testing.T, network *testnet.Network, key ed25519.PrivateKey) (l *link.Link) {
+	t.Helper()
+	grant := must(network.Grant("ada", access.Everything(), time.Hour)(t.Context(), identity.Of(key).String()))(t)
+	endpoint, bridge := must(link.NewEndpoint(key, nil))(t), network.Map.Bridges[0]
+	testnet.Eventually(t, "the bridge welcomes the link", func() bool {
+		l = must(endpoint.Dial(t.Context(), bridge.Address, bridge.Key))(t)
+		t.Cleanup(l.Close)
+		l.Send(&wire.Hello{
+			Version: wire.Version, Network: network.Map.Network[:], Role: wire.Role_ROLE_STANDBY,
+			MapVersion: network.Map.Version, Grants: []string{grant},
+		})
+		return must(l.ReadWithin(testnet.Patience))(t).GetWelcome() != nil
+	})
+	return l
+}
+
+func TestABridgeRefusesASendWithABadSignature(t *testing.T) {
+	t.Parallel()
+	network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
+	l := bareLink(t, network, key)
+	spoilers := []func(*wire.Send){
+		func(s *wire.Send) { s.Signature = nil },
+		func(s *wire.Send) { s.Signature = s.Signature[:63] },
+		func(s *wire.Send) { s.Signature[40] ^= 1 },
+		func(s *wire.Send) { s.Payload = []byte("altered") },
+		func(s *wire.Send) { s.Key += "-altered" },
+		func(s *wire.Send) { s.Salt[0] ^= 1 },
+		func(s *wire.Send) {
+			s.Signature = ed25519.Sign(identity.Generate(), chain.SendStatement(network.Map.Network, s))
+		},
+		func(s *wire.Send) { s.Signature = ed25519.Sign(key, chain.SendStatement(identity.Key{}, s)) },
+	}
+	var bad []bool
+	queue := func(spoil func(*wire.Send)) {
+		send := &wire.Send{
+			Attempt: uint64(len(bad)), Channel: "club", Key: fmt.Sprint(len(bad)), Salt: make([]byte, chain.SaltBytes),
+			Payload: []byte("genuine"), ExpiresMs: time.Now().Add(25 * time.Second).UnixMilli(),
+		}
+		send.Signature = ed25519.Sign(key, chain.SendStatement(network.Map.Network, send))
+		if bad = append(bad, spoil != nil); spoil != nil {
+			spoil(send)
+		}
+		l.Queue(send)
+	}
+	answered, saved := 0, uint64(0)
+	await := func() {
+		for l.Flush(); answered < len(bad); {
+			ack := must(l.ReadWithin(testnet.Patience))(t).GetAck()
+			if ack == nil {
+				continue
+			}
+			if answered++; ack.Problem == nil {
+				saved++
+			}
+			if forged := ack.Problem.GetCode() == wire.Code_CODE_INVALID && strings.Contains(ack.Problem.Detail, "signature"); forged != bad[ack.Attempt] {
+				t.Errorf("attempt %d, spoilt %v, was answered %v", ack.Attempt, bad[ack.Attempt], ack)
+			}
+		}
+	}
+	// A bridge checks a send that comes alone in one way, and those that come together in another.
+	for _, spoil := range spoilers {
+		queue(spoil)
+		await()
+		for range 20 {
+			queue(nil)
+		}
+		queue(spoil)
+		queue(nil)
+		await()
+	}
+	peer := network.Peer(t)
+	kept := uint64(0)
+	for message, err := range peer.History(testnet.Context(t), shardline.Query{Channel: "club"}).Messages() {
+		if kept++; err != nil || string(message.Payload) != "genuine" {
+			t.Fatalf("%+v, %v", message, err)
+		}
+	}
+	if saved == 0 || kept < saved || kept > uint64(len(bad)-2*len(spoilers)) {
+		t.Errorf("%d were acknowledged and %d kept, of %d with %d spoilt", saved, kept, len(bad), 2*len(spoilers))
+	}
+}
+
+// slowPath holds what a peer writes, and delivers it even after the peer has gone.
+type slowPath struct {
+	mu      sync.Mutex
+	holding bool
+	conns   []*slowConn
+}
+
+type slowConn struct {
+	net.Conn
+	path *slowPath
+	held bytes.Buffer
+}
+
+func (p *slowPath) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.conns = append(p.conns, &slowConn{Conn: conn, path: p})
+	return p.conns[len(p.conns)-1], nil
+}
+
+func (c *slowConn) Write(data []byte) (int, error) {
+	c.path.mu.Lock()
+	defer c.path.mu.Unlock()
+	if c.path.holding {
+		return c.held.Write(data)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *slowConn) Close() error { return c.SetReadDeadline(time.Now()) }
+
+func (p *slowPath) locked(do func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do()
+}
+
+func TestADeadPeersSendIsNotSavedAfterFourSeconds(t *testing.T) {
+	t.Parallel()
+	network, path := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), new(slowPath)
+	peer := network.Peer(t, func(o *shardline.Options) { o.Dial = path.dial })
+	must(peer.Send(t.Context(), "club", []byte("alive")))(t)
+	path.locked(func() { path.holding = true })
+	peer.SendAsync("club", make([]byte, 4096))
+	testnet.Eventually(t, "the attempt is on its way", func() (held bool) {
+		path.locked(func() {
+			for _, c := range path.conns {
+				held = held || c.held.Len() > 4096
+			}
+		})
+		return held
+	})
+	must(0, peer.Close())(t)
+
+	time.Sleep(4 * time.Second)
+	path.locked(func() {
+		for _, c := range path.conns {
+			t.Cleanup(func() { _ = c.Conn.Close() })
+			_, _ = c.held.WriteTo(c.Conn)
+		}
+	})
+	reader := network.Peer(t)
+	testnet.Eventually(t, "a bridge has found the attempt expired", func() (expired bool) {
+		for _, bridge := range network.Bridges {
+			expired = expired || bridge.Status("").Counters.Problems[wire.Code_CODE_EXPIRED.Label()] > 0
+		}
+		if head := must(reader.Heads(t.Context(), []string{"club"}))(t)[0]; head.Seq != 1 {
+			t.Fatalf("the head is %d", head.Seq)
+		}
+		return expired
+	})
+}
