@@ -39,15 +39,53 @@ the link and the device is slower, and needs no estimate of bandwidth.
 
 ## The screenful
 Connecting and upgrading take two round trips, and the proof, Hello and Read leave together, so the first page arrives
-after three. With 91 ms on the wire the floor is 331 ms. Runs take 350–530 ms with a median near 410: the rest is
-checking 27 pages in code that the JIT has not yet seen. Warming it on dummy records gained 10–14 ms, inside the noise, so
-I left that out. TLS adds a round trip, which the target then has no room for.
+after three. With 91 ms on the wire the floor is 331 ms. On a quiet machine the page keeps up with the wire, and runs take
+about 350 ms. On a busy one its main thread is the limit, and the profile is flat: hashing is a fifth of the script's time,
+and the browser's own work on the WebSocket costs as much as the whole script.
+
+| tried, alternately with the code before it | medians, ms | before |
+| --- | --- | --- |
+| Rehearse the check on blank records during the first dial (kept) | 358, 354, 355, 353, 357 | 399, 368, 363, 361, 352 |
+| Also hold back the standby's dial and the catch-up until the screenful is in | 364, 365 | 358, 354 |
+
+The rehearsal is worth about 10 ms, and more under load. Holding work back lost, probably because it moved that work from a
+wait to the very end. In two profiling sessions on a busy machine, single runs still took up to 489 ms.
+
+TLS adds a round trip, and a floor of 411 ms leaves the target no room. Only a read inside the upgrade request could win that
+back. It would have to be signed without the bridge's challenge, and so could be replayed; I did not build it.
+
+## A crowd of senders
+`npm run bench:crowd` returns senders with full outboxes to three bridges on one core, while a person posts through a Go
+peer. Each channel used to have its own flight of 64 posts and a fixed hedge at 300 ms, and a hedge that was in vain sent the
+whole flight again. With 300 senders, 10 channels each and 30 posts a channel:
+
+| step | attempts a post | all saved, s | the person's longest wait, s |
+| --- | --- | --- | --- |
+| Before | 3.2, 3.3 | 29, 29 | 2.5, 4.2 |
+| Go back to a round that turns out to be alive; wait twice the slowest recent answer | 2.5 | 23 | 2.4 |
+| One window for all channels, which starts small and follows the answers' delay | 1.1, 1.1 | 15, 15 | 1.1, 1.1 |
+
+A stalled channel must not hold the window, or one dead leader would stop the others. But with 1,500 senders that let each
+hedge make room for a new post: 2.1 and 2.7 attempts a post, against 2.9 before. Halving the window at each hedge or refusal
+made it 1.7 and 1.9. Nothing is shed, as it is in Go, because this outbox never gives up.
+
+The final code, alternately with the old, three times each, against bridges that by then refused more cheaply:
+
+| crowd | attempts a post | all saved, s | the person's longest wait, s |
+| --- | --- | --- | --- |
+| 300 senders, 90,000 posts | 2.6 → 1.0–1.1 | 15–23 → 9–13 | 3.0–10.6 → 0.9–1.0 |
+| 1,500 senders, 30,000 posts | 2.6–2.9 → 1.3–1.4 | 8.5–15 → 5.6–5.9 | 3.0–5.5 → 1.7–2.2 |
+| One sender, 320 posts of 4 KB at 1 Mbit/s | 1.9 → 1.0 | 11.5 → 11.5 | |
+
+The person's median wait in the larger crowd rose, from 25–163 ms to 390–610, over a run that is shorter.
 
 ## Choices without numbers
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.
   Stored messages go in the cursor's transaction, so a view that is rebuilt from them has no repeats.
 - **The outbox never gives up**, unlike the Go peer's sends: a phone's user wants the post to go when it can. So one
   channel's posts go back to the oldest on any setback, each attempt naming the one before.
+- **A new epoch forgets every open attempt**, and counts its post as perhaps saved. Go keeps them so that it can still refuse
+  a send, which this outbox never does.
 - **An expired grant drops the links.** Otherwise the bridge's denials would fail posts that only need the next grant.
 - **Patience with silence doubles when a read is cut off.** A WebSocket shows nothing of a message until it is whole, and
   at 1 Mbit/s a page takes about as long as the 1.3 s after which the standby takes over.
