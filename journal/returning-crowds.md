@@ -40,9 +40,39 @@ I tuned that wait twice before adding up the work: a return is one handshake, an
 both ends. The bridge can push to those peers for half a minute at little cost, so that is the part to put off. Three of the
 runs were also spoiled by my own schedule, which healed the cut late; the lateness was over 5 s without it in two of them.
 
-**Still open.** The last run shows that the pass before it had no margin. The late deliveries were on the machines that
-spend the most CPU for the same work. Not yet tried: a profile of such a machine during the heal, and spreading the posts
-that cut-off senders have queued, which are 3.6 s of the whole network's traffic arriving within about a second.
+The last run showed that the pass before it had no margin. Its late deliveries were on the slowest machines.
+
+### Making the return cheap
+
+A 50,000-peer run is too dear to iterate on, so I looked for a smaller one that fails. It has 11,730 peers at the same 782 a
+machine, 3 bridges, and three of the 15 peer machines cut off for 18 s. That passed (2.7 s), and passed with the lab held to two
+of the four cores (1.8 s). It failed like the large run once a real-time task took half of every core on the cut-off machines.
+All rows below have that task, and one trace.
+
+| version | machines | saturated for | slowest | late |
+| --- | --- | --- | --- | --- |
+| 09c9e4e | used before | 7 s | 7.2 s | 158 |
+| An exile drops its neighbours; the bridge gathers its pushes; idle peers wait 0.5 to 1.5 s, not 2 to 3 | fresh | 5 s | 5.8 s | 1,662 |
+| The same | two used, one fresh | 3 s | 3.6 s | 0 |
+| Also: meshes wait 4 s, idle peers 1 to 2 s, a smaller read-ahead, a faster signature check | fresh | 2 s | 2.2 s | 0 |
+
+The last row changed four things at once, so their shares are not known. The profiles showed three costs.
+
+- **Repairing the old mesh.** A machine of 782 peers opened 3,200 connections in 4 s. Each channel of each peer found its parent
+  dead, tried its lazy neighbour, and dialled the contacts that it still held. Under that load peers also missed their own
+  bridge's beat, and failed over. A peer that has heard no bridge for 5 s now drops all its neighbours and contacts. Testing each
+  and keeping the live ones was the other option, and was not built: a parent that jumps over a hole prunes its children anyway.
+- **Wake-ups.** A bridge pushed each seal to each returned peer, up to 33 times a second for a channel. It now pushes all of a
+  peer's channels together, four times a second, until that peer's mesh is due. That costs those peers up to 250 ms for 20 to 30 s.
+- **Fresh memory.** A third of a returning peer's CPU was first-touch page faults, 660 KB a peer for 120 KB of history, and a
+  machine's first run paid most for each. Part was a 256 KiB read-ahead buffer that was cleared whole for any large frame.
+
+Wrong guesses: that a cheaper return would let the idle peers come back at once (the second row: the senders then shared a
+saturated machine with all of them), and that a bridge's first 16 returners could start their meshes at once (they made about as
+many handshakes as the rest of the crowd). Failovers first shared the returners' queue, so for half a minute after a bridge failed
+every lone reconnect was gathered too.
+
+At 50,000 peers (c7f956d) the slowest delivery after the heal was then 3.6 s, of which 1.6 s was my schedule healing late.
 
 ## One full shard
 
@@ -50,4 +80,4 @@ that cut-off senders have queued, which are 3.6 s of the whole network's traffic
 lock in turn, so a feed got one frame for each round of thousands of waiting peers, went stale, and sent them to another
 bridge to join again. Peers now line up before the lock, and feeds and beats do not. That is a reading of the code, not a
 trace. On 41 machines the same trace then held, with a slowest delivery of 89 ms. An earlier try on 9 machines, before the
-change, gave no verdict, and the crowded single machine was not tried again.
+change, gave no verdict, and on a quiet single machine it holds as well: 61 to 150 ms in six runs.
