@@ -49,7 +49,7 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 		}
 		if records == nil {
 			const slack = 8 << 10
-			records = make([]byte, 0, min((through-after)*uint64(len(record)), chain.RunBytes+slack))
+			records = make([]byte, 0, min((through-after)*uint64(len(record)+len(record)/32), chain.RunBytes+slack))
 		}
 		records = append(records, record...)
 		return len(records) < chain.RunBytes, nil
