@@ -86,6 +86,53 @@ func TestSmallChannelsFinishBeforeALargeOne(t *testing.T) {
 	}
 }
 
+func TestAScreenfulOutlivesTheBridgeThatBeganIt(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	sender, reader := network.Peer(t), network.Peer(t)
+	const count, shown = 30, 20
+	for n := range count {
+		must(sender.Send(t.Context(), "photos", make([]byte, shardline.MaxPayloadBytes-n)))(t)
+	}
+	s := subscribe(t, reader, "photos", shardline.Last(shown))
+	for i, b := range network.Bridges {
+		must(0, b.Close())(t)
+		network.Restart(t, i)
+		network.AwaitReady(t)
+	}
+	must(sender.Send(t.Context(), "photos", make([]byte, shardline.MaxPayloadBytes-count)))(t)
+	for n := count - shown; n <= count; n++ {
+		if n == count {
+			next(t, s, shardline.EventCaughtUp)
+		}
+		if got := next(t, s, shardline.EventMessage).Message; got.Seq != uint64(n+1) || len(got.Payload) != shardline.MaxPayloadBytes-n {
+			t.Fatalf("message %d came as seq %d with %d bytes", n+1, got.Seq, len(got.Payload))
+		}
+	}
+}
+
+func TestMoreCatchUpsThanRunAtOnceAllFinish(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	const channels, count = 6, 40
+	peer, got := network.Peer(t), map[string]int{}
+	for n := range channels * count {
+		must(peer.Send(t.Context(), fmt.Sprint("club-", n/count), make([]byte, shardline.MaxPayloadBytes-n%count)))(t)
+	}
+	s := subscribe(t, peer, "club-0", shardline.Start())
+	for n := range channels * count {
+		// Two pages apart, so that each channel is asked for by itself.
+		if i := n / 4; n%4 == 0 && i > 0 && i < channels {
+			must(0, s.Add(t.Context(), map[string]shardline.Position{fmt.Sprint("club-", i): shardline.Start()}))(t)
+		}
+		m := next(t, s, shardline.EventMessage).Message
+		if before := got[m.Channel]; m.Seq != uint64(before+1) || len(m.Payload) != shardline.MaxPayloadBytes-before {
+			t.Fatalf("message %d of %s came as seq %d with %d bytes", before+1, m.Channel, m.Seq, len(m.Payload))
+		}
+		got[m.Channel]++
+	}
+}
+
 func TestChannelsComeAndGoWhileItRuns(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3})

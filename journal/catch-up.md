@@ -23,6 +23,41 @@ nothing to stop one, because the peer resumes from its cursor. Each refused read
 Neighbours could serve a storm's history, but bridges alone can clear a 10-minute storm in about 20 s, and pages from
 peers would need the same fallback anyway.
 
+The hints were tested with 2,048 reads at once on one bridge process (`go test ./e2e -run Crowd -v`).
+
+| hints | retries |
+| --- | --- |
+| From the mean stay of the reads that have ended | 4,719. The first to end were quick, so the mean was far too low. |
+| A stay is at least 1 s, and longer while no place comes free | 1,871–2,051 |
+| A stay is at least 3 s | 987–1,032: one for each read that did not fit. Chosen. All finish in 4.6 s. |
+
+## Live messages in a storm
+
+A peer that was still catching up got some live messages 10 s late. A peer's live window holds 5 s, so a channel that
+takes longer to fetch needs a second, small read to join up. That read was not paced, but paced pages slept while they
+held the turns, so it waited a whole round of the crowd for each page. A channel that had missed nothing could also sit
+in a large read that was refused, and a fifth download cancelled the other four.
+
+Now each page has a priority, and waits only behind its own kind. A read takes its shortest range first, and needs a
+place only when it comes to a large page. Only the smallest download is stopped to make room.
+
+The runs have 3,000 peers, of which 1,463 return to 6.2 GB, on one machine. The three bridges are held to one or two
+cores so that they are the bottleneck. Each figure is one run, and the slowest delivery.
+
+| design | one core: others; while catching up; all caught up | two cores, and a bridge killed 6 s into the storm |
+| --- | --- | --- |
+| One line for all pages | 2.9 s; 2.0 s; 30 s | 1.78 s; 2.50 s; 20 s |
+| Small reads go at once | 3.5 s; 2.8 s; 28 s | not run |
+| Ranges of up to 64 messages go at once, and small reads share the pace from their own line. Chosen. | 2.4 s; 1.6 s; 32 s | 0.71 s; 0.59 s; 25 s |
+
+The second was my first guess. It failed because about half of a crowd has small reads, and the old line had held those
+back by accident. Both later rows start a crowd at 48 MB/s, and not at full speed until the first late probe. What is left
+on one core falls in the 2 s in which the crowd shakes hands.
+
+Ranking a page by the age of its messages was not built. It would treat a burst as live however large, and a bridge knows a
+page's age only after loading it. With 8,000 peers and the bridges on the same ten cores, both the first design and the
+second broke the 5 s promise in the 10 s after the return. The cause was not traced; the cores were saturated.
+
 ## Look-ahead
 
 It was first tied to the reader's remaining credit, which is near zero exactly when the pipeline is full. It is now 48
@@ -30,37 +65,50 @@ pages for a lone read, and shrinks as reads share the cache, so that no page is 
 
 ## Speed on a fast link
 
-200,000 messages came at 290 MB/s, level with JetStream, and a second read of them at over 700. In a profile of the
-bridge, most of a first read was `pread` into Pebble's block cache, and much of that was the kernel's lock on the address
-space. glibc was growing a heap for each of 48 loading threads, with one `mprotect` for each block.
+200,000 messages came at 290 MB/s, level with JetStream, and a second read of them at over 700. Much of a first read was
+the kernel's lock on the address space: glibc grew a heap for each thread that loaded Pebble's block cache, with one
+`mprotect` for each block. A build without cgo never had the fault.
 
-Figures are MB/s. Those marked * are from a busy machine, with bridges just restarted; the rest are three runs of
-`go -C lab/baselines run . --rows catch-up` on a quiet one.
+Figures are MB/s from `go -C lab/baselines run . --rows catch-up`. These are from a 32-core machine, and those marked *
+from a busy one.
 
 | option | result | verdict |
 | --- | --- | --- |
 | As it was | 244–306; 284–293* | |
 | 4 loads at once, not 64 | 463–560* | Dropped: a cold disk or a distant home needs the depth. |
 | A 16 MB block cache | 484–520* | Dropped: saves need their filters and indexes cached. |
-| One malloc heap, grown 16 MiB at a time | 475–551 | Chosen. A build without cgo never had the fault. |
+| One malloc heap, set by a C constructor | 475–551 | Dropped: the system is to be written in Go. |
 | With that, the page cache stays at 32 MiB for a lone read | 468–561 | No faster. Kept for its memory. |
 | With those, huge pages for malloc | 392–580 | Dropped. |
-| The client holds 24 MiB unused while its window is large | 530–601; from 487–583* to 764–818* | Chosen. A 4 MB heap was collected about 100 times a download, and now 25. It costs 20 to 60 MB while it lasts. |
-| With those, a block cache of 224 MiB, not 384 | 562–594 | Dropped: inside the spread, and four full memtables would leave no cache. |
+| The client holds 24 MiB unused while its window is large | 530–601 | Chosen. A 4 MB heap was collected about 100 times a download, and now 25. It costs 20 to 60 MB while it lasts. |
+| One malloc heap, set from `init` | 348–355 | Dropped. By then several heaps exist, and the limit sends every thread to them. |
 
-That is 1.85 times JetStream's 294–342, short of twice. The first guess, that the page cache's fresh memory was the
-cost, was wrong. Frames cannot be pooled in the client, because payloads point into them and callers may keep those.
-Not tried: fewer copies in the sender, and a second stream.
+These are from ten cores of a busy machine, where JetStream made 394–593.
+
+| option | result | verdict |
+| --- | --- | --- |
+| As in the last row above | 785–805; 312 with `GOMAXPROCS=32` | The fault grows with the threads. |
+| No limit on heaps, and a pad as large as one, so that each is mapped whole | 937–992; 860–1,059 with 32 | Chosen. |
+| Reading ahead 256 KiB, not 64 | 934–1,069 | No faster, and a small catch-up pays for the memory. |
+| The next read from the socket runs beside decryption | 757–943; later 959–1,160 against 1,140–1,510 | Dropped. The reading goroutine was the busiest, but handing over cost more. |
+| A window sample ends once two windows have been taken | 1,002–1,284 | Chosen. The first 60 ms had run on the window for a phone. |
+| A page's buffer has 3% to spare, and seals are checked with curve25519-voi | 1,140–1,510 | Chosen. Measured together. |
+
+Pebble's iterators cannot bypass the block cache. The store still hashes each page, a sixth of the bridge's work: another
+bridge seals what it is sent, so this is the only check against the chain that was saved. Frames cannot be pooled in the
+client, because payloads point into them and callers may keep those.
 
 ## The newest messages
 
-A `Locate` at the bridge's own seat went over the feed link, behind whatever a new feed repeats. It is now a direct
-call. That left a fresh client's 20 channels at 12 ms: about 3 to connect, 2 to find the positions, and the rest for a
-read that locates its ranges a second time.
+TCP, TLS and the request take a round trip each, and 1,000 messages take 90 ms at 100 Mbit/s. With 80 ms round trips that
+is 330 ms, and the target is 420.
 
-## The malloc options, set from Go
+`Subscribe` from `Last(50)` located its ranges and then read them, in 417 ms. It now asks for the pages with the ranges, and
+the subscription takes over that read: 335 ms. A catch-up from cursors still takes the two steps, on purpose. Its first
+window would otherwise share the link with the screenful. (`go test ./e2e -run '^$' -bench Screenful`. The shaped link has
+no slow start, which on a real one adds round trips.)
 
-They were first set by a C constructor, before any thread existed. The system is to be written in Go, so the calls moved to
-`init`. That cost a third: 511, 522 and 544 MB/s at 454e926, and 348, 352 and 355 after it, run alternately. The same commit
-also stopped pacing small reads, so the cause is likely and not isolated: by `init`, the runtime's threads already have heaps
-of their own. Not yet tried: a build without cgo, as the release archives are, and glibc's own environment variables.
+With the bridges 80 ms apart too it takes 607 ms at most in ten returns. It was 764, though the median rose from 541 to 606.
+A quorum's word takes up to three round trips (to a seat, its leader, and a majority) and a distant page one more.
+Even one of them leaves only 10 ms for everything else. Answering from a bridge's live window would skip them, but could
+leave out a message that was acknowledged before the query. A leader's lease would rest the answer on clocks. Neither was built.
