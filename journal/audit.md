@@ -72,3 +72,28 @@ Two guards had no test: the Go check of a real seal, and the outbox's limit in b
 `throttled` then failed with seed 2: one peer had not caught up 5 s after its throttle had ended. The injector slept
 off each read whole, and links read some 108 KB at once, so in three instrumented runs they stayed deaf for up to 5.2 s
 after the recorded end. The sleep now ends with the throttle. The rate, the window and the limit are as they were.
+
+## Phones, grants, returns and strays
+
+The first audit left out the TypeScript client, grants that run out, the time to return from a cut, and faults in the
+middle of an operator's work. These are new scenarios, so that the old ones keep their workloads.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to drive the TypeScript client | A Node program that imitates the HTTP API, or JSON lines over pipes | Pipes. The imitation would have to invent cursors and refusals that the client does not have. A write to a pipe is synchronous, so a kill loses nothing that the app had seen. |
+| Who repeats a post when a phone is killed | The audit, or nobody | Nobody, once `send` has resolved. A repeat would hide an outbox that forgets. |
+| When a lapse ends | When the backend is willing again, or when it issues | When it issues. Nothing promises how soon a peer asks again: Go took about 5 s, and TypeScript up to 9 s. |
+| How a bridge holds attempts across a force | Frozen, or deaf on its old links only | Deaf. `network force` first waits 5 s for a frozen bridge, and a Go attempt expires in 3. |
+
+The checker used to excuse any disorder between two epochs. That excuse is gone. With the home's epoch check removed,
+`strays` broke `sender-order` 304 times in six forces; with it, never.
+
+| Finding, with seeds 7 and 8 | Scenario |
+| --- | --- |
+| A phone stayed away for 6.6 s after it had a new grant, because denied dials had grown its backoff | `grants` |
+| A phone with both its bridges frozen took 10 s to dial the third, which held up the healthy shards | `phones-stalled` |
+| Over 300 ms round trips a phone's sends fell to one a second, and waited up to 87 s, with no fault at all | `returns-far` |
+| Over 300 ms round trips a 20 s backlog took eleven round trips, and posts made after the heal came in 5.4 s | `returns-far` |
+
+One run of `returns` failed because the machine's own disk was briefly full: all four bridges said so together, and
+refused as they should.
