@@ -21,8 +21,8 @@ const (
 	unitBytes = 4 << 10
 	// lightLoad is a person talking, who is the last to be refused under strain.
 	lightLoad = 8
-	// Up to ordinaryLoad, which holds 20 posts a second, a sender may use the reserve of a channel
-	// that others have drained.
+	// Up to ordinaryLoad, which holds 20 posts a second, and one post of any size besides, a sender
+	// may use the reserve of a channel that others have drained.
 	ordinaryLoad = 32
 	reserve      = 1.0 / 8
 
@@ -82,7 +82,8 @@ func (b *bucket) wait(cost, burst float64, rate int) time.Duration {
 type account struct {
 	at              time.Duration
 	messages, bytes bucket
-	load            float64
+	// largest is the part of load that is one post's.
+	load, largest float64
 }
 
 // Gate holds the budgets of one shard's users and channels.
@@ -115,7 +116,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
 	load, share := 1+size/unitBytes, 1-reserve
-	if user.load < ordinaryLoad-load || user.load < 1 {
+	if user.load+load-max(user.largest, load) < ordinaryLoad {
 		share = 1
 	}
 	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
@@ -136,7 +137,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	user.messages.spent++
 	channel.messages.spent++
 	channel.bytes.spent += size
-	user.load += load
+	user.load, user.largest = user.load+load, max(user.largest, load)
 	channel.load += load
 	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
@@ -151,7 +152,8 @@ func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Dur
 	seconds := (now - a.at).Seconds()
 	a.messages.refill(seconds * float64(messageRate))
 	a.bytes.refill(seconds * float64(byteRate))
-	a.at, a.load = now, a.load*math.Exp(-seconds)
+	decay := math.Exp(-seconds)
+	a.at, a.load, a.largest = now, a.load*decay, a.largest*decay
 	return a
 }
 

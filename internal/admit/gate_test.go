@@ -178,3 +178,29 @@ func TestASlowDiskKeepsAShortQueue(t *testing.T) {
 		t.Errorf("a send waited %v", worst)
 	}
 }
+
+func TestOneLargePostDoesNotCostAPoliteSenderTheReserve(t *testing.T) {
+	g, flooded := NewGate(netmap.DefaultLimits()), 0
+	sized := func(user string, bytes int) *wire.Send {
+		return &wire.Send{User: user, Channel: "square", Payload: make([]byte, bytes)}
+	}
+	const seconds = 20
+	for now := time.Duration(0); now < seconds*time.Second; now += 10 * time.Millisecond {
+		if g.Admit(now, sized("mallory", 100_000), Strain{}) == nil {
+			flooded += 100_000
+		}
+		if now%(200*time.Millisecond) != 0 {
+			continue
+		}
+		polite := sized("ada", 1024)
+		if now%(4*time.Second) == 0 {
+			polite = sized("ada", 128<<10)
+		}
+		if refusal := g.Admit(now, polite, Strain{}); refusal != nil {
+			t.Fatalf("at %v a polite post of %d bytes was refused: %v", now, len(polite.Payload), refusal)
+		}
+	}
+	if most := g.Limits.ChannelByteBurst*7/8 + seconds*g.Limits.ChannelByteRate; flooded > most {
+		t.Errorf("the flooder had %d bytes, and %d lie outside the reserve", flooded, most)
+	}
+}
