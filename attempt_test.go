@@ -179,3 +179,33 @@ func TestADeadPeersSendIsNotSavedAfterFourSeconds(t *testing.T) {
 		return expired
 	})
 }
+
+func TestAPeersWrongClockPlaysNoPart(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{-400 * 24 * time.Hour, -time.Minute, time.Minute, 400 * 24 * time.Hour} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			t.Parallel()
+			network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Ahead: ahead})
+			sender, reader := network.Peer(t, asRelay(t)), network.Peer(t)
+			live := subscribe(t, reader, "club", shardline.Now())
+			began := time.Now().Add(ahead)
+			acks := post(t, sender, "club", 1, 5)
+			time.Sleep(10 * time.Millisecond)
+			acks = append(acks, post(t, sender, "club", 6, 10)...)
+			expect(t, live, "club", 1, 10)
+			if at := acks[0].ID.Time(); at.Before(began.Add(-time.Second)) || at.After(time.Now().Add(ahead+time.Second)) {
+				t.Errorf("a post of %v, in the network's time, is stamped %v", began, at)
+			}
+			next := uint64(6)
+			for message, err := range reader.History(testnet.Context(t), shardline.Query{Channel: "club", Since: acks[5].ID.Time()}).Messages() {
+				if err != nil || message.Seq != next {
+					t.Fatalf("want message %d, got %d, %v", next, message.Seq, err)
+				}
+				next++
+			}
+			if next != 11 {
+				t.Errorf("the query ended before message %d", next)
+			}
+		})
+	}
+}

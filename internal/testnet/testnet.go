@@ -36,6 +36,8 @@ type Config struct {
 	Shards, Bridges int
 	// Limits, if set, changes the defaults.
 	Limits func(*netmap.Limits)
+	// Ahead is how far the clocks of the bridges and the issuer are ahead of the peers'.
+	Ahead time.Duration
 }
 
 // Network is a running network, which ends with its test.
@@ -45,6 +47,7 @@ type Network struct {
 	Bridges     []*bridge.Bridge
 
 	configs []bridge.Config
+	clock   func() time.Time
 	peers   int
 }
 
@@ -67,6 +70,7 @@ func Listen(t T) net.Listener {
 func Start(t T, config Config) *Network {
 	t.Helper()
 	n := &Network{Key: identity.Generate(), Issuer: identity.Generate(), Bridges: make([]*bridge.Bridge, config.Bridges)}
+	n.clock = func() time.Time { return time.Now().Add(config.Ahead) }
 	draft := netmap.Map{
 		Name: "test", Version: 1, Issuers: []identity.Key{identity.Of(n.Issuer)},
 		DialRanges: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, Limits: netmap.DefaultLimits(),
@@ -78,7 +82,7 @@ func Start(t T, config Config) *Network {
 		name, key, listener := fmt.Sprint("bridge-", i), identity.Generate(), Listen(t)
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: name, Key: identity.Of(key), Address: listener.Addr().String()})
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
-		n.configs = append(n.configs, bridge.Config{Key: key, Dir: t.TempDir(), Listener: listener, Logger: logger})
+		n.configs = append(n.configs, bridge.Config{Key: key, Dir: t.TempDir(), Listener: listener, Logger: logger, Clock: n.clock})
 	}
 	var err error
 	draft.Shards, err = netmap.Layout(draft.Bridges, config.Shards)
@@ -128,7 +132,7 @@ func (n *Network) Grant(user string, scope access.Scope, lifetime time.Duration)
 		if err != nil {
 			return "", err
 		}
-		return access.Issue(n.Issuer, user, access.Grant{Identity: key, Read: scope, Post: scope}, time.Now(), lifetime)
+		return access.Issue(n.Issuer, user, access.Grant{Identity: key, Read: scope, Post: scope}, n.clock(), lifetime)
 	}
 }
 
