@@ -88,11 +88,13 @@ These are from ten cores of a busy machine, where JetStream made 394–593.
 | option | result | verdict |
 | --- | --- | --- |
 | As in the last row above | 785–805; 312 with `GOMAXPROCS=32` | The fault grows with the threads. |
-| No limit on heaps, and a pad as large as one, so that each is mapped whole | 937–992; 860–1,059 with 32 | Chosen. |
+| No limit on heaps, and a pad as large as one, so that each is mapped whole | 937–992; 860–1,059 with 32 | Dropped (b0c49d1). Each arena keeps its own peak: a home held 1.2 GB after reads of a 1.4 GB store, not 0.7, and 1.8 GB with a 14 GB store. |
+| The same, with `malloc_trim` every 5 s | 0.8 GB | Dropped: it locks each arena in turn, which saves could feel. |
 | Reading ahead 256 KiB, not 64 | 934–1,069 | No faster, and a small catch-up pays for the memory. |
 | The next read from the socket runs beside decryption | 757–943; later 959–1,160 against 1,140–1,510 | Dropped. The reading goroutine was the busiest, but handing over cost more. |
 | A window sample ends once two windows have been taken | 1,002–1,284 | Chosen. The first 60 ms had run on the window for a phone. |
 | A page's buffer has 3% to spare, and seals are checked with curve25519-voi | 1,140–1,510 | Chosen. Measured together. |
+| The limit on heaps and the large pad, and the heaps from before `init` stretched once | 989–1,141 with 32; 0.7 GB | Chosen. It costs about 11 MB. |
 
 Pebble's iterators cannot bypass the block cache. The store still hashes each page, a sixth of the bridge's work: another
 bridge seals what it is sent, so this is the only check against the chain that was saved. Frames cannot be pooled in the

@@ -106,8 +106,12 @@ type Store struct {
 	events *events
 }
 
+// prepareMalloc does something only where Pebble's cache lives in the C library's heaps.
+var prepareMalloc = func() {}
+
 // Open opens the folder's database, or makes one. An error that is ErrDamaged calls for SetAside.
 func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error) {
+	prepareMalloc()
 	path := f.fs.PathJoin(f.dir, databaseName)
 	names, _ := f.fs.List(path)
 	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{})}
