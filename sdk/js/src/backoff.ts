@@ -1,5 +1,6 @@
 const FIRST_MS = 250;
-const LONGEST_MS = 20_000;
+/** The longest wait before a bridge is asked again, as in the Go peer. A longer one would break the 5 s promise. */
+export const RETRY_MS = 1000;
 
 /** Paces retries: full jitter, on top of any hint from the bridge. */
 export class Backoff {
@@ -7,7 +8,7 @@ export class Backoff {
   notBefore = 0;
 
   constructor(
-    private readonly longestMs = LONGEST_MS,
+    private readonly longestMs = RETRY_MS,
     private readonly random: () => number = Math.random,
   ) {}
 

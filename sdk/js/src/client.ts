@@ -222,7 +222,7 @@ export class Client {
     const now = performance.now();
     this.uplink.tick(now);
     this.posts.tick(now);
-    this.requests.tick(now, this.uplink.primary, this.uplink.error);
+    this.requests.tick(now, this.uplink);
     this.subscriptions.tick(now);
     this.reads.tick(now);
     const { status } = this;

@@ -1,24 +1,53 @@
-import { Backoff } from "./backoff.js";
+import { Backoff, RETRY_MS } from "./backoff.js";
 import { ShardlineError } from "./errors.js";
 import type { PublicKey } from "./identity.js";
-import type { Target } from "./link.js";
+import type { Link, Target } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
 
-/** Decides which shard to join, and which bridge to dial next and when. It does no IO. */
+type Dial = Pick<Link, "target" | "dialledAt" | "proved" | "welcomed">;
+
+/** How long a dial has before another is started beside it. */
+const STAGGER_MS = 500;
+/** Added at random after a round of failures. Two such gaps pass a dead seat within the 3 s promised. */
+const GAP_SPREAD_MS = 700;
+const ROUND = 3;
+/** TCP repeats a lost SYN after 1 s and then ever more rarely, and in Firefox a stuck dial blocks its IP address. */
+const ANSWER_MS = 2000;
+/** A link that lasted this long shows that the failures before it are over. */
+const SETTLED_MS = 5000;
+/** Each failure spreads a crowd's standbys over this much more time. */
+const STANDBY_SPREAD_MS = 2000;
+const WIDEST_STANDBY_SPREAD_MS = 8000;
+/** The wait after a guest that had no newer map, or no answer. */
+const GUEST_GAP_MS = 10_000;
+
+/**
+ * Decides which shard to join, which bridge to dial and when, and which dial to give up. It does no IO.
+ * The pace is the client's and not each bridge's, so an outage costs about one dial a second however long it lasts.
+ */
 export class Dialler {
-  private readonly backoffs = new Map<string, Backoff>();
+  private readonly failures = new Map<string, { at: number; notBefore: number }>();
   /** Holds back every dial, after a bridge has asked for that. */
-  private readonly pause = new Backoff();
+  private readonly pause: Backoff;
   private readonly guests: Target[];
   private shards: number[] = [];
   private seats: Target[] = [];
   private map?: NetworkMap;
+  private streak = 0;
+  private dialAt = 0;
+  private standbyAt = 0;
+  private guestAt = 0;
+  /** Dials given up since a bridge last answered. */
+  private unanswered = 0;
+  /** When none is answered, the link may be slow or the bridges crowded. So one dial keeps its place in the queue. */
+  private kept?: Dial;
 
   constructor(
     addresses: readonly string[],
     private readonly peer: PublicKey,
     private readonly channels: readonly string[],
     public shard: number | undefined,
+    private readonly random: () => number = Math.random,
   ) {
     if (addresses.length === 0) throw new ShardlineError("invalid", "name at least one bridge");
     for (const url of addresses) {
@@ -26,12 +55,14 @@ export class Dialler {
       throw new ShardlineError("invalid", `${JSON.stringify(url)} is not a ws:// or wss:// URL`);
     }
     this.guests = addresses.map((url) => ({ name: url, url }));
+    this.pause = new Backoff(RETRY_MS, random);
   }
 
   useMap(map: NetworkMap): void {
     this.map = map;
     this.shards = map.placement(this.peer, this.channels).filter((shard) => map.seats(shard).length > 0);
     this.join(this.shard !== undefined && this.shards.includes(this.shard) ? this.shard : this.shards[0]);
+    this.forgetFailures();
   }
 
   /** Moves on from a full shard, and pauses after the last. */
@@ -45,43 +76,87 @@ export class Dialler {
     return this.seats.some((seat) => seat.key?.text === target.key?.text && seat.url === target.url);
   }
 
-  /** A random one of the bridges that may be dialled now. */
-  next(now: number, busy: readonly Target[], connected: boolean): Target | undefined {
-    if (now < this.pause.notBefore) return undefined;
+  /** The bridge to dial now, if any. `served`: the primary is well, so a standby is in no hurry. */
+  next(now: number, links: readonly Dial[], served: boolean): Target | undefined {
+    if (now < this.pause.notBefore || (served && now < this.standbyAt)) return undefined;
+    const busy = links.filter((link) => link.proved || now - link.dialledAt <= ANSWER_MS);
+    const target = now >= this.dialAt ? this.pick(this.targets, busy, now) : undefined;
     // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
-    const lost = !connected && this.seats.every((seat) => this.backoff(seat).failures > 1);
-    const ready = [...this.seats, ...(lost ? this.guests : [])].filter(
-      (target) => now >= this.backoff(target).notBefore && !busy.some(({ name }) => name === target.name),
+    const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
+    return (
+      target ?? (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.guests, [], now) : undefined)
     );
-    return ready[Math.floor(Math.random() * ready.length)];
   }
 
-  failed(target: Target, now: number, hintMs: number): void {
-    this.backoff(target).fail(now, hintMs);
+  dialled(dial: Dial, others: readonly Dial[]): void {
+    if (this.isAside(dial.target)) return;
+    this.dialAt = dial.dialledAt + STAGGER_MS + (this.streak < ROUND ? 0 : this.random() * GAP_SPREAD_MS);
+    const waiting = others.filter((link) => !link.proved).length;
+    if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
   }
 
-  worked(target: Target): void {
-    this.backoff(target).reset();
-    this.pause.reset();
+  /** Whether to give up a dial that has had no answer. */
+  stuck(dial: Dial, now: number): boolean {
+    return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now - dial.dialledAt > ANSWER_MS;
+  }
+
+  welcomed(now: number): void {
+    this.unanswered = 0;
+    if (this.streak < ROUND) this.dialAt = 0;
+    this.spreadStandby(now);
+  }
+
+  ended(dial: Dial, now: number, hintMs: number): void {
+    const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
+    this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs });
+    if (dial === this.kept) this.kept = undefined;
+    if (this.isAside(dial.target)) {
+      this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
+      return;
+    }
+    if (dial.welcomed && now - dial.dialledAt > SETTLED_MS) {
+      this.streak = 0;
+      this.pause.reset();
+    }
+    if (timedOut) this.unanswered++;
+    if (++this.streak < ROUND) this.dialAt = 0;
+    this.spreadStandby(now);
   }
 
   hold(now: number, hintMs: number): void {
     this.pause.fail(now, hintMs);
   }
 
-  /** The device's own network is back, so earlier failures say nothing about the bridges. */
+  /** The map or the device's own network has changed, so earlier failures say nothing about the bridges. */
   forgetFailures(): void {
-    this.backoffs.clear();
+    this.streak = this.dialAt = this.guestAt = 0;
+  }
+
+  private get targets(): Target[] {
+    return this.seats.length > 0 ? this.seats : this.guests;
+  }
+
+  /** A guest that is dialled beside the seats has a pace of its own. */
+  private isAside(target: Target): boolean {
+    return !target.key && this.seats.length > 0;
+  }
+
+  /** The free one that failed longest ago, or a random one of those that never did. */
+  private pick(targets: Target[], busy: readonly Dial[], now: number): Target | undefined {
+    const failure = ({ name }: Target) => this.failures.get(name) ?? { at: -1 - this.random(), notBefore: 0 };
+    return targets
+      .filter(({ name }) => !busy.some(({ target }) => target.name === name))
+      .map((target) => ({ target, ...failure(target) }))
+      .filter(({ notBefore }) => now >= notBefore)
+      .sort((a, b) => a.at - b.at)[0]?.target;
+  }
+
+  private spreadStandby(now: number): void {
+    this.standbyAt = now + this.random() * Math.min(this.streak * STANDBY_SPREAD_MS, WIDEST_STANDBY_SPREAD_MS);
   }
 
   private join(shard: number | undefined): void {
     this.shard = shard;
     this.seats = this.map?.seats(shard ?? -1) ?? [];
-  }
-
-  private backoff({ name }: Target): Backoff {
-    const backoff = this.backoffs.get(name) ?? new Backoff();
-    this.backoffs.set(name, backoff);
-    return backoff;
   }
 }

@@ -6,6 +6,7 @@ import { checkKind } from "./limits.js";
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
 const LEAST_GAP_MS = 500;
+const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
 const MARGIN_MS = 500;
 
@@ -17,16 +18,21 @@ interface Grant {
 
 /** Keeps a current grant, renewing it halfway through its life. Times in a grant are network time. */
 export class Grants {
-  /** Why the last request to the application failed. */
+  /** Why the last request to the application failed, or its grant was given up. */
   error?: Error;
   private grant?: Grant;
   private fetching?: Promise<void>;
-  private readonly backoff = new Backoff();
+  private readonly backoff = new Backoff(LONGEST_GAP_MS);
 
   constructor(
     private readonly ask: () => string | Promise<string>,
     private readonly renewed: (token: string) => void,
   ) {}
+
+  /** Why no dial can succeed until the application gives another grant. */
+  get lack(): Error | undefined {
+    return this.grant ? undefined : this.error;
+  }
 
   /** Starts a renewal if one is due. */
   tick(networkMs: number): void {
@@ -59,6 +65,22 @@ export class Grants {
     this.grant = undefined;
   }
 
+  /** The grant is over. An issuer that caches it is asked again once the margin has passed. */
+  expire(): Error {
+    const reason = this.error ?? new ShardlineError("denied", "the grant has expired");
+    if (this.grant) {
+      this.backoff.reset();
+      this.backoff.fail(performance.now(), MARGIN_MS);
+    }
+    this.discard(reason);
+    return reason;
+  }
+
+  /** A bridge has taken the grant, or the device's network is back. */
+  forgetFailures(): void {
+    this.backoff.reset();
+  }
+
   private async fetch(): Promise<void> {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const late = new Promise<never>((_, reject) => {
@@ -71,9 +93,10 @@ export class Grants {
       const { iat, exp } = decodeJwt(token);
       if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
       const isNew = token !== this.grant?.token;
+      // What replaces a refused grant may be refused too, so only a renewal clears the backoff.
+      if (isNew && this.grant) this.backoff.reset();
       this.grant = { token, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
       this.error = undefined;
-      if (isNew) this.backoff.reset();
       if (isNew) this.renewed(token);
     } catch (thrown) {
       this.error = new ShardlineError("denied", `the grant callback failed: ${asError(thrown).message}`);

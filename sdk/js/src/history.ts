@@ -6,12 +6,14 @@ import { fromProblem, ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
 import { firstIdAt, formatId, parseId, seqAt } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
-import type { Link } from "./link.js";
 import type { Query, Reader, Reads } from "./reads.js";
+import type { Uplink } from "./uplink.js";
 
 const MAX_LIMIT = 10_000;
 /** A request fails when it has made no progress for this long. */
 const PATIENCE_MS = 12_000;
+/** Nothing else watches a standby closely, so a request that it does not answer goes back to the primary. */
+const STANDBY_PATIENCE_MS = 1000;
 
 export interface HistoryOptions {
   /** A message ID, which is left out, or a time, which is included. */
@@ -91,10 +93,12 @@ class Gathering {
 class Request implements Reader {
   readonly urgent = true;
   readonly answer = new Deferred<HistoryPage[]>();
-  readonly backoff = new Backoff(2000);
+  readonly backoff = new Backoff();
   state: "waiting" | "reading" | "done" = "waiting";
   deadline = performance.now() + PATIENCE_MS;
   error?: ShardlineError;
+  /** When the present read is given up, if it has no spans by then. */
+  spansDue = Infinity;
   private gatherings?: Gathering[];
 
   constructor(
@@ -103,6 +107,7 @@ class Request implements Reader {
   ) {}
 
   spans(spans: Span[]): void {
+    this.spansDue = Infinity;
     const problems = spans.flatMap(({ problem }) => (problem ? [fromProblem(problem)] : []));
     const problem = problems.find(({ transient }) => !transient) ?? problems[0];
     if (problem) this.reads.cancel(this, problem);
@@ -151,14 +156,20 @@ export class History {
     return request.answer.promise;
   }
 
-  tick(now: number, link: Link | undefined, linkError: Error | undefined): void {
+  tick(now: number, { primary, standby, error }: Pick<Uplink, "primary" | "standby" | "error">): void {
     for (const request of this.requests) {
       if (request.state !== "done" && now > request.deadline) {
-        const cause = (linkError ?? request.error)?.message ?? "the bridge gave no answer";
+        const cause = (error ?? request.error)?.message ?? "the bridge gave no answer";
         request.fail(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));
       }
+      if (request.state === "reading" && now > request.spansDue) {
+        this.reads.cancel(request, new ShardlineError("unavailable", "the standby gave no answer"));
+      }
+      // A bridge that cannot reach the home may be alone in that.
+      const link = request.backoff.failures % 2 === 1 && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
         request.state = "reading";
+        request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
         this.reads.start(link, request);
       }
     }

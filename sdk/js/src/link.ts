@@ -38,15 +38,18 @@ export class Link {
   readonly dialledAt = performance.now();
   heardAt = this.dialledAt;
   pingedAt = this.dialledAt;
+  /** When the oldest ping that has no answer yet was sent. */
+  askedAt?: number;
   /** The least round trip seen. */
   rttMs = 0;
+  /** The bridge has answered the dial with its challenge. */
+  proved = false;
   welcomed = false;
   closed = false;
 
   private readonly socket: Socket;
   private handling = Promise.resolve();
   private unreadBytes = 0;
-  private proved = false;
 
   constructor(
     WebSocket: SocketClass,
@@ -69,6 +72,7 @@ export class Link {
 
   ping(): void {
     this.pingedAt = performance.now();
+    this.askedAt ??= this.pingedAt;
     this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)) } });
   }
 
@@ -98,6 +102,7 @@ export class Link {
 
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
     if (frame.case === "beat" && frame.value.echo > 0n) {
+      this.askedAt = undefined;
       this.rttMs = Math.min(this.rttMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
     }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);

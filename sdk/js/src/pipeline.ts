@@ -1,4 +1,4 @@
-import { Backoff } from "./backoff.js";
+import { Backoff, RETRY_MS } from "./backoff.js";
 import { fromProblem, type ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
 import { type Pace, weightOf } from "./pace.js";
@@ -7,6 +7,9 @@ import type { Draft } from "./statements.js";
 /** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
 export const ATTEMPT_LIFE_MS = 15_000;
 const LONGEST_HEDGE_MS = 10_000;
+/** Hedges slow down this much at most, as the Go peer's do, besides the time that a slow link needs for the post. */
+const MAX_SLOWDOWN = 5;
+const SLOW_LINK_BYTES_PER_MS = 16;
 const MAX_FLIGHT = 64;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 16;
@@ -80,7 +83,7 @@ export class Pipeline<T extends Draft> {
     private epoch: number,
     random?: () => number,
   ) {
-    this.backoff = new Backoff(1000, random);
+    this.backoff = new Backoff(RETRY_MS, random);
   }
 
   get empty(): boolean {
@@ -119,7 +122,9 @@ export class Pipeline<T extends Draft> {
   }
 
   tick({ now, networkMs, rttMs }: Moment): void {
-    const patienceMs = Math.min((this.pace.patienceMs(now) + rttMs) * 2 ** this.hedges, LONGEST_HEDGE_MS);
+    const firstMs = this.pace.patienceMs(now) + rttMs;
+    const uploadMs = (this.slots[0]?.post.payload.length ?? 0) / SLOW_LINK_BYTES_PER_MS;
+    const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
     if (this.sent > 0 && now - this.progressAt > patienceMs) {
       this.hedges++;
       this.pace.setBack();

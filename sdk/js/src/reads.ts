@@ -35,7 +35,7 @@ interface Open {
   activeAt: number;
 }
 
-/** The reads in progress on the primary link, and their credit. */
+/** The reads in progress, and their credit. */
 export class Reads {
   private readonly open = new Map<bigint, Open>();
   private lastId = 0n;
@@ -78,7 +78,8 @@ export class Reads {
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
       if (read.unconsumed > 0) read.activeAt = now;
-      if (now - read.activeAt > STALL_MS) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
+      const stalled = link.closed || now - read.activeAt > STALL_MS;
+      if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
       else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
     }
   }

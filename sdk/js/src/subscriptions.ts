@@ -63,7 +63,7 @@ export class Subscriptions {
       ended: () => this.remove(channel),
     });
     const follower = new Follower(name, undefined, start, delivery);
-    const channel: Channel = { follower, delivery, backoff: new Backoff(2000), loaded: false, joined: false };
+    const channel: Channel = { follower, delivery, backoff: new Backoff(), loaded: false, joined: false };
     this.channels.set(name, channel);
     void this.load(channel, after);
     return delivery;

@@ -12,10 +12,6 @@ import type { Profile } from "./profile.js";
 import { Watchdog } from "./watchdog.js";
 
 const PING_GAP_MS = 5000;
-/** How long a dial has before another is started beside it. */
-const DIAL_STAGGER_MS = 500;
-/** A link that lasted this long clears its bridge's backoff. */
-const SETTLED_MS = 5000;
 
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
@@ -73,21 +69,29 @@ export class Uplink implements LinkOwner {
 
   setEnabled(enabled: boolean): void {
     this.enabled = enabled;
-    if (enabled) this.dialler.forgetFailures();
-    else this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+    if (!enabled) this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+    this.dialler.forgetFailures();
+    this.grants.forgetFailures();
   }
 
   tick(now: number): void {
     if (!this.enabled) return;
     this.grants.tick(this.networkMs());
+    if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now)) {
+      this.giveUp(this.standby, now);
+    }
     for (const link of this.links) {
-      if (this.watchdog.dead(link, now)) this.giveUp(link, now);
+      if (this.watchdog.dead(link, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
     }
     const { primary, standby } = this;
     for (const link of [primary, standby]) {
       if (link && now - link.pingedAt > PING_GAP_MS) link.ping();
     }
-    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) standby.ping();
+    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) {
+      // Both are asked, so that old news from the primary is not set against new from the standby.
+      primary.ping();
+      standby.ping();
+    }
     this.dial(now);
   }
 
@@ -100,7 +104,9 @@ export class Uplink implements LinkOwner {
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
     const grants = [await this.grants.token(this.networkMs())];
     if (link.closed) return;
-    if (this.standby) return link.close(new Error("two other bridges answered first"));
+    if (this.standby || this.primary?.target.name === link.target.name) {
+      return link.close(new ShardlineError("unavailable", "another dial was answered first"));
+    }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard } = this.dialler;
     link.send({ case: "hello", value: { ...hello, role, shard, grants, pass: this.profile.passFor(shard) } });
@@ -116,17 +122,15 @@ export class Uplink implements LinkOwner {
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
     else if (this.grants.lapsed(this.networkMs() + link.rttMs)) {
       // The bridge's denials would end posts and subscriptions that only need the next grant.
-      this.dropAll(this.grants.error ?? new ShardlineError("denied", "the grant has expired"));
+      this.dropAll(this.grants.expire());
     } else if (frame.case === "beat") this.takeBeat(link, frame.value);
-    else if (link === this.primary || frame.case === "ack") await this.client.received(frame);
+    else if (link === this.primary || link === this.standby) await this.client.received(frame);
     this.client.wake();
   }
 
   closed(link: Link, reason: Error): void {
-    const now = performance.now();
     this.links.delete(link);
-    if (link.welcomed && now - link.dialledAt > SETTLED_MS) this.dialler.worked(link.target);
-    this.dialler.failed(link.target, now, reason instanceof ShardlineError ? reason.retryAfterMs : 0);
+    this.dialler.ended(link, performance.now(), reason instanceof ShardlineError ? reason.retryAfterMs : 0);
     if (link === this.standby) this.standby = undefined;
     if (link === this.primary) {
       const { standby } = this;
@@ -146,21 +150,21 @@ export class Uplink implements LinkOwner {
   }
 
   private dial(now: number): void {
-    if (this.standby) return;
-    const connected = this.primary?.welcomed ?? false;
-    const waiting = [...this.links].filter((link) => !link.welcomed);
-    if (waiting.some((link) => now - link.dialledAt < DIAL_STAGGER_MS)) return;
-    const target = this.dialler.next(
-      now,
-      [...this.links].map((link) => link.target),
-      connected,
-    );
+    const { lack } = this.grants;
+    if (lack) this.noteError(lack);
+    if (this.standby || (lack && this.map)) return;
+    const others = [...this.links];
+    const target = this.dialler.next(now, others, this.state(now) === "connected");
     if (!target) return;
     try {
-      this.links.add(new Link(this.settings.WebSocket, target, this.identity, this));
+      const link = new Link(this.settings.WebSocket, target, this.identity, this);
+      this.links.add(link);
+      this.dialler.dialled(link, others);
     } catch (thrown) {
       // A browser refuses some URLs outright, such as ws:// from an https:// page.
-      this.dialler.failed(target, now, 0);
+      const dial = { target, dialledAt: now, proved: false, welcomed: false };
+      this.dialler.dialled(dial, others);
+      this.dialler.ended(dial, now, 0);
       this.noteError(asError(thrown));
     }
   }
@@ -173,7 +177,7 @@ export class Uplink implements LinkOwner {
   }
 
   private giveUp(link: Link, now: number): void {
-    if (link === this.primary) this.watchdog.gaveUp(now, this.client.reading());
+    if (link === this.primary) this.watchdog.gaveUp(now, this.client.reading() && this.watchdog.silent(link, now));
     link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
   }
 
@@ -191,20 +195,22 @@ export class Uplink implements LinkOwner {
     this.dialler.useMap(map);
     const retired = new ShardlineError("unavailable", "the bridge has no seat in the new map");
     for (const link of this.links) {
-      if (link.target.key && !this.dialler.isSeated(link.target)) link.close(retired);
+      if (link.target.key ? !this.dialler.isSeated(link.target) : !link.proved) link.close(retired);
     }
     this.client.mapChanged(map);
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {
     this.clockOffsetMs = Number(welcome.timeMs) - Date.now();
+    link.welcomed = true;
     if (!link.target.key) {
       const seatless = this.dialler.shard === undefined;
       const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
       link.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
       return;
     }
-    link.welcomed = true;
+    this.dialler.welcomed(performance.now());
+    this.grants.forgetFailures();
     this.user = welcome.user;
     this.error = undefined;
     if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
@@ -225,10 +231,11 @@ export class Uplink implements LinkOwner {
   private takeBeat(link: Link, beat: Beat): void {
     const now = performance.now();
     const { primary, watchdog } = this;
+    const stale = beat.stale.filter((home) => this.client.followsHome(home));
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
-      watchdog.staleHomes = beat.stale.filter((home) => this.client.followsHome(home));
-    } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, beat.stale, now)) {
+      watchdog.staleHomes = stale;
+    } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, stale, now)) {
       this.giveUp(primary, now);
     }
   }

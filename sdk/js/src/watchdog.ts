@@ -6,8 +6,12 @@ const SILENCE_MS = 1300;
 const LONGEST_SILENCE_MS = 30_000;
 const GIVE_UP_MS = 10_000;
 const PROBE_GAP_MS = 500;
-/** One election must not send everyone back and forth between two bridges. */
-const STALE_SWITCH_GAP_MS = 5000;
+const ANSWER_MS = 1000;
+/**
+ * One election must not send everyone back and forth between two bridges. But the new primary may be
+ * the one that has failed and not have noticed yet, so the way back opens soon.
+ */
+const STALE_SWITCH_GAP_MS = 1500;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -33,11 +37,17 @@ export class Watchdog {
     return this.suspect(primary, now) && now - standby.pingedAt > PROBE_GAP_MS + standby.rttMs;
   }
 
-  /** The standby has answered a probe, with its own stale homes. */
+  /** Whether to close a standby that is needed and does not answer, so that the third seat is dialled. */
+  useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
+    return this.suspect(primary, now) && now - (standby.askedAt ?? now) > ANSWER_MS + 2 * standby.rttMs;
+  }
+
+  /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.silent(primary, now)) return true;
-    const fresher = this.staleHomes.length > 0 && !this.staleHomes.some((home) => standbyStale.includes(home));
-    return fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
+    const fresher =
+      standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
+    return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
   }
 
   /**
@@ -45,7 +55,7 @@ export class Watchdog {
    * of a message until it is whole. So giving up during a read doubles the patience.
    */
   gaveUp(now: number, reading: boolean): void {
-    this.switchedAt = now;
+    if (this.staleHomes.length > 0) this.switchedAt = now;
     if (reading) this.patienceMs = Math.min(this.patienceMs * 2, LONGEST_SILENCE_MS);
   }
 

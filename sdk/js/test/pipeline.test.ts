@@ -111,3 +111,13 @@ test("across forced epochs posts keep their order, and only a later force loses 
     expect(missing, `seed ${seed}`).toEqual([]);
   }
 });
+
+test("a post that gets no answer for a minute is still attempted every 2 s", () => {
+  const times: number[] = [];
+  let now = 0;
+  const out = { attempt: () => BigInt(times.push(now)), forget() {}, waiting() {}, saved() {}, failed() {} };
+  const pipeline = new Pipeline<Draft>(out, new Pace(), 0);
+  pipeline.push({ channel: "c", key: "k", salt: new Uint8Array(), payload: new Uint8Array(1000) }, false);
+  for (; now < 60_000; now += STEP_MS) pipeline.tick({ now, networkMs: now, rttMs: 10 });
+  expect(Math.max(...times.map((at, i) => (times[i + 1] ?? now) - at))).toBeLessThan(2000);
+});

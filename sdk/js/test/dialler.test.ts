@@ -1,0 +1,80 @@
+import { expect, test } from "vitest";
+import { Dialler } from "../src/dialler.js";
+import type { PublicKey } from "../src/identity.js";
+import type { NetworkMap } from "../src/netmap.js";
+import { seeded } from "./support/talk.js";
+
+const TICK_MS = 100;
+const SEEDS = Array.from({ length: 200 }, (_, seed) => seed);
+const key = { text: "key" } as PublicKey;
+const seats = ["a", "b", "c"].map((name) => ({ name, key, url: `ws://${name}` }));
+const map = { placement: () => [0], seats: () => seats } as unknown as NetworkMap;
+
+/** What becomes of a dial: refused at once, or answered at some time. */
+type Bridges = (url: string, dialledAt: number) => "refused" | number;
+
+/** Drives a dialler as the uplink does, until a seat answers. */
+function connect(seed: number, bridges: Bridges) {
+  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, seeded(seed));
+  dialler.useMap(map);
+  let links: Parameters<Dialler["stuck"]>[0][] = [];
+  let dials = 0;
+  for (let now = 0; now < 600_000; now += TICK_MS) {
+    for (const link of links) {
+      const fate = bridges(link.target.url, link.dialledAt);
+      const answered = fate !== "refused" && fate <= now;
+      if (answered && link.target.key) return { now, dials, dialler };
+      if (answered || fate === "refused" || dialler.stuck(link, now) || now - link.dialledAt > 11_300) {
+        links = links.filter((other) => other !== link);
+        dialler.ended(Object.assign(link, { welcomed: answered }), now, 0);
+      }
+    }
+    const target = dialler.next(now, links, false);
+    if (!target) continue;
+    const link = { target, dialledAt: now, proved: false, welcomed: false };
+    dialler.dialled(link, links);
+    links = [...links, link];
+    dials++;
+  }
+  throw new Error(`seed ${seed} never connected`);
+}
+
+/** An outage of one to five minutes. */
+const endOf = (seed: number) => 60_000 + seed * 1237;
+
+/** TCP repeats a lost SYN after 1, 3 and 7 s. */
+const throughCut = (dialledAt: number, end: number) =>
+  [0, 1000, 3000, 7000].map((wait) => dialledAt + wait).find((at) => at >= end) ?? Infinity;
+
+test("after a long outage the client is back within 3 s, though one seat stays dead", () => {
+  for (const seed of SEEDS) {
+    const end = endOf(seed);
+    const { now, dials } = connect(seed, (url, at) => (at < end || url === "ws://a" ? "refused" : at));
+    expect(now - end).toBeLessThan(3000);
+    expect(dials / (end / 1000)).toBeLessThan(2.2);
+  }
+});
+
+test("after a long cut the client is back within 3 s, though one seat stays frozen", () => {
+  for (const seed of SEEDS) {
+    const end = endOf(seed);
+    const { now, dials } = connect(seed, (url, at) => (url === "ws://a" ? Infinity : throughCut(at, end)));
+    expect(now - end).toBeLessThan(3000);
+    expect(dials / (end / 1000)).toBeLessThan(1.3);
+  }
+});
+
+test("where every dial takes 6 s, one of the first round is kept", () => {
+  for (const seed of SEEDS) expect(connect(seed, (_, at) => at + 6000).now).toBeLessThanOrEqual(7000);
+});
+
+test("a crowd that returns spreads its standbys over seconds, unless they are needed", () => {
+  const hasty = (served: boolean) =>
+    SEEDS.filter((seed) => {
+      const { now, dialler } = connect(seed, (_, at) => (at < 10_000 ? "refused" : at));
+      dialler.welcomed(now);
+      return dialler.next(now + 1200, [], served);
+    }).length;
+  expect(hasty(true)).toBeLessThan(SEEDS.length / 4);
+  expect(hasty(false)).toBe(SEEDS.length);
+});
