@@ -40,7 +40,7 @@ export class Link {
   pingedAt = this.dialledAt;
   /** When the oldest ping that has no answer yet was sent. */
   askedAt?: number;
-  /** The least round trip seen. */
+  /** The least round trip of a ping, or a guess until one is answered. */
   rttMs = 0;
   /** The bridge has answered the dial with its challenge. */
   proved = false;
@@ -50,6 +50,7 @@ export class Link {
   private readonly socket: Socket;
   private handling = Promise.resolve();
   private unreadBytes = 0;
+  private leastPingMs = Infinity;
 
   constructor(
     WebSocket: SocketClass,
@@ -103,14 +104,15 @@ export class Link {
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
     if (frame.case === "beat" && frame.value.echo > 0n) {
       this.askedAt = undefined;
-      this.rttMs = Math.min(this.rttMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
+      this.leastPingMs = Math.min(this.leastPingMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
+      this.rttMs = this.leastPingMs;
     }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;
     if (this.target.key && !equal(bridge, this.target.key.bytes)) {
       throw new ShardlineError("unavailable", `${this.target.url} is not the bridge that the map names`);
     }
-    // Connecting and upgrading took two round trips at least.
+    // Connecting and upgrading take two round trips: three with TLS, and one behind a proxy.
     this.rttMs = (arrivedAt - this.dialledAt) / 2;
     this.proved = true;
     const signature = await this.identity.sign(proofStatement(bridge, nonce));

@@ -5,6 +5,11 @@ const MEMORY_MS = 3000;
 const QUEUED_MS = 400;
 /** To the bridge, the leader and its quorum. */
 const ACK_ROUND_TRIPS = 3;
+/** Bridges can be 300 ms apart, however near the client is to its own. */
+const FARTHEST_HOME_MS = 600;
+const LONGEST_RTT_MS = 600;
+/** About ten posts a second. A far client needs several in flight for that, and would take seconds to regrow them. */
+const LEAST_BYTES_PER_MS = 20;
 /** What any post costs a bridge, mostly for its signature, in bytes of payload. */
 const POST_BYTES = 1 << 10;
 const FIRST_WINDOW_BYTES = 8 << 10;
@@ -20,13 +25,21 @@ export class Pace {
   /** The weight of the posts in flight. */
   flying = 0;
   private window = FIRST_WINDOW_BYTES;
+  private quickestMs?: number;
+  /** Beyond the time that the path takes. */
   private slowestMs = 0;
   private forgetAt = 0;
 
-  get hasRoom(): boolean {
-    return this.flying < this.window;
+  hasRoom(rttMs: number): boolean {
+    return this.flying < this.room(rttMs);
   }
 
+  /** How long an answer takes with no queue. */
+  pathMs(rttMs: number): number {
+    return Math.max(ACK_ROUND_TRIPS * rttMs, Math.min(this.quickestMs ?? 0, rttMs + FARTHEST_HOME_MS));
+  }
+
+  /** How much longer than `pathMs` to wait for an answer. */
   patienceMs(now: number): number {
     return Math.max(now < this.forgetAt ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS);
   }
@@ -38,11 +51,17 @@ export class Pace {
 
   /** The window doubles in a round trip of prompt answers, if it is used, and halves in one of late answers. */
   saved(weight: number, waitedMs: number, now: number, rttMs: number): void {
-    const change = waitedMs < QUEUED_MS + ACK_ROUND_TRIPS * rttMs ? weight : -weight / 2;
+    this.quickestMs = Math.min(this.quickestMs ?? waitedMs, waitedMs);
+    const queuedMs = waitedMs - this.pathMs(rttMs);
+    const change = queuedMs < QUEUED_MS ? weight : -weight / 2;
     const most = Math.min(FIRST_WINDOW_BYTES + 2 * this.flying, LARGEST_WINDOW_BYTES);
-    this.window = Math.max(Math.min(this.window + change, most), 1);
-    if (2 * waitedMs < 0.75 * this.patienceMs(now)) return;
-    this.slowestMs = waitedMs;
+    this.window = Math.max(Math.min(this.room(rttMs) + change, most), 1);
+    if (2 * queuedMs < 0.75 * this.patienceMs(now)) return;
+    this.slowestMs = queuedMs;
     this.forgetAt = now + MEMORY_MS;
+  }
+
+  private room(rttMs: number): number {
+    return Math.max(this.window, LEAST_BYTES_PER_MS * ACK_ROUND_TRIPS * Math.min(rttMs, LONGEST_RTT_MS));
   }
 }

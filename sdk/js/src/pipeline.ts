@@ -70,6 +70,7 @@ export class Pipeline<T extends Draft> {
   /** How many slots this round has attempted, and how many it may. */
   private sent = 0;
   private flight = MAX_FLIGHT;
+  /** Above 0 while the channel is stalled. */
   private hedges = 0;
   private progressAt = 0;
   /** The home's group time less network time. */
@@ -122,18 +123,18 @@ export class Pipeline<T extends Draft> {
   }
 
   tick({ now, networkMs, rttMs }: Moment): void {
-    const firstMs = this.pace.patienceMs(now) + rttMs;
+    const firstMs = this.pace.patienceMs(now);
     const uploadMs = (this.slots[0]?.post.payload.length ?? 0) / SLOW_LINK_BYTES_PER_MS;
     const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
-    if (this.sent > 0 && now - this.progressAt > patienceMs) {
-      this.hedges++;
-      this.pace.setBack();
+    if (this.sent > 0 && now - this.progressAt > patienceMs + this.pace.pathMs(rttMs)) {
+      // A home that stays silent must not keep the other channels' window shut.
+      if (this.hedges++ === 0) this.pace.setBack();
       this.newRound(1, !this.round.viaStandby);
     }
     if (now < this.backoff.notBefore) return;
     if (this.sent === 0) this.progressAt = now;
     for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
-      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom)) break;
+      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom(rttMs))) break;
       this.pace.flying += weightOf(slot.post.payload);
       if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
     }
@@ -164,7 +165,8 @@ export class Pipeline<T extends Draft> {
       if (error.code === "overloaded") this.out.waiting(slot.post, error);
       // A bridge that cannot reach the home may be alone in that.
       const elsewhere = code === Code.UNAVAILABLE || code === Code.DRAINING;
-      this.pace.setBack();
+      if (elsewhere) this.hedges ||= 1;
+      else this.pace.setBack();
       this.backoff.fail(now, error.retryAfterMs);
       this.newRound(1, this.round.viaStandby !== elsewhere);
     }

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
-import { AckSchema } from "../src/gen/wire_pb.js";
+import { AckSchema, Code } from "../src/gen/wire_pb.js";
 import { Pace } from "../src/pace.js";
 import { Pipeline } from "../src/pipeline.js";
 import type { Draft } from "../src/statements.js";
@@ -50,4 +50,51 @@ test("a crowd keeps a slow bridge busy, with a short queue and few repeats", () 
 
 test("a pause of the bridge repeats only the posts that were hedged", () => {
   expect(drain(1, 1, 200, { fromMs: 1000, untilMs: 3000 }).repeats).toBe(1);
+});
+
+/** The slowest save of a client that posts 8 times a second in 16 channels, and in 16 more whose home is `stalled`. */
+function slowestSave(rttMs: number, ackMs: number, stalled?: "silent" | "unavailable"): number {
+  const pace = new Pace();
+  const answers: { due: number; give(): void }[] = [];
+  const postedAt = new Map<Draft, number>();
+  let [now, attempts, slowestMs] = [0, 0n, 0];
+  const moment = () => ({ now, networkMs: now, rttMs });
+  const open = (fault: typeof stalled) => {
+    const attempt = () => {
+      const ack = create(AckSchema, { attempt: ++attempts, problem: fault && { code: Code.UNAVAILABLE } });
+      if (fault !== "silent") answers.push({ due: now + ackMs, give: () => pipeline.takeAck(ack, moment()) });
+      return ack.attempt;
+    };
+    const saved = (post: Draft) => postedAt.delete(post);
+    const pipeline: Pipeline<Draft> = new Pipeline<Draft>(
+      { attempt, saved, forget() {}, waiting() {}, failed() {} },
+      pace,
+      0,
+    );
+    return { pipeline, fault };
+  };
+  const lanes = Array.from({ length: stalled ? 32 : 16 }, (_, i) => open(i % 2 === 1 ? stalled : undefined));
+  for (let posts = 0; now < 60_000; now += STEP_MS) {
+    for (; posts < (now / 2000) * lanes.length; posts++) {
+      const post = { channel: "", key: String(posts), salt: new Uint8Array(), payload: new Uint8Array(1000) };
+      const lane = lanes[posts % lanes.length];
+      lane?.pipeline.push(post, false);
+      if (!lane?.fault) postedAt.set(post, now);
+    }
+    while ((answers[0]?.due ?? Infinity) <= now) answers.shift()?.give();
+    pace.flying = lanes.reduce((sum, { pipeline }) => sum + pipeline.flying, 0);
+    for (const { pipeline } of lanes) pipeline.tick(moment());
+    slowestMs = Math.max(slowestMs, ...[...postedAt.values()].map((at) => now - at));
+  }
+  return slowestMs;
+}
+
+test.each([
+  { rttMs: 300, ackMs: 900 },
+  { rttMs: 150, ackMs: 900 },
+  { rttMs: 10, ackMs: 610 },
+  { rttMs: 300, ackMs: 900, stalled: "silent" as const },
+  { rttMs: 300, ackMs: 900, stalled: "unavailable" as const },
+])("posts keep up at round trips of $rttMs ms and acks of $ackMs ms, beside a home that is $stalled", (path) => {
+  expect(slowestSave(path.rttMs, path.ackMs, path.stalled)).toBeLessThan(4000);
 });
