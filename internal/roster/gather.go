@@ -22,7 +22,7 @@ func (r *Roster) pushGathered(now time.Duration) {
 				r.Counters.Pushed += r.serve(m, &budget)
 			}
 		}
-		if peer.gathers = now < peer.callAt; !peer.gathers {
+		if peer.gathers = peer.awaitsTurn(now); !peer.gathers {
 			due.Delete(peer)
 		}
 	}

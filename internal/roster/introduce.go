@@ -122,7 +122,7 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
 	r.callBack(now, m.peer)
 	// A relay's place waits for its call back and for its first report.
-	unsettled := m.peer.calls == 0 && (m.peer.calling || now < m.peer.callAt) || m.peer.reachable && !relay
+	unsettled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling || m.peer.reachable && !relay
 	if !m.eager && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
 		// It came from another bridge with its edges, which need tickets to last.
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})

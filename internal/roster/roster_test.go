@@ -179,3 +179,20 @@ func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
 		t.Errorf("after its turn the last had %d pushes", pushes[last])
 	}
 }
+
+func TestACallBackDoesNotProlongGathering(t *testing.T) {
+	const last = wire.LinkID(40)
+	r := newRig(netmap.DefaultLimits())
+	for link := range last {
+		r.admit(link+1, true, true)
+	}
+	r.join(last, "club")
+	turn := r.members[last].callAt
+	r.wait(turn)
+	r.now = turn
+	r.CalledBack(r.now, last, true)
+	r.wait(time.Second / 2)
+	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[last] != 1 {
+		t.Error("a relay's pushes are still gathered after its turn")
+	}
+}

@@ -51,3 +51,6 @@ func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) 
 		}
 	}
 }
+
+// awaitsTurn reports whether callAt is still to come, and is not just the time of another call back.
+func (peer *member) awaitsTurn(now time.Duration) bool { return peer.calls == 0 && now < peer.callAt }
