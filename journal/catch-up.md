@@ -92,7 +92,7 @@ These are from ten cores of a busy machine, where JetStream made 394–593.
 | The same, with `malloc_trim` every 5 s | 0.8 GB | Dropped: it locks each arena in turn, which saves could feel. |
 | Reading ahead 256 KiB, not 64 | 934–1,069 | No faster, and a small catch-up pays for the memory. |
 | The next read from the socket runs beside decryption | 757–943; later 959–1,160 against 1,140–1,510 | Dropped. The reading goroutine was the busiest, but handing over cost more. |
-| A window sample ends once two windows have been taken | 1,002–1,284 | Chosen. The first 60 ms had run on the window for a phone. |
+| A window sample ends once two windows have been taken | 1,002–1,284 | Chosen. The first 60 ms had run on the window for a phone. It needs 2.5 MB at least: without that, a burst of three pages opened a small window wide. |
 | A page's buffer has 3% to spare, and seals are checked with curve25519-voi | 1,140–1,510 | Chosen. Measured together. |
 | The limit on heaps and the large pad, and the heaps from before `init` stretched once | 989–1,141 with 32; 0.7 GB | Chosen. It costs about 11 MB. |
 

@@ -31,8 +31,10 @@ func (c *credit) consumed(now time.Duration, bytes int, rtt time.Duration) int {
 	c.granted -= bytes
 	c.taken += bytes
 	span := rtt + rtt/4 + queueTime
-	// A sample ends early if the window is plainly too small.
-	if elapsed := now - c.since; elapsed >= 2*span || c.taken >= 2*c.window && c.window < maxWindow && elapsed > 0 {
+	// A sample ends early if the window is plainly too small. A burst of pages that had been waiting
+	// for the reader is too little to show that.
+	outgrown := c.window < maxWindow && c.taken >= 2*max(c.window, firstWindow)
+	if elapsed := now - c.since; elapsed >= 2*span || outgrown && elapsed > 0 {
 		c.window = min(max(int(float64(c.taken)*span.Seconds()/elapsed.Seconds()), c.window/2, minWindow), maxWindow)
 		c.taken, c.since = 0, now
 	}
