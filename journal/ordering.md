@@ -42,6 +42,23 @@ two histories agreeing about the time. So the attempt names its epoch. This is t
 survivor applies its old log in the new epoch. The sender needs the mirror of it: a late ack from the old epoch must not settle
 a send that has an attempt open in the new one.
 
+A force also undid a refusal: the survivor's log held an attempt that the others had since vouched was never saved. So a leader now
+vouches only once both followers have taken an entry of its own. That does not cover a backup, or the disk of a replaced bridge, taken
+while it held such an entry. Covering those means never vouching, which leaves sends unknown under overload, or dropping the survivor's
+last entries, which loses saved ones.
+
+**Signatures in batches.** With 4,096 posts in flight on eight cores, checks were 22% of the bridges' CPU, and each send took its own turn
+at the lock and its own write. A link's waiting sends now go together, up to 64.
+
+| a signature, in µs | check | sign |
+| --- | --- | --- |
+| Standard library | 37 | 17 |
+| curve25519-voi, alone | 24 | 9 |
+| In batches of 4; 16; 64 | 17; 13; 12 | |
+
+With the outbox's heap ([overload](overload.md)), three alternating runs of the `save` row went from 39,800–41,200 a second to
+49,300–51,400. JetStream with four streams saved 62,500–89,000 on the same cores. About half of what is left is Pebble.
+
 **What an outside audit found.** A reset went to the last message of the cursor's epoch *or an earlier one*. After a wrong
 backup was restored and then the right one, that skipped saved messages in silence, so it now goes to the start unless the
 chain has the cursor's own epoch. A leader that was low on disk refused sends while it handed over. And a channel's reserve

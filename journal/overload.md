@@ -62,7 +62,41 @@ With a ceiling that rose ever faster, the second wave overshot (6.2 s). Returnin
 Then pacing of pages for reconnect storms arrived, and held those same readers to 24 MB/s a bridge: 20 s late. Lifting it
 only while most members were behind left a minority 34 s late. It is now lifted while any four chase a busy channel.
 
+## Twice what the bridges can save
+
+Accepted posts still took up to 8.9 s. On eight cores, `saving --rate 60000` was worse: 24 million refusals for 1.2 million posts,
+6,100 saved a second, and the peers used 6.9 of the cores, mostly to sign posts that their own outbox then refused. Logging every
+attempt of the slowest sends gave one cause after another.
+
+| seen | mended by |
+| --- | --- |
+| Refused posts came back after 2 s, however many there were | Hints that queue behind each other, and a refusal before the signature |
+| Every event scanned every lane, and the newest lanes got the room first | A heap, and turns |
+| Five to seven copies of a post before its first answer | Repeated hedges are spaced by the number of lanes |
+| A leader refusing 25,000 a second saved a third of what it could | It asks for a pause, and the peer refuses for it |
+| One slow home among three quick ones never counted as congestion | The pause marks that home |
+| Attempts expired in the 32 MiB before admission | 4 MiB, once the oldest has waited 250 ms |
+| A send in doubt could be refused only through a new attempt, which was often saved, late | An attempt that only asks |
+
+A wrong step: I first capped the hints at 10 s. The backlog then came back in waves 10 s apart, each of which found the windows wide
+open again. Hints now wrap round to 5 s, and a window stays narrow while refused posts are due back.
+
+An ack of 177 s in the first run was the lab's mistake: it timed a post that it had itself held back behind refused ones.
+
+Three alternating runs of `saving --rate 30000 --duration 10s --unlimited --peers-per-process 10`, the bridges pinned to three cores
+and the peers to five, on a machine that others used too. The rate is over the whole run, until the last refused post is saved.
+
+| | slowest ack | saved a second | refusals |
+| --- | --- | --- | --- |
+| 09c9e4e | 7.3, 7.1, 8.2 s | 8,100, 10,700, 8,100 | 944,000, 468,000, 859,000 |
+| 5329090 | 3.6, 2.9, 2.8 s | 13,100, 13,400, 13,200 | 364,000, 387,000, 491,000 |
+
+With 60,000 a second and all on the same eight cores, which save about 27,000, the slowest acks were 2.8, 2.8 and 3.7 s, at 19,600 to 20,000
+saved a second.
+
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
+- A leader cannot vouch for lost attempts until both followers have taken an entry of its own. Until then a send in doubt is attempted
+  again, and may be late.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.
