@@ -84,11 +84,22 @@ func ParseGrant(token string, m *netmap.Map, holder identity.Key, now time.Time)
 // Expiry reads when a grant ends, without checking it. Its holder uses that to renew in time.
 func Expiry(token string) (time.Time, error) {
 	var claims jwt.RegisteredClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &claims); err != nil {
+	if err := peek(token, &claims); err != nil {
 		return time.Time{}, fmt.Errorf("bad grant: %w", err)
 	}
 	if claims.ExpiresAt == nil {
 		return time.Time{}, errors.New("bad grant: it has no exp claim")
 	}
 	return claims.ExpiresAt.Time, nil
+}
+
+// NamesForPosting reads whether a grant covers posts to a channel, without checking it.
+func NamesForPosting(token, channel string) bool {
+	var grant Grant
+	return peek(token, &grant) == nil && grant.Post.Covers(channel)
+}
+
+func peek(token string, claims jwt.Claims) error {
+	_, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), claims)
+	return err
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
@@ -113,7 +111,7 @@ func New(config Config) *Uplink {
 	return &Uplink{Config: config, failedAt: map[string]time.Duration{}}
 }
 
-// SetMap takes a newer map, passes it on, and leaves bridges that have lost their seats.
+// SetMap takes a newer map, and leaves bridges that have lost their seats.
 func (u *Uplink) SetMap(now time.Duration, m *netmap.Map) {
 	if u.netmap == nil {
 		u.netmap = m
@@ -204,11 +202,7 @@ func (u *Uplink) Answering() bool { return u.primary.welcomed && !u.doubting }
 
 // MayHavePosted reports whether any grant that a bridge might hold names the channel for posting.
 func (u *Uplink) MayHavePosted(channel string) bool {
-	return slices.ContainsFunc(u.shown, func(token string) bool {
-		var grant access.Grant
-		_, _, err := jwt.NewParser().ParseUnverified(token, &grant)
-		return err == nil && grant.Post.Covers(channel)
-	})
+	return slices.ContainsFunc(u.shown, func(token string) bool { return access.NamesForPosting(token, channel) })
 }
 
 // RTT returns the round trip to a bridge. It stands in for that to a neighbour too.
