@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type upstream struct {
 	// former is the parent that it lost last, and returns the tries to go back to it that are left.
 	former  *neighbour
 	returns int
+	// lostPath is the length of its path when it lost a parent, until its bridge names another.
+	lostPath int
 }
 
 func (u *upstream) uses(other *neighbour) bool {
@@ -55,6 +58,9 @@ func (n *Node) introduced(now time.Duration, offer *wire.Introduce) {
 		if other != nil && renewed {
 			n.sendGraft(ch, other, other == ch.parent)
 		}
+	}
+	if len(offer.Contacts) > 0 {
+		ch.lostPath = 0
 	}
 	ch.contacts = slices.Concat(offer.Contacts, ch.contacts)
 	ch.contacts = ch.contacts[:min(len(ch.contacts), maxContacts)]
@@ -139,7 +145,8 @@ func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted)
 	}
 	// A path through a peer that has just failed this one is about to fail too.
 	unsound := func(hop uint64) bool { return hop == n.Self.Hop() || from == ch.grafting && n.shunned[hop] > now }
-	if len(answer.Path) == 0 || len(answer.Path) >= wire.MaxDepth || slices.ContainsFunc(answer.Path, unsound) {
+	sinks := from == ch.grafting && ch.tooLong(answer.Path)
+	if sinks || len(answer.Path) == 0 || len(answer.Path) >= wire.MaxDepth || slices.ContainsFunc(answer.Path, unsound) {
 		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name})
 		n.lose(now, ch, from)
 		return
@@ -150,6 +157,12 @@ func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted)
 	}
 	n.setPath(now, ch, answer.Path)
 	n.seek(now, ch)
+}
+
+// tooLong keeps a relay with children from sinking, unless its bridge says so, and from the last level.
+// Its subtree would be pushed too deep, and orphans that sink together can form a cycle.
+func (ch *channel) tooLong(path []uint64) bool {
+	return len(path) > cmp.Or(ch.lostPath, wire.MaxDepth-2) && slices.ContainsFunc(ch.served, func(e *edge) bool { return e.eager })
 }
 
 // abandon gives up on a neighbour that has not kept its side of an edge.
@@ -173,6 +186,7 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 		ch.grafting = nil
 	default:
 		ch.parent, ch.former, ch.returns = nil, other, maxReturns
+		ch.lostPath = len(ch.path)
 		if ch.lazy != nil {
 			n.graft(now, ch, ch.lazy, openGraftTime+2*n.Uplink.RTT())
 		}

@@ -1,82 +1,89 @@
 package mesh
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-const bridgeLink = 100
-
-// leaf is a node whose links are numbered by their dials, and lead nowhere.
-type leaf struct {
-	*Node
-	now   time.Duration
-	dials wire.LinkID
+// dialler numbers a rig's further links by their dials. They lead nowhere.
+type dialler struct {
+	*rig
+	now  time.Duration
+	last wire.LinkID
 }
 
-func (l *leaf) Dial(string, identity.Key) wire.LinkID { l.dials++; return l.dials }
-func (*leaf) Send(wire.LinkID, wire.Message)          {}
-func (*leaf) Close(wire.LinkID, *wire.Problem)        {}
-func (*leaf) Advanced(string)                         {}
-func (*leaf) Denied(string, *wire.Problem)            {}
-func (*leaf) NetworkMs(time.Duration) int64           { return 0 }
-func (*leaf) RTT() time.Duration                      { return 0 }
-func (*leaf) Suspect(time.Duration)                   {}
-
-var relay = identity.Key{1}
-
-// orphan returns a leaf that has just lost its parent, and whose bridge offers no other.
-func orphan() *leaf {
-	l := &leaf{}
-	l.Node = New(Config{Self: identity.Key{2}, Effects: l, Uplink: l, Rand: rand.New(rand.NewPCG(1, 1))})
-	l.SetMap(0, &netmap.Map{Shards: make([]netmap.Shard, 1), DialRanges: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}})
-	l.SetBridge(0, bridgeLink, 0)
-	l.Join([]string{"club"})
-	l.FromBridge(0, wire.Wrap(chain.At(0, chain.Hash{}).Frame("club", nil)))
-	l.FromBridge(0, wire.Wrap(&wire.Introduce{
-		Channel: "club", Ticket: &wire.Ticket{}, Contacts: []*wire.Contact{{Identity: relay[:], Address: "10.0.0.1:7400"}},
-	}))
-	l.accepted()
-	l.LinkDown(0, l.dials)
-	return l
+func newDialler() *dialler {
+	d := &dialler{rig: newRig(), last: parent}
+	d.Effects, d.Checker = d, anyTicket{}
+	return d
 }
 
-func (l *leaf) accepted() {
-	l.FromNeighbour(l.now, l.dials, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: []uint64{relay.Hop()}}))
+func (d *dialler) Dial(string, identity.Key) wire.LinkID {
+	d.last++
+	return d.last
 }
 
-func (l *leaf) beat() {
-	l.now += wire.BeatEvery
-	l.FromBridge(l.now, wire.Wrap(&wire.Beat{}))
+type anyTicket struct{ Checker }
+
+func (anyTicket) Ticket(*netmap.Map, string, uint32, identity.Key, *wire.Ticket) bool { return true }
+
+func (d *dialler) introduce(key identity.Key) {
+	contact := &wire.Contact{Identity: key[:], Address: "192.0.2.2:7400"}
+	d.FromBridge(d.now, wire.Wrap(&wire.Introduce{Channel: "club", Ticket: &wire.Ticket{}, Contacts: []*wire.Contact{contact}}))
+}
+
+// takes answers a graft on the last link, and reports whether that gave the node a parent.
+func (d *dialler) takes(path ...uint64) bool {
+	d.FromNeighbour(d.now, d.last, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: path}))
+	return d.Channels()[0].Parent != ""
+}
+
+func (d *dialler) beat() {
+	d.now += wire.BeatEvery
+	d.FromBridge(d.now, wire.Wrap(&wire.Beat{}))
 }
 
 func TestALeafGoesBackToItsParent(t *testing.T) {
-	l := orphan()
-	for l.now < shunTime {
-		if l.dials != 1 {
-			t.Fatalf("it had dialled %d times at %v", l.dials, l.now)
+	d := newDialler()
+	for d.LinkDown(0, parent); d.now < shunTime; d.beat() {
+		if d.last != parent {
+			t.Fatalf("it had dialled at %v", d.now)
 		}
-		l.beat()
 	}
-	if l.accepted(); l.Channels()[0].Parent != relay.String() {
-		t.Errorf("it stands at %+v", l.Channels()[0])
+	if !d.takes(9) || d.Channels()[0].Parent != (identity.Key{1}).String() {
+		t.Errorf("it stands at %+v", d.Channels()[0])
 	}
 }
 
 func TestALeafGivesUpOnAParentThatStaysAway(t *testing.T) {
-	l := orphan()
-	for l.now < time.Hour {
-		l.beat()
-		l.LinkDown(l.now, l.dials)
+	d := newDialler()
+	for ; d.now < time.Hour; d.beat() {
+		d.LinkDown(d.now, d.last)
 	}
-	if l.dials != 1+maxReturns {
-		t.Errorf("it dialled %d times", l.dials)
+	if dials := d.last - parent; dials != maxReturns {
+		t.Errorf("it dialled %d times", dials)
+	}
+}
+
+func TestAnOrphanWithChildrenSinksOnlyOnItsBridgesWord(t *testing.T) {
+	const child = 50
+	d, lazy := newDialler(), identity.Key{2}
+	d.ListenPort = 7400
+	d.introduce(lazy)
+	d.Accept(0, child, identity.Key{3}, netip.MustParseAddr("192.0.2.3"))
+	d.FromNeighbour(0, child, wire.Wrap(&wire.Graft{Channel: "club", Eager: true, Ticket: &wire.Ticket{ExpiresMs: 1}}))
+	if d.LinkDown(0, parent); d.takes(8, 9) {
+		t.Fatal("it sank below its lazy neighbour")
+	}
+	if d.introduce(lazy); d.takes(5, 6, 7, 8, 9) {
+		t.Fatal("it sank to where it can have no children")
+	}
+	if d.introduce(lazy); !d.takes(8, 9) || d.Channels()[0].Children != 1 {
+		t.Errorf("sent deeper by its bridge, it stands at %+v", d.Channels()[0])
 	}
 }
