@@ -94,6 +94,7 @@ The checker used to excuse any disorder between two epochs. That excuse is gone.
 | A phone with both its bridges frozen took 10 s to dial the third, which held up the healthy shards | `phones-stalled` |
 | Over 300 ms round trips a phone's sends fell to one a second, and waited up to 87 s, with no fault at all | `returns-far` |
 | Over 300 ms round trips a 20 s backlog took eleven round trips, and posts made after the heal came in 5.4 s | `returns-far` |
+| One post of 128 KiB cost a polite sender the channel's reserve, so it waited 10 s while the flooder was served | `floods` |
 
 One run of `returns` failed because the machine's own disk was briefly full: all four bridges said so together, and
 refused as they should.
