@@ -93,6 +93,7 @@ The checker used to excuse any disorder between two epochs. That excuse is gone.
 | A phone stayed away for 6.6 s after it had a new grant, because denied dials had grown its backoff | `grants` |
 | A phone with both its bridges frozen took 10 s to dial the third, which held up the healthy shards | `phones-stalled` |
 | Over 300 ms round trips a phone's sends fell to one a second, and waited up to 87 s, with no fault at all | `returns-far` |
+| Once that was mended, a phone's queued burst still went in flights of 1, 2, 4 and 8 after a cut, and ended 5.2 s after the heal | `returns-far` |
 | Over 300 ms round trips a 20 s backlog took eleven round trips, and posts made after the heal came in 5.4 s | `returns-far` |
 | One post of 128 KiB cost a polite sender the channel's reserve, so it waited 10 s while the flooder was served | `floods` |
 
