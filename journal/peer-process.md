@@ -37,3 +37,22 @@ It now runs `shardline-lab-peer`.
 
 One thread is never much worse, so it is the default. In a profile the seal's check is 38% of the CPU and the HTTP
 stream 23%, over half of which is the write itself.
+
+## Packed peers
+
+`shardline-lab trace --peers 10000 --rate-factor 0.333 --duration 40s --seed 72`, the daily mean, played with
+`--warm-up 12s` on 8 cores at ef10ba2. One run each; every promise held.
+
+| `--peers-per-process` | private memory a peer | open files a peer; in the fullest process | CPU a peer a second |
+| --- | --- | --- | --- |
+| 100 | 0.53 MB | 13.3; 1,736 | 251 µs |
+| 1,000 | 0.47 MB | 13.2; 15,163 | 235 µs |
+
+The slope is 0.46 MB a peer, and 0.43 between 50 and 500 with 4,000 peers. It includes the lab's own records, and not the
+kernel's memory for sockets. Each peer holds its own map, which with 192 bridges adds 0.1 MB. Nothing had to be reduced.
+
+By arithmetic, 2,000 cores then hold a million: 768 for the bridges, and 812 peers in one process on each of the rest, with
+0.5 GB, 0.2 of the core and 10,700 files. A peer dials at most two bridges and two neighbours a channel, so the mean cannot
+pass 20 files, or 16,300 a process. An ephemeral port is taken once for each destination, and a machine has no more links to
+one destination than it has peers. A bridge has at most 13,200 links in the simulated million. The lab's own process takes
+0.4 GB to read that trace.

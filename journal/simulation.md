@@ -21,6 +21,9 @@ a model over the real apply core, which keeps 128 groups cheap.
 | Places offered in vain leaked; a withholding root stayed first choice; surplus roots stayed | Share 80% → 60–70% after the fault | Promises lapse; doubted relays come last; roots are shed |
 | Every seed was given up after 2 s in a queue | Cold start of 100,000 in 40 s | The time doubles: 19 s |
 | A peer whose whole shard was reseated tried one old address in 10 s | Lost for over 30 s | Addresses in turn |
+| Leaves were left on a bridge with no relay | Share 69% → 61% | A leaf [goes back](mesh-edges.md#winning-the-peers-share-back) to its parent |
+| Orphans took lazy neighbours at any depth, with their subtrees | Cycles or depths over 6 for 1–2 s, in 7 of 396 runs of 1,200 peers; none at 300 peers | A relay with children sinks only on its bridge's word |
+| A healed peer's fifth hole waited for one of four downloads to end | 5.0–5.3 s at 300 ms | The smallest download gives way; idle peers return sooner |
 | Overdue beat slots ran back to back | A deadline in the past | 1 ms between them |
 
 **Wrong guesses.** I first let a joining peer's cursor say where a new feed begins. That trusts a peer and fails when
@@ -42,10 +45,8 @@ no staleness, a short silence timer, a bridge that keeps pushing. Refusing while
 parents prune it.
 
 **Open.**
-- A duplicate attempt that waits in a failed bridge while its shard is forced can be saved again, after the sender's later
-  posts: `chaos`, seed 109, with the tests' settings and 120 peers, at f98c6c9.
-- At c271e5a, 3 of 1,320 runs with new seeds and 300 peers won back a little under nine tenths of their peer share (seed
-  1002). Meshes of five members make that figure noisy, but I have not shown that this is the cause.
+- Meshes can still be forming over 30 s after the last fault, which fails the idle check: `chaos`, seed 9000, with the tests'
+  settings, 1,200 peers and 300 ms, at ef10ba2. It passes when returning members' turns are booked at most 10 s ahead, not 30.
 - The margin at 300 ms is thin: several rounds of mending were for runs of 5.0 to 5.4 s.
 
 ## Figures
@@ -59,11 +60,22 @@ deliveries: p50 12 ms, p99 41 ms, max 45 ms; 1.000 copies; 94.0% by peers. Links
 p50 10,751, max 13,479. A bridge each second: 2,165 pushes, 1,185 from feeds, 6,341 beats and answers to pings. All had
 joined after 30 s. It took 6.4 minutes and 37 GB, in a build that also printed progress and asked for huge pages.
 
-**A million, with the storm** (c24b761, `storm-minute --warmup 36s --duration 67s`). It did not finish: the heap reached
-its 34 GiB limit, and I stopped it after 64 of the 67 s of posting, so the closing checks never ran. I don't know whether
-the growth is only slices that keep their largest size. A print each second gave 361 million live deliveries, the slowest
-47 ms, 93.6% by peers, and no failover, while 200,000 peers returning over a minute had fetched 814 million messages.
-That maximum counts only what arrived in the second in which it was posted.
+**A million, with the storm.** The first try (c24b761) reached its 34 GiB limit before the closing checks. Heap profiles at
+50,000 peers showed no leak. The returning peers add a quarter, and each window's slice kept the size of its channel's
+greatest burst: 263 MB of 846 after 5 s of posting, 479 of 1,178 after 65 s. Windows now shrink. Two runs of `storm-minute
+--duration 67s --regions 60` then held every check, each in 24 minutes on 5 cores with a heap of at most 41 GiB, 24 of it live.
+
+| | d445e2d, seed 1, `--warmup 36s` | bcf9075, seed 2, `--warmup 44s` |
+| --- | --- | --- |
+| Live deliveries; p50, p99, max | 373 million; 12, 41, 51 ms | 365 million; 13, 74, 290 ms |
+| The slowest catch-up | 10.9 s | 10.9 s |
+| Deliveries by peers; in the worst second | 87.3%; 81% | 91.1%; 88% |
+| A bridge's pushes a second; its links, at most | 3,732; 13,154 | 2,571; 13,118 |
+| The largest shard | 11,616 | 9,894 |
+
+Between the two, a returning crowd's meshes came to be rebuilt twice as fast, and its pushes to be gathered for 250 ms. In
+the first run the crowd left before the cold start had ended, so newcomers took its places, and its passes let it back in over
+the cap.
 
 At 50,000 peers the same storm ended with every check held, and the slowest catch-up took 9.6 s; 22.8 s when all return
-at once. In neither did the gate's 1,024 places fill, so only its unit test covers turning reads away.
+at once. In none of these did the gate's 1,024 places fill, so only its unit test covers turning reads away.
