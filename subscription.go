@@ -82,9 +82,12 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	var early *peer.Early
-	if isScreenful(from) {
-		early = new(peer.Early)
-	}
+	s.peer.node.Locked(func(*peer.Live) {
+		// One at a time, so that a reader that has stopped holds little.
+		if len(s.begun) == 0 && isScreenful(from) {
+			early = new(peer.Early)
+		}
+	})
 	spans, err := s.peer.locate(ctx, channels, from, early)
 	s.peer.node.Locked(func(live *peer.Live) {
 		for i, l := range lanes {

@@ -19,11 +19,10 @@ const (
 	Large
 )
 
-// PriorityOf ranks a page by the messages of its whole read, those that its channel has left, and
-// whether readers are chasing a busy channel, which they then follow as history.
-func PriorityOf(read, left uint64, chasing bool) Priority {
+// PriorityOf ranks a page by the messages of its whole read, and those that its channel has left.
+func PriorityOf(read, left uint64) Priority {
 	switch {
-	case left <= shortRange || chasing:
+	case left <= shortRange:
 		return Live
 	case read <= SmallRead:
 		return Small

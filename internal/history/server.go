@@ -55,7 +55,7 @@ func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 	entered := wire.Never
 	defer func() { s.leave(entered) }()
 	for loading := 0; len(ranges.left) > 0; loading-- {
-		priority := crowd.PriorityOf(total, ranges.left[0].messages(), s.chased())
+		priority := crowd.PriorityOf(total, ranges.left[0].messages())
 		if priority == crowd.Large {
 			var wait time.Duration
 			if entered, wait = s.keepPlace(entered); wait > 0 {

@@ -53,8 +53,11 @@ func TestSmallReadsPassACrowdThatHasEveryPlace(t *testing.T) {
 			t.Errorf("a large read got pages of its queries %v, and %v", pages, problem)
 		}
 		s.Hurry()
-		if pages, problem := read(ctx, s, 10*pageMessages); len(pages) != 10 || problem != nil {
-			t.Errorf("a chaser got %d pages of 10, and %v", len(pages), problem)
+		if pages, problem := read(ctx, s, 7*pageMessages); len(pages) != 7 || problem != nil {
+			t.Errorf("a chaser got %d pages of 7, and %v", len(pages), problem)
+		}
+		if pages, problem := read(ctx, s, 10_000); len(pages) != 0 || problem.Retry() == 0 {
+			t.Errorf("a large read got %d pages without a place, and %v", len(pages), problem)
 		}
 		if waited := time.Since(began); waited > 0 {
 			t.Errorf("they waited %v", waited)

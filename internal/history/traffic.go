@@ -51,6 +51,7 @@ func (t *traffic) Observe(home uint32, rtt time.Duration) {
 }
 
 // Hurry says that readers are chasing a busy channel, so that pages are its live messages.
+// They then skip the pace for a while. Large reads still need a place.
 func (t *traffic) Hurry() {
 	now := t.lock()
 	defer t.mu.Unlock()
@@ -95,7 +96,7 @@ func (t *traffic) places() int {
 
 func (t *traffic) send(ctx context.Context, to Reader, page *wire.Page, priority crowd.Priority) *wire.Problem {
 	bytes := len(page.Run.Records)
-	if line := t.lines[priority]; line != nil {
+	if line := t.lines[priority]; line != nil && !t.chased() {
 		select {
 		case line <- struct{}{}:
 		case <-ctx.Done():

@@ -20,14 +20,17 @@ type credit struct {
 	// taken is the bytes taken since the present sample began.
 	taken int
 	since time.Duration
+	// flowing is set by the first page. The wait for that says nothing about the link.
+	flowing bool
 }
 
-func newCredit(now time.Duration) credit {
-	return credit{window: firstWindow, granted: firstWindow, since: now}
-}
+func newCredit() credit { return credit{window: firstWindow, granted: firstWindow} }
 
 // consumed notes a page and returns the credit to send, if any is due.
 func (c *credit) consumed(now time.Duration, bytes int, rtt time.Duration) int {
+	if !c.flowing {
+		c.flowing, c.since = true, now
+	}
 	c.granted -= bytes
 	c.taken += bytes
 	span := rtt + rtt/4 + queueTime

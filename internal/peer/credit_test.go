@@ -8,7 +8,7 @@ import (
 func TestTheWindowOpensForAFastLinkAndNotForABurst(t *testing.T) {
 	const page = 140 << 10
 	var now time.Duration
-	c := newCredit(now)
+	c := newCredit()
 	take := func(pages int, gap time.Duration) {
 		for range pages {
 			now += gap

@@ -128,7 +128,10 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	starting, started := context.WithDeadline(ctx, deadline)
 	defer started()
 	early := d.Early
-	d.Early = nil
+	if d.Early = nil; d.Run == nil && len(d.peer.readSlots) > cap(d.peer.readSlots)/4 {
+		// Nobody may take its pages, so it must not keep other reads waiting for a place.
+		early = nil
+	}
 	r, err := d.start(starting, early, standby)
 	if err != nil {
 		return err

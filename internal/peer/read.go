@@ -86,7 +86,7 @@ func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby
 }
 
 func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
-	now := p.hub.Lock()
+	p.hub.Lock()
 	defer p.hub.Unlock()
 	via, standby := p.core.Uplink.Links()
 	if preferStandby && standby != 0 {
@@ -96,7 +96,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 		return nil, p.changed
 	}
 	p.lastRead++
-	r := &read{id: p.lastRead, link: via, arrived: make(chan struct{}, 1), credit: newCredit(now)}
+	r := &read{id: p.lastRead, link: via, arrived: make(chan struct{}, 1), credit: newCredit()}
 	r.unread = time.AfterFunc(wire.Never, func() { p.stopRead(r, errUnread) })
 	if request.Id = r.id; paged {
 		request.Window = uint32(r.credit.window)
