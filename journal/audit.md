@@ -96,6 +96,7 @@ The checker used to excuse any disorder between two epochs. That excuse is gone.
 | Once that was mended, a phone's queued burst still went in flights of 1, 2, 4 and 8 after a cut, and ended 5.2 s after the heal | `returns-far` |
 | Over 300 ms round trips a 20 s backlog took eleven round trips, and posts made after the heal came in 5.4 s | `returns-far` |
 | One post of 128 KiB cost a polite sender the channel's reserve, so it waited 10 s while the flooder was served | `floods` |
+| Beside one flooder, eight polite sends were refused because "the shard is behind", while no delivery took over 154 ms | `floods` |
 
 One run of `returns` failed because the machine's own disk was briefly full: all four bridges said so together, and
 refused as they should.
