@@ -11,7 +11,7 @@ import (
 // as with the standard library, which has no such call.
 func signedBy(sender, network identity.Key, sends []queuedSend) []bool {
 	if len(sends) == 1 {
-		return []bool{ed25519.Verify(sender[:], chain.SendStatement(network, sends[0].Send), sends[0].Signature)}
+		return []bool{sender.Verify(chain.SendStatement(network, sends[0].Send), sends[0].Signature)}
 	}
 	key, err := ed25519.NewExpandedPublicKey(sender[:])
 	if err != nil {

@@ -53,7 +53,7 @@ type Send struct {
 	open      []attempt
 	expiresMs int64
 	flying    bool
-	// unvouched is set once the home has been asked about those, and could not tell.
+	// unvouched is set once the home has been asked about the open attempts, and could not tell.
 	unvouched bool
 }
 

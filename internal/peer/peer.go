@@ -141,6 +141,13 @@ func (p *Peer) Close() {
 	p.core.Outbox.Close(now)
 }
 
+// Refusal returns why Send would refuse a message now, or nil. Asking first spares a flood its signatures.
+func (p *Peer) Refusal(frame *wire.Send) *wire.Problem {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.core.Outbox.Refusal(now, frame)
+}
+
 // Send queues a signed message, unless admit, which runs under the lock, says no. done also runs
 // under the lock.
 func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) error {
