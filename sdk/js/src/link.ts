@@ -50,7 +50,7 @@ export class Link {
   private readonly socket: Socket;
   private handling = Promise.resolve();
   private unreadBytes = 0;
-  private leastPingMs = Infinity;
+  private leastMs = Infinity;
 
   constructor(
     WebSocket: SocketClass,
@@ -104,8 +104,8 @@ export class Link {
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
     if (frame.case === "beat" && frame.value.echo > 0n) {
       this.askedAt = undefined;
-      this.leastPingMs = Math.min(this.leastPingMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
-      this.rttMs = this.leastPingMs;
+      this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
+      this.rttMs = this.leastMs;
     }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;
@@ -113,7 +113,8 @@ export class Link {
       throw new ShardlineError("unavailable", `${this.target.url} is not the bridge that the map names`);
     }
     // Connecting and upgrading take two round trips: three with TLS, and one behind a proxy.
-    this.rttMs = (arrivedAt - this.dialledAt) / 2;
+    this.leastMs = arrivedAt - this.dialledAt;
+    this.rttMs = this.leastMs / 2;
     this.proved = true;
     const signature = await this.identity.sign(proofStatement(bridge, nonce));
     this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature } });

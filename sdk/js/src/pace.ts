@@ -5,17 +5,19 @@ const MEMORY_MS = 3000;
 const QUEUED_MS = 400;
 /** To the bridge, the leader and its quorum. */
 const ACK_ROUND_TRIPS = 3;
-/** Bridges can be 300 ms apart, however near the client is to its own. */
-const FARTHEST_HOME_MS = 600;
-const LONGEST_RTT_MS = 600;
-/** About ten posts a second. A far client needs several in flight for that, and would take seconds to regrow them. */
-const LEAST_BYTES_PER_MS = 20;
+/** The longest for which the promises hold. Bridges can be that far apart, however near the client is to its own. */
+const FAR_RTT_MS = 300;
+/** About ten posts a second. */
+const CLEAR_BYTES_PER_MS = 20;
 /** What any post costs a bridge, mostly for its signature, in bytes of payload. */
 const POST_BYTES = 1 << 10;
 const FIRST_WINDOW_BYTES = 8 << 10;
 const LARGEST_WINDOW_BYTES = 1 << 20;
 
 export const weightOf = (payload: Uint8Array) => POST_BYTES + payload.length;
+
+/** The least window while no queue shows. A far client needs several posts in flight, and regrows them slowly. */
+const clearWindow = (rttMs: number) => CLEAR_BYTES_PER_MS * ACK_ROUND_TRIPS * Math.min(rttMs, FAR_RTT_MS);
 
 /**
  * How much all of an outbox's channels may have in flight, and how long they wait before a hedge.
@@ -30,13 +32,13 @@ export class Pace {
   private slowestMs = 0;
   private forgetAt = 0;
 
-  hasRoom(rttMs: number): boolean {
-    return this.flying < this.room(rttMs);
+  get hasRoom(): boolean {
+    return this.flying < this.window;
   }
 
   /** How long an answer takes with no queue. */
   pathMs(rttMs: number): number {
-    return Math.max(ACK_ROUND_TRIPS * rttMs, Math.min(this.quickestMs ?? 0, rttMs + FARTHEST_HOME_MS));
+    return Math.max(ACK_ROUND_TRIPS * rttMs, Math.min(this.quickestMs ?? 0, rttMs + 2 * FAR_RTT_MS));
   }
 
   /** How much longer than `pathMs` to wait for an answer. */
@@ -44,7 +46,12 @@ export class Pace {
     return Math.max(now < this.forgetAt ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS);
   }
 
-  /** A channel has stalled or been turned away. */
+  /** A channel's home has fallen silent, which may be one shard's fault and no queue at all. */
+  stalled(rttMs: number): void {
+    this.window = Math.max(this.window / 2, Math.min(this.window, clearWindow(rttMs)), 1);
+  }
+
+  /** A channel has been turned away. */
   setBack(): void {
     this.window = Math.max(this.window / 2, 1);
   }
@@ -53,15 +60,12 @@ export class Pace {
   saved(weight: number, waitedMs: number, now: number, rttMs: number): void {
     this.quickestMs = Math.min(this.quickestMs ?? waitedMs, waitedMs);
     const queuedMs = waitedMs - this.pathMs(rttMs);
-    const change = queuedMs < QUEUED_MS ? weight : -weight / 2;
+    const prompt = queuedMs < QUEUED_MS;
+    const change = prompt ? weight : -weight / 2;
     const most = Math.min(FIRST_WINDOW_BYTES + 2 * this.flying, LARGEST_WINDOW_BYTES);
-    this.window = Math.max(Math.min(this.room(rttMs) + change, most), 1);
+    this.window = Math.max(Math.min(this.window + change, most), prompt ? clearWindow(rttMs) : 0, 1);
     if (2 * queuedMs < 0.75 * this.patienceMs(now)) return;
     this.slowestMs = queuedMs;
     this.forgetAt = now + MEMORY_MS;
-  }
-
-  private room(rttMs: number): number {
-    return Math.max(this.window, LEAST_BYTES_PER_MS * ACK_ROUND_TRIPS * Math.min(rttMs, LONGEST_RTT_MS));
   }
 }

@@ -128,13 +128,13 @@ export class Pipeline<T extends Draft> {
     const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
     if (this.sent > 0 && now - this.progressAt > patienceMs + this.pace.pathMs(rttMs)) {
       // A home that stays silent must not keep the other channels' window shut.
-      if (this.hedges++ === 0) this.pace.setBack();
+      if (this.hedges++ === 0) this.pace.stalled(rttMs);
       this.newRound(1, !this.round.viaStandby);
     }
     if (now < this.backoff.notBefore) return;
     if (this.sent === 0) this.progressAt = now;
     for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
-      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom(rttMs))) break;
+      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom)) break;
       this.pace.flying += weightOf(slot.post.payload);
       if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
     }
