@@ -79,6 +79,38 @@ The final code, alternately with the old, three times each, against bridges that
 
 The person's median wait in the larger crowd rose, from 25–163 ms to 390–610, over a run that is shorter.
 
+## Coming back as soon as a Go peer
+The audit holds phones to the same promises as peers, and found this client late in three ways. Reading it beside
+`internal/uplink` found more. Each has a test in `returns`, `dialler`, `watchdog`, `pipeline` or `pace.test.ts`.
+
+| case | was | is |
+| --- | --- | --- |
+| A long outage | Each bridge's backoff grew to 20 s | One pace for the client: a dial every 0.5–1.2 s, the seats in turn |
+| A lapsed grant | Dials went on, and counted as the bridges' failures: 6.6 s late | No seat is dialled without a grant |
+| Primary and standby frozen | The third seat waited 10 s | A standby that is needed has 1 s to answer |
+| A dial lost in a cut, or frozen in Firefox's one queue | Kept for 11 s | Given up after 2 s |
+| A stale primary | Kept if the standby shared any stale home, and for 5 s after any move | Left for one with fewer, after 1.5 s at most |
+| A post with no answer | Hedges slowed to 10 s | To 1.5 s, plus the path and the upload |
+| History that the primary cannot give | Failed after 12 s | Asked of the standby in turn |
+
+A short cap on each bridge's own backoff would have been less code, but three seats and three addresses would then take about
+eight dials a second. The one pace takes under 2.2 when dials are refused, and under 1.3 when they time out.
+
+Go gives up a TCP connect after 2 s and waits 10 s for the handshake. A WebSocket does not tell the two apart, and giving up every
+dial after 2 s would never connect on a slow link or to crowded bridges. So once all the other seats are silent, one dial is kept.
+
+The pace for crowds had a worse fault. At 300 ms it hedged after one round trip, where an ack takes three, and it took half of a
+dial for the round trip. Every post hedged, and the window shut to one post for good. Now the path's time is three round trips of
+a ping, or the quickest ack if bridges are farther apart than that. A stalled home halves the window once, and not at every hedge.
+A far client also needs a floor under its window. With 1,500 senders, whose round trips look long too:
+
+| floor | attempts a post | the person's longest wait, s |
+| --- | --- | --- |
+| None, as before | 1.5 | 2.0 |
+| Always (74f0b6f) | 1.7, 1.7 | 3.5, 3.9 |
+| Only against stalls: too slow to start beside a silent home | 1.3, 1.3 | 2.7, 2.8 |
+| Also after each prompt answer (kept) | 1.35, 1.35 | 1.6, 2.5 |
+
 ## Choices without numbers
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.
   Stored messages go in the cursor's transaction, so a view that is rebuilt from them has no repeats.
