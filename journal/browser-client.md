@@ -91,6 +91,7 @@ The audit holds phones to the same promises as peers, and found this client late
 | A dial lost in a cut, or frozen in Firefox's one queue | Kept for 11 s | Given up after 2 s |
 | A stale primary | Kept if the standby shared any stale home, and for 5 s after any move | Left for one with fewer, after 1.5 s at most |
 | A post with no answer | Hedges slowed to 10 s | To 1.5 s, plus the path and the upload |
+| Posts queued behind a stall | Went 1, 2, 4 at a time: 4.5 s for 21 at 300 ms | Go as fast as the window allows |
 | History that the primary cannot give | Failed after 12 s | Asked of the standby in turn |
 
 A short cap on each bridge's own backoff would have been less code, but three seats and three addresses would then take about

@@ -105,7 +105,7 @@ export class Pipeline<T extends Draft> {
   /** The primary has changed. */
   restart(): void {
     this.hedges = 0;
-    this.newRound(this.flight, false);
+    this.newRound(MAX_FLIGHT, false);
   }
 
   /** A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
@@ -214,7 +214,8 @@ export class Pipeline<T extends Draft> {
     for (let slot = this.slots[0]; slot?.ack; slot = this.slots[0]) {
       this.pop();
       this.barrier = undefined;
-      this.flight = Math.min(this.flight + 1, MAX_FLIGHT);
+      // After a refusal the flight grows step by step. After a stall the pace alone limits it.
+      this.flight = this.hedges > 0 ? MAX_FLIGHT : Math.min(this.flight + 1, MAX_FLIGHT);
       this.hedges = this.backoff.failures = 0;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);

@@ -121,3 +121,20 @@ test("a post that gets no answer for a minute is still attempted every 2 s", () 
   for (; now < 60_000; now += STEP_MS) pipeline.tick({ now, networkMs: now, rttMs: 10 });
   expect(Math.max(...times.map((at, i) => (times[i + 1] ?? now) - at))).toBeLessThan(2000);
 });
+
+test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued posts go together", (relief) => {
+  let [now, attempts] = [0, 0n];
+  const out = { attempt: () => ++attempts, forget() {}, waiting() {}, saved() {}, failed() {} };
+  const pace = new Pace();
+  const pipeline = new Pipeline<Draft>(out, pace, 0);
+  const moment = () => ({ now, networkMs: now, rttMs: 300 });
+  const [salt, payload] = [new Uint8Array(), new Uint8Array()];
+  for (const key of numbered("post", 20)) pipeline.push({ channel: "c", key, salt, payload }, false);
+  for (; now < 10_000; now += STEP_MS) pipeline.tick(moment());
+  const before = attempts;
+  if (relief === "a new primary") pipeline.restart();
+  else pipeline.takeAck(create(AckSchema, { attempt: attempts }), moment());
+  pace.flying = pipeline.flying;
+  pipeline.tick(moment());
+  expect(attempts - before).toBeGreaterThanOrEqual(4n);
+});
