@@ -25,7 +25,7 @@ are then 14.4–14.5 MB resident with 2.3–2.6 MB private, against 24.8–25.1 
 is only the whole program. Having `up` compile the other would add an 11 MB file to memory to save 9 MB over eight peers.
 
 The side-by-side run had the same flaw: GossipSub's peer was a program of its own, and ours was the whole lab, at 28 MB.
-It now runs `shardline-lab-peer`.
+It now runs `shardline-lab-peer`: 11.3–11.4 MB against GossipSub's 25.4–25.6, in three runs each.
 
 **Threads.** CPU for each delivery, streamed over HTTP at 20 messages a second, with the settings run side by side:
 
