@@ -15,7 +15,7 @@ type settling struct {
 
 var (
 	newcomers = settling{every: 30 * time.Millisecond, longest: 8 * time.Second, burst: 100}
-	returners = settling{every: 100 * time.Millisecond, longest: 30 * time.Second, burst: 16}
+	returners = settling{every: 100 * time.Millisecond, longest: 20 * time.Second, burst: 16}
 )
 
 // backlogTime is for members that dial in again to fetch and send what they missed. Even the first
