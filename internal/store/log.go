@@ -25,6 +25,8 @@ type Shard struct {
 
 	base, last uint64
 	progress   *savepb.Progress
+	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
+	grown map[string]channel
 
 	// staging keeps Stage apart from a change of epoch and from Sweep.
 	staging sync.Mutex
@@ -33,7 +35,7 @@ type Shard struct {
 
 // Load opens a shard's part, and returns what its Replica starts from.
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
-	shard := &Shard{store: s, number: number}
+	shard := &Shard{store: s, number: number, grown: map[string]channel{}}
 	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)}
 	err := errors.Join(shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
 	if err != nil {

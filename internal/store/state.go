@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/replica/savepb"
 )
+
+// maxGrown bounds the channels whose heads a shard keeps in memory, to about 10 MB.
+const maxGrown = 1 << 15
 
 func (s *Shard) channel(from pebble.Reader, name string) (channel, error) {
 	value, err := s.store.get(from, s.channelKey(name))
@@ -74,29 +78,35 @@ func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
 }
 
 func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Changes, error) {
-	ledger := &notingLedger{s, map[string]channel{}}
-	changes, err := apply.Entries(ledger, s.number, job.Epoch, s.progress, job.Entries)
+	if len(s.grown) > maxGrown {
+		clear(s.grown)
+	}
+	changes, err := apply.Entries(notingLedger{s}, s.number, job.Epoch, s.progress, job.Entries)
 	if err != nil {
 		return nil, err
 	}
 	for _, added := range changes.Runs {
 		s.putRun(batch, added.Channel, added.Run)
-		c := ledger.channels[added.Channel]
+		c := s.grown[added.Channel]
 		c.head = apply.Mark{ID: added.Run.Record(added.Run.Through()).ID(), Hash: added.Run.Hash()}
+		s.grown[added.Channel] = c
 		_ = batch.Set(s.channelKey(added.Channel), c.encode(), nil)
 	}
 	return changes, nil
 }
 
-// notingLedger saves a second read of each channel that grows.
-type notingLedger struct {
-	*Shard
-	channels map[string]channel
-}
+// notingLedger saves reading a busy channel's head again and again.
+type notingLedger struct{ *Shard }
 
-func (l *notingLedger) Head(name string) (apply.Mark, error) {
+func (l notingLedger) Head(name string) (apply.Mark, error) {
+	c, known := l.grown[name]
+	if known {
+		return c.head, nil
+	}
 	c, err := l.channel(l.store.db, name)
-	l.channels[name] = c
+	if err == nil {
+		l.grown[strings.Clone(name)] = c
+	}
 	return c.head, err
 }
 
@@ -121,6 +131,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	defer s.staging.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
+	defer clear(s.grown)
 	progress := new(savepb.Progress)
 	switch {
 	case w.Rebuild.Manifest != nil:

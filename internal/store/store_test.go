@@ -207,6 +207,22 @@ func TestSweepDeletesRecordsAndTheirKeys(t *testing.T) {
 	}
 }
 
+func TestASaveSeesWhatASweepOrARebuildDidToItsChannel(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.save("club", "a", nil)
+	s.cutoff = stampOf(s.last + 1)
+	s.save("club", "b", nil)
+	s.sweep()
+	s.save("club", "c", nil)
+	if c := must(s.channel(s.store.db, "club")); c.swept != 1 || c.gone.ID.Seq() != 1 || c.head.ID.Seq() != 3 {
+		t.Errorf("after a sweep the channel is %+v", c)
+	}
+	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1}, Rebuild: &replica.Rebuild{}}))
+	if id := s.save("club", "d", nil); id.Seq() != 1 {
+		t.Errorf("an emptied channel began at %d", id.Seq())
+	}
+}
+
 // matches is the model for Spans: it says whether a query's bounds admit a message.
 func matches(query *wire.Query, after uint64, id chain.ID) bool {
 	return id.Seq() > after && (query.AfterId == nil || bytes.Compare(id[:], query.AfterId) > 0) &&

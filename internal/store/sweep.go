@@ -55,6 +55,7 @@ func (s *Shard) sweepChannel(batch *pebble.Batch, name string, c channel, steps 
 		return *steps < sweepSteps, s.forgetName(batch, s.nameKey(nameOf(name, record)))
 	})
 	if c != before {
+		delete(s.grown, name)
 		_ = batch.Set(s.channelKey(name), c.encode(), nil)
 	}
 	return err
