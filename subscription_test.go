@@ -1,8 +1,11 @@
 package shardline_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,6 +111,75 @@ func TestAScreenfulOutlivesTheBridgeThatBeganIt(t *testing.T) {
 		if got := next(t, s, shardline.EventMessage).Message; got.Seq != uint64(n+1) || len(got.Payload) != shardline.MaxPayloadBytes-n {
 			t.Fatalf("message %d came as seq %d with %d bytes", n+1, got.Seq, len(got.Payload))
 		}
+	}
+}
+
+// meteredConn adds up the bytes that come in.
+type meteredConn struct {
+	net.Conn
+	total *atomic.Int64
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	count, err := c.Conn.Read(p)
+	c.total.Add(int64(count))
+	return count, err
+}
+
+func meteredPeer(t *testing.T, network *testnet.Network, total *atomic.Int64) *shardline.Peer {
+	t.Helper()
+	return network.Peer(t, func(options *shardline.Options) {
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return meteredConn{conn, total}, err
+		}
+	})
+}
+
+func TestASubscriptionThatNobodyReadsFetchesOneScreenful(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	const channels = 10
+	var received atomic.Int64
+	sender := network.Peer(t)
+	s := subscribe(t, meteredPeer(t, network, &received), "lobby", shardline.Now())
+	for i := range channels {
+		must(sender.Send(t.Context(), fmt.Sprint("club-", i), make([]byte, shardline.MaxPayloadBytes)))(t)
+	}
+	for i := range channels {
+		must(0, s.Add(t.Context(), map[string]shardline.Position{fmt.Sprint("club-", i): shardline.Last(1)}))(t)
+	}
+	if posts := received.Load() / shardline.MaxPayloadBytes; posts > 1 {
+		t.Errorf("%d posts came before anybody read", posts)
+	}
+	got := map[string]bool{}
+	for range channels {
+		got[next(t, s, shardline.EventMessage).Channel] = true
+	}
+	if len(got) != channels {
+		t.Errorf("only these channels' posts came: %v", got)
+	}
+}
+
+// Each screenful is larger than a read's first credit, so it would keep its place.
+func TestUnreadScreenfulsLeaveAPeersReadsFree(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	const subscriptions, shown = 24, 12
+	var received atomic.Int64
+	sender, reader := network.Peer(t), meteredPeer(t, network, &received)
+	for range shown {
+		must(sender.Send(t.Context(), "photos", make([]byte, shardline.MaxPayloadBytes)))(t)
+	}
+	var last *shardline.Subscription
+	for range subscriptions {
+		last = subscribe(t, reader, "photos", shardline.Last(shown))
+	}
+	if posts := received.Load() / shardline.MaxPayloadBytes; posts > subscriptions*shown/2 {
+		t.Errorf("%d posts came before anybody read", posts)
+	}
+	if got := next(t, last, shardline.EventMessage).Message; got.Seq != 1 {
+		t.Errorf("the last subscription began at %d", got.Seq)
 	}
 }
 
