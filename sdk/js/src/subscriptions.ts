@@ -211,9 +211,11 @@ export class Subscriptions {
   private takeSpan(channel: Channel | undefined, span: Span): void {
     if (!channel?.read) return;
     const { follower } = channel;
-    if (span.problem) {
+    // A span of another epoch would confirm a place that a force has undone, and hide the reset.
+    if (span.problem || span.epoch !== channel.epoch) {
       channel.read = undefined;
-      this.setBack(channel, fromProblem(span.problem));
+      const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
+      this.setBack(channel, span.problem ? fromProblem(span.problem) : otherEpoch);
       return;
     }
     channel.read.through = Number(span.through);

@@ -118,3 +118,22 @@ test("history that the primary cannot give comes from the standby, and a frozen 
     .finally(() => network.signal(standby, "SIGCONT"));
   expect((await page).messages.map(textOf)).toEqual(["found"]);
 });
+
+test("a span of another epoch than the map's confirms nothing", async () => {
+  let [lagging, altered] = [true, 0];
+  const Lagging = class extends WebSocket {
+    override emit(event: string, ...rest: unknown[]): boolean {
+      if (event !== "message") return super.emit(event, ...rest);
+      for (const frame of decodeFrames(new Uint8Array(rest[0] as ArrayBuffer))) {
+        if (lagging && frame.case === "spans") for (const span of frame.value.spans) span.epoch = ++altered;
+        super.emit(event, encodeFrame(frame), true);
+      }
+      return true;
+    }
+  };
+  const heard = listen(await network.client("doubter", { WebSocket: Lagging }), "forced");
+  await expect.poll(() => altered, ON_TIME).toBeGreaterThan(1);
+  expect(heard.others).toEqual([]);
+  lagging = false;
+  await expect.poll(() => heard.others).toEqual([{ kind: "caught-up" }]);
+});
