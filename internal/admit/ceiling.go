@@ -58,13 +58,14 @@ func (c *ceiling) refusesUser(now time.Duration, user, post float64, strain Stra
 	return c.note(now, user >= 1 && user+post > most)
 }
 
-// refusesChannel lets a light user go on in a channel that others have filled.
-func (c *ceiling) refusesChannel(now time.Duration, user, channel float64) bool {
+// refusesChannel lets a user go on in a channel that others have filled, if that user is light, or
+// far lighter than the busiest there.
+func (c *ceiling) refusesChannel(now time.Duration, user float64, channel *account) bool {
 	most := max(c.load, ordinaryLoad)
-	if user < lightLoad {
+	if user < max(lightLoad, channel.largest/4) {
 		most *= 2
 	}
-	return c.note(now, channel > most)
+	return c.note(now, channel.load > most)
 }
 
 func (c *ceiling) note(now time.Duration, refused bool) bool {

@@ -82,7 +82,7 @@ func (b *bucket) wait(cost, burst float64, rate int) time.Duration {
 type account struct {
 	at              time.Duration
 	messages, bytes bucket
-	// largest is the part of load that is one post's.
+	// largest is the load of a user's largest post, or of a channel's busiest user.
 	load, largest float64
 }
 
@@ -131,14 +131,14 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if g.ceiling.refusesUser(now, user.load, load, strain) {
 		return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()
 	}
-	if g.ceiling.refusesChannel(now, user.load, channel.load) {
+	if g.ceiling.refusesChannel(now, user.load, channel) {
 		return overloaded("the shard is behind, and this channel is among its busiest", g.spread(strain))
 	}
 	user.messages.spent++
 	channel.messages.spent++
 	channel.bytes.spent += size
 	user.load, user.largest = user.load+load, max(user.largest, load)
-	channel.load += load
+	channel.load, channel.largest = channel.load+load, max(channel.largest, user.load)
 	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
 }

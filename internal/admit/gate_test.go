@@ -204,3 +204,25 @@ func TestOneLargePostDoesNotCostAPoliteSenderTheReserve(t *testing.T) {
 		t.Errorf("the flooder had %d bytes, and %d lie outside the reserve", flooded, most)
 	}
 }
+
+func TestAStrainRefusesOnlyTheFlooderOfAChannel(t *testing.T) {
+	g, refused := NewGate(netmap.DefaultLimits()), 0
+	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+		var strain Strain
+		if now > 2*time.Second && now < 3*time.Second {
+			strain.Backlog = 2 * time.Second
+		}
+		if refusal := g.Admit(now, post("mallory", "square"), strain); refusal != nil && refusal.PauseMs > 0 {
+			refused++
+		}
+		// Ada is no light user: she posts 20 a second.
+		if now%(50*time.Millisecond) == 0 {
+			if refusal := g.Admit(now, post("ada", "square"), strain); refusal != nil {
+				t.Fatalf("at %v the polite sender was refused: %v", now, refusal)
+			}
+		}
+	}
+	if refused == 0 {
+		t.Error("the strain never refused the flooder")
+	}
+}
