@@ -108,6 +108,10 @@ func (c *cache) load(key pageKey, p *page) {
 		p.Seal = c.home.Seal(key.channel, key.epoch, p.Run)
 	}
 	<-c.loads
+	if p.problem == nil && p.Through() < p.through && key.after == pageStart(key.after) {
+		// Large payloads have cut it short. Left until it is due, the rest would cost a round trip.
+		c.request(piece{channel: key.channel, epoch: key.epoch, through: p.through}, p.Through())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cached, _ := c.pages.Peek(key); cached != p {

@@ -56,3 +56,26 @@ func TestTheCacheGrowsOnlyForSeveralReads(t *testing.T) {
 		t.Fatalf("a lone read took the cache from %d to %d bytes", grown, bytes)
 	}
 }
+
+// cuttingHome ends every page after 100 messages at most, and says where each began.
+type cuttingHome struct {
+	evenHome
+	asked chan uint64
+}
+
+func (h cuttingHome) Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
+	h.asked <- after
+	return h.evenHome.Fetch(channel, epoch, after, min(through, after+100))
+}
+
+func TestTheRestOfAShortPageIsLoadedBeforeItIsDue(t *testing.T) {
+	home := cuttingHome{asked: make(chan uint64, 3)}
+	c := newCache(home)
+	<-c.request(piece{channel: "club", through: pageMessages}, 0).loaded
+	if c.fetched != 2 || <-home.asked != 0 || <-home.asked != 100 {
+		t.Fatalf("%d pages were asked for", c.fetched)
+	}
+	if run, problem := c.get(t.Context(), piece{channel: "club", after: 100, through: pageMessages}); problem != nil || run.Len() != 28 || c.fetched != 2 {
+		t.Errorf("the rest has %d messages, %v, after %d loads", run.Len(), problem, c.fetched)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// heals, senders then come back first, and the crowd within 3 s.
 	minLeisure = time.Second
 	maxLeisure = 2 * time.Second
+	// catchUpRoundTrips are taken off that wait, so that a distant peer has what it missed as early.
+	catchUpRoundTrips = 6
 	// Such a peer's standby waits for the crowd to have caught up, and is then spread more widely.
 	crowdWait   = 5 * time.Second
 	crowdSpread = 10 * time.Second
@@ -203,7 +205,7 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	}
 	if c == &u.primary {
 		if u.leisure = 0; c.failures > 1 && !wasUp && tried >= hedgeTime && !u.standby.welcomed {
-			u.leisure = minLeisure + u.jitter(maxLeisure-minLeisure)
+			u.leisure = max(minLeisure+u.jitter(maxLeisure-minLeisure)-catchUpRoundTrips*u.rtt, firstBackoff)
 		}
 	}
 	if c == &u.guest && u.netmap != nil && tried > hedgeTime {
