@@ -74,6 +74,10 @@ every lone reconnect was gathered too.
 
 At 50,000 peers (c7f956d) the slowest delivery after the heal was then 3.6 s, of which 1.6 s was my schedule healing late.
 
+The last turn then came up to 34 s after a return, and the simulator's `chaos` (seed 9000, 1,200 peers, 300 ms) failed because
+meshes were still being built at its end. The first guess was turns left booked by peers that had moved on; giving those back
+changed nothing. One seat had 400 real returners, so the last turn now comes after 24 s. Seeds 9000 to 9024 pass.
+
 ## One full shard
 
 10,000 peers on a crowded machine changed state thousands of times a second, with no posts. Every frame took the bridge's one
