@@ -1,12 +1,13 @@
 // An app on the TypeScript client. It takes requests as JSON lines, and answers each under the request's `call`.
-// Writes to a pipe are synchronous, so all that it has said outlives a SIGKILL.
+import { writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { Client } from "@shardline/client";
 import { FileStorage } from "@shardline/client/node";
 import { WebSocket } from "ws";
 
 const { dir, network, bridges, channels } = JSON.parse(process.argv[2]);
-const say = (line) => process.stdout.write(`${JSON.stringify(line)}\n`);
+// All that it has said must outlive a SIGKILL, and process.stdout queues in memory once the pipe is full.
+const say = (line) => writeFileSync(1, `${JSON.stringify(line)}\n`);
 const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
 
 // In a cut nothing passes, and a dial tries again once a second, as TCP repeats a lost SYN.
