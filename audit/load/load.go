@@ -35,7 +35,9 @@ type Config struct {
 	Stranger *Peer
 	// Rate is posts a second, from all peers together.
 	Rate float64
-	Out  *record.Writer
+	// RoundTrip is the delay that is added to every link to a bridge.
+	RoundTrip time.Duration
+	Out       *record.Writer
 }
 
 // Load is running clients.

@@ -7,11 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/audit/record"
 )
 
-const historians = 4
+const (
+	historians = 4
+	// farRoundTrip adds one closing reader. With one alone, round trips this long would use up all of settleTime.
+	farRoundTrip = 300 * time.Millisecond
+)
 
 func (l *Load) ask(ctx context.Context, peer *Peer, query *record.Query) {
 	peer.call(ctx, &query.Call, func(ctx context.Context) error { return peer.client.history(ctx, query) })
@@ -96,17 +102,33 @@ func (l *Load) readAll() map[string]shardline.Cursor {
 	channels := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(l.Channels), maps.Keys(l.acked)))))
 	// A phone reads only by the page.
 	peers := slices.DeleteFunc(slices.Clone(l.Peers), (*Peer).isPhone)
+	var readers errgroup.Group
+	readers.SetLimit(1 + int(l.RoundTrip/farRoundTrip))
 	for i, channel := range channels {
-		for turn, whole := i, 0; whole < 2 && ctx.Err() == nil; turn++ {
-			query := &record.Query{Channel: channel}
-			if l.ask(ctx, peers[turn%len(peers)], query); query.Outcome != record.OK {
-				pause(ctx, waitAfter(query.Call))
-				continue
+		readers.Go(func() error {
+			if head, found := l.readTwice(ctx, channel, peers, i); found {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				heads[channel] = head
 			}
-			if whole++; whole == 1 && len(query.Messages) > 0 {
-				heads[channel], _ = cursorOf(query.Messages[len(query.Messages)-1].ID)
-			}
+			return nil
+		})
+	}
+	_ = readers.Wait()
+	return heads
+}
+
+func (l *Load) readTwice(ctx context.Context, channel string, peers []*Peer, turn int) (head shardline.Cursor, found bool) {
+	for whole := 0; whole < 2 && ctx.Err() == nil; turn++ {
+		query := &record.Query{Channel: channel}
+		if l.ask(ctx, peers[turn%len(peers)], query); query.Outcome != record.OK {
+			pause(ctx, waitAfter(query.Call))
+			continue
+		}
+		if whole++; whole == 1 && len(query.Messages) > 0 {
+			head, _ = cursorOf(query.Messages[len(query.Messages)-1].ID)
+			found = true
 		}
 	}
-	return heads
+	return head, found
 }

@@ -58,7 +58,7 @@ func (r *rig) startLoad() {
 	}
 	r.load = load.Start(load.Config{
 		Name: r.Name, Seed: r.Seed, Channels: r.channels, Peers: peers, Lurkers: lurkers, Lapsing: r.lapsing, Rate: r.Rate, Out: r.out,
-		Stranger: r.open("stranger", "stranger", "elsewhere/", 0).Peer,
+		Stranger: r.open("stranger", "stranger", "elsewhere/", 0).Peer, RoundTrip: r.roundTrip,
 	})
 }
 
