@@ -116,6 +116,13 @@ func (s *story) stray() {
 	s.window(record.Stall, 4, 9)
 }
 
+// leaveWith has a device try the fourth post first, and lose the answer.
+func (s *story) leaveWith(peer string) {
+	held := record.Attempt{Call: call(3.9, record.Dropped)}
+	held.Peer = peer
+	s.Posts[3].Attempts = slices.Insert(s.Posts[3].Attempts, 0, held)
+}
+
 func (s *story) tell(seconds float64, kind, state string) {
 	s.events = append(s.events, &record.Event{Kind: kind, At: at(seconds), Channel: "c", State: state})
 }
@@ -280,11 +287,18 @@ var tales = []tale{
 		s.window(record.Forced, 3.5, 9)
 		s.Posts[4].N = 0
 	}},
-	{"an undone post that another device still held", "", func(s *story) {
+	{"an undone post that another device still held", "", func(s *story) { s.stray(); s.leaveWith("q") }},
+	{"an undone post that its own device had settled", check.SenderOrder, func(s *story) {
 		s.stray()
-		held := record.Attempt{Call: call(3.9, record.Dropped)}
-		held.Peer, s.Posts[3].Attempts[0].Peer = "q", "p"
-		s.Posts[3].Attempts = append([]record.Attempt{held}, s.Posts[3].Attempts...)
+		s.leaveWith("p")
+		s.Posts[4].Attempts[0].Peer = "q"
+	}},
+	{"a held post overtaken on its own device, though another repeats the later one", check.SenderOrder, func(s *story) {
+		s.stray()
+		s.leaveWith("q")
+		repeat := s.Posts[4].Attempts[0]
+		repeat.Call, s.Posts[4].Attempts[0].Peer = call(12, record.OK), "q"
+		s.Posts[4].Attempts = append(s.Posts[4].Attempts, repeat)
 	}},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }

@@ -44,7 +44,7 @@ func (c *checker) checkOrder(l *log) {
 		if first := places[m.post]; first != nil && !c.mayBeGone(first, m.Time) {
 			c.breach(OneMessage, "%s was saved as both #%d and #%d of %s", m.Key, first.Seq, m.Seq, m.Channel)
 		}
-		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && !sentAgainElsewhere(m, last) {
+		if last := lastOf[m.post.Lane]; last != nil && last.post.N > m.post.N && !c.sentAgainElsewhere(m, last) {
 			c.breach(SenderOrder, "%s is #%d of %s, after the later %s at #%d", m.Key, m.Seq, m.Channel, last.Key, last.Seq)
 		}
 		places[m.post], lastOf[m.post.Lane] = m, m
@@ -53,12 +53,23 @@ func (c *checker) checkOrder(l *log) {
 
 // sentAgainElsewhere reports whether a force undid a post that one device still had unsettled, while another
 // had settled it and sent the later one. Order is not kept across devices.
-func sentAgainElsewhere(m, later *saved) bool {
-	undone := slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK && a.ID != m.ID })
-	return undone && slices.ContainsFunc(m.post.Attempts, func(open record.Attempt) bool {
-		return open.Outcome != record.OK && open.MayHaveSaved() &&
-			slices.ContainsFunc(later.post.Attempts, func(a record.Attempt) bool { return a.Peer != open.Peer })
-	})
+func (c *checker) sentAgainElsewhere(m, later *saved) bool {
+	ch, undone, holds := c.channel(m.Channel), false, map[string]bool{}
+	for _, a := range m.post.Attempts {
+		if a.Outcome == record.OK && ch.byID[a.ID].epoch < m.epoch {
+			undone, holds[a.Peer] = true, false
+		} else if a.Outcome != record.OK && a.MayHaveSaved() {
+			holds[a.Peer] = true
+		}
+	}
+	for holder, held := range holds {
+		if undone && held && slices.ContainsFunc(later.post.Attempts, func(a record.Attempt) bool {
+			return a.Peer != holder && a.MayHaveSaved() && a.Began <= later.acked
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkOrigin wants an attempt that may have saved the message, at about the message's time.
