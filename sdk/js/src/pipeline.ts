@@ -70,6 +70,8 @@ export class Pipeline<T extends Draft> {
   /** How many slots this round has attempted, and how many it may. */
   private sent = 0;
   private flight = MAX_FLIGHT;
+  /** The last setback was a refusal, after which the flight grows step by step. Else the pace alone limits it. */
+  private refused = false;
   /** Above 0 while the channel is stalled. */
   private hedges = 0;
   private progressAt = 0;
@@ -162,7 +164,8 @@ export class Pipeline<T extends Draft> {
     if (oldest && !error.transient) {
       this.popFailed(slot, error, now);
     } else if (!slot.ack && (current || (oldest && error.code === "overloaded"))) {
-      if (error.code === "overloaded") this.out.waiting(slot.post, error);
+      this.refused = error.code === "overloaded";
+      if (this.refused) this.out.waiting(slot.post, error);
       // A bridge that cannot reach the home may be alone in that.
       const elsewhere = code === Code.UNAVAILABLE || code === Code.DRAINING;
       if (elsewhere) this.hedges ||= 1;
@@ -214,8 +217,7 @@ export class Pipeline<T extends Draft> {
     for (let slot = this.slots[0]; slot?.ack; slot = this.slots[0]) {
       this.pop();
       this.barrier = undefined;
-      // After a refusal the flight grows step by step. After a stall the pace alone limits it.
-      this.flight = this.hedges > 0 ? MAX_FLIGHT : Math.min(this.flight + 1, MAX_FLIGHT);
+      this.flight = this.refused && this.hedges === 0 ? Math.min(this.flight + 1, MAX_FLIGHT) : MAX_FLIGHT;
       this.hedges = this.backoff.failures = 0;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);

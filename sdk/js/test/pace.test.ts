@@ -98,3 +98,39 @@ test.each([
 ])("posts keep up at round trips of $rttMs ms and acks of $ackMs ms, beside a home that is $stalled", (path) => {
   expect(slowestSave(path.rttMs, path.ackMs, path.stalled)).toBeLessThan(4000);
 });
+
+/** The round trips in which a far client saves a burst of 20, when its first attempt meets a problem. */
+function roundTripsAfter(code: Code): number {
+  const pace = new Pace();
+  const answers: bigint[] = [];
+  let [now, attempts, saved, trips] = [0, 0n, 0, 0];
+  const moment = () => ({ now, networkMs: now, rttMs: 300 });
+  const attempt = () => {
+    answers.push(++attempts);
+    return attempts;
+  };
+  const pipeline = new Pipeline<Draft>(
+    { attempt, saved: () => saved++, forget() {}, waiting() {}, failed() {} },
+    pace,
+    0,
+  );
+  for (const key of numbered("post", 20)) {
+    pipeline.push({ channel: "", key, salt: new Uint8Array(), payload: new Uint8Array(1000) }, false);
+  }
+  for (let failing = true; saved < 20; now += 900) {
+    for (const attempt of answers.splice(0)) {
+      const problem = failing ? { code: attempt === 1n ? code : Code.OUT_OF_ORDER } : undefined;
+      pipeline.takeAck(create(AckSchema, { attempt, problem }), moment());
+    }
+    failing = attempts === 0n;
+    pace.flying = pipeline.flying;
+    pipeline.tick(moment());
+    if (answers.length > 0) trips++;
+  }
+  return trips;
+}
+
+test("only a refusal makes a burst start again slowly", () => {
+  for (const code of [Code.UNKNOWN, Code.EXPIRED, Code.OUT_OF_ORDER]) expect(roundTripsAfter(code)).toBe(4);
+  expect(roundTripsAfter(Code.OVERLOADED)).toBeGreaterThan(5);
+});
