@@ -30,7 +30,7 @@ func TestASealVouchesOnlyForWhatABridgeSealed(t *testing.T) {
 	sealed := access.Notary{Network: m.Network, Key: key}.Seal("club", 0, run)
 	byPeer := access.Notary{Network: m.Network, Key: identity.Generate()}.Seal("club", 0, run)
 	passes := func(channel string, run chain.Run, seal *wire.Seal) bool {
-		return access.Checker{}.Seal(m, channel, run, seal)
+		return access.NewChecker().Seal(m, channel, run, seal)
 	}
 	if !passes("club", run, sealed) {
 		t.Fatal("a bridge's seal was refused")

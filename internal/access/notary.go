@@ -3,6 +3,8 @@ package access
 import (
 	"crypto/ed25519"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
@@ -29,18 +31,23 @@ func (n Notary) Ticket(channel string, shard uint32, holder identity.Key, expire
 }
 
 // Checker checks what notaries sign. Only bridges in the given map count.
-type Checker struct{}
+// It is safe for concurrent use.
+type Checker struct{ keys *cache.Verifier }
+
+// NewChecker returns a checker that keeps the keys of a few bridges prepared, since nearly all that
+// a node checks comes from its shard's seats.
+func NewChecker() Checker { return Checker{cache.NewVerifier(cache.NewLRUCache(4 * netmap.Seats))} }
 
 // Seal reports whether the seal vouches for the run. The caller compares its epoch.
-func (Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
+func (c Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
 	bridge := m.WithSigner(seal.GetSigner())
 	return seal != nil && bridge != nil &&
-		bridge.Key.Verify(chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.Signature)
+		c.keys.Verify(bridge.Key[:], chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.Signature)
 }
 
 // Ticket reports whether the ticket is genuine. The caller compares its expiry.
-func (Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
+func (c Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
 	bridge := m.WithSigner(ticket.GetSigner())
 	return ticket != nil && bridge != nil &&
-		bridge.Key.Verify(chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
+		c.keys.Verify(bridge.Key[:], chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
 }

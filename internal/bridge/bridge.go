@@ -64,6 +64,7 @@ type Bridge struct {
 	netmap    atomic.Pointer[netmap.Map]
 	adopting  sync.Mutex
 	notary    access.Notary
+	checker   access.Checker
 	endpoint  *link.Endpoint
 	host      *group.Host
 	sources   []source
@@ -100,7 +101,7 @@ func Start(config Config) (*Bridge, error) {
 	}
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
-		sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
+		checker: access.NewChecker(), sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
 		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)

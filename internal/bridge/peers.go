@@ -56,7 +56,7 @@ func (b *Bridge) checkArrival(l *link.Link, hello *wire.Hello) (arrival roster.A
 	}
 	arrival.Key, arrival.Shard = l.Remote, hello.Shard
 	arrival.Rights, problem = b.rightsOf(l.Remote, hello.Grants, now)
-	arrival.Returning = problem == nil && access.Checker{}.Ticket(b.netmap.Load(), "", hello.Shard, l.Remote, hello.Pass)
+	arrival.Returning = problem == nil && b.checker.Ticket(b.netmap.Load(), "", hello.Shard, l.Remote, hello.Pass)
 	if from, err := netip.ParseAddrPort(l.RemoteAddr().String()); err == nil {
 		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
 	}

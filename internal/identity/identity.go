@@ -57,8 +57,7 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 // Public returns the key as the standard library takes it.
 func (k Key) Public() ed25519.PublicKey { return k[:] }
 
-// Verify reports whether the key signed message. It is the largest cost of a delivery, and takes
-// the standard library half as long again.
+// Verify reports whether the key signed message. The standard library takes half as long again.
 func (k Key) Verify(message, signature []byte) bool { return fast.Verify(k[:], message, signature) }
 
 // Signer is the short name of a bridge in seals and tickets. A map keeps it unique.

@@ -49,6 +49,7 @@ type Config struct {
 type Peer struct {
 	config    Config
 	endpoint  *link.Endpoint
+	checker   access.Checker
 	readSlots chan struct{}
 	hub       *hub.Hub
 
@@ -74,7 +75,7 @@ func Start(config Config) (*Peer, error) {
 		return nil, err
 	}
 	p := &Peer{
-		config: config, endpoint: endpoint, readSlots: make(chan struct{}, wire.MaxReads*3/4),
+		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
 	}
 	attach := uplink.Config{
@@ -97,7 +98,7 @@ func Start(config Config) (*Peer, error) {
 	}
 	attach.Membership = membership
 	p.hub, p.live.peer = hub.New(driver{p}), p
-	p.core = peercore.New(attach, effects{p.hub, p}, access.Checker{})
+	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	if stored != nil {

@@ -56,10 +56,10 @@ type page struct {
 	checked chan struct{}
 }
 
-func (g *page) check(m *netmap.Map, frame *wire.Run) {
+func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
 	defer close(g.checked)
 	g.channel, g.epoch = frame.GetChannel(), frame.GetSeal().GetEpoch()
-	if g.run, g.err = chain.ParseRun(frame); g.err == nil && !(access.Checker{}).Seal(m, g.channel, g.run, frame.Seal) {
+	if g.run, g.err = chain.ParseRun(frame); g.err == nil && !checker.Seal(m, g.channel, g.run, frame.Seal) {
 		g.err = errBadPage
 	}
 }
@@ -117,7 +117,7 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 	case *wire.Frame_Page:
 		g := &page{query: int(kind.Page.Query), checked: make(chan struct{})}
 		r.pages = append(r.pages, g)
-		go g.check(p.core.Map, kind.Page.Run)
+		go g.check(p.checker, p.core.Map, kind.Page.Run)
 	case *wire.Frame_ReadEnd:
 		if problem := kind.ReadEnd.Problem; problem != nil {
 			p.endRead(r, problem)
