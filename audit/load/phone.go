@@ -26,6 +26,8 @@ type Phone struct {
 	// ownCursors has the app store its cursors itself, instead of rebuilding its view from the client's storage.
 	ownCursors bool
 	process    atomic.Pointer[phone.Process]
+	// kept is the app's last grant, which outlives its process.
+	kept atomic.Pointer[string]
 }
 
 // OpenPhone starts a phone. Even and odd indexes take the two ways to exactly-once that docs/javascript.md gives.
@@ -36,9 +38,27 @@ func OpenPhone(name, user string, index int, config phone.Config) (*Phone, error
 }
 
 func (p *Phone) start() error {
-	process, err := phone.Start(p.config)
+	config := p.config
+	config.Grant = p.grantOfOneLife()
+	process, err := phone.Start(config)
 	p.process.Store(cmp.Or(process, p.process.Load()))
 	return err
+}
+
+// grantOfOneLife starts a process on the kept grant if the backend gives none. The client stores no grant,
+// so a restart would otherwise begin a lapse before the recorded one.
+func (p *Phone) grantOfOneLife() GrantFunc {
+	var asked atomic.Bool
+	return func(ctx context.Context, identity string) (string, error) {
+		first := !asked.Swap(true)
+		token, err := p.config.Grant(ctx, identity)
+		if err == nil {
+			p.kept.Store(&token)
+		} else if kept := p.kept.Load(); first && kept != nil {
+			return *kept, nil
+		}
+		return token, err
+	}
 }
 
 // Close ends the process.
