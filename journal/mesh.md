@@ -26,8 +26,9 @@ We chose a tree for each channel with lazy edges, and a beat from the peer's own
   flat p99 of about 33 ms on one machine, where p50 is 3.6 ms. We took that for a cost that stops growing with the rate.
 - **A run from the peer's own bridge is not signature-checked.** TLS has already proved who sent it.
 - **Seals are checked with `curve25519-voi`.** The check was 30% of a peer's CPU. A check takes 37 µs in the standard library, 36 in
-  CIRCL and 23 in voi, or 20 with a prepared key, which was not worth a cache. A delivery among 150 peers went from 151, 158 and
-  168 µs to 137, 143 and 148, run alternately. Tables of our own for the bridges' keys would be faster on paper, and were not built:
+  CIRCL and 23 in voi, or 20 with a prepared key. A delivery among 150 peers went from 151, 158 and
+  168 µs to 137, 143 and 148, run alternately. Prepared keys are kept, though their 2% is inside the spread
+  of whole runs. Tables of our own for the bridges' keys would be faster on paper, and were not built:
   that is hand-made cryptography, and 80 KB a key in each process's cold cache.
 - **Relays report their free places** to the bridge, which introduces each newcomer to the shallowest. We first planned to
   have the bridge track every parent, but that picture is lost when a peer changes bridge and keeps its edges.

@@ -72,7 +72,12 @@ saturated machine with all of them), and that a bridge's first 16 returners coul
 many handshakes as the rest of the crowd). Failovers first shared the returners' queue, so for half a minute after a bridge failed
 every lone reconnect was gathered too.
 
-At 50,000 peers (c7f956d) the slowest delivery after the heal was then 3.6 s, of which 1.6 s was my schedule healing late.
+At 50,000 peers (c7f956d) the slowest delivery after the heal was then 3.6 s, of which 1.6 s was my schedule healing late. On new
+machines and a new seed (b9c18f0) it was 3.1 s, with the heal 0.7 to 0.9 s late.
+
+Over 300 ms round trips the audit then found idle peers back in time but with their backlog 5.1 to 5.4 s after the heal. Their wait
+between dials is now shorter by six round trips. Keeping 30 s of each channel at the bridge would have saved the history read
+altogether, and was not built: it sends a crowd's backlog past all pacing.
 
 The last turn then came up to 34 s after a return, and the simulator's `chaos` (seed 9000, 1,200 peers, 300 ms) failed because
 meshes were still being built at its end. The first guess was turns left booked by peers that had moved on; giving those back

@@ -45,11 +45,11 @@ no staleness, a short silence timer, a bridge that keeps pushing. Refusing while
 parents prune it.
 
 **Open.**
-- Meshes can still be forming over 30 s after the last fault, which fails the idle check: `chaos`, seed 9000, with the tests'
-  settings, 1,200 peers and 300 ms, at ef10ba2. It passes when returning members' turns are booked at most 10 s ahead, not 30.
 - No relay knows how tall its subtree is, so one that its bridge sends deeper pushes members past six hops until the news
   reaches them. A member caught by two such moves in a row fails the depth check: `mesh-split`, seed 12000, 1,200 peers and
   300 ms, at ef10ba2, the only failure in 330 runs of that size with new seeds. Its deliveries were on time.
+  Seeds 12000 to 12059 of four mesh faults at that size failed so 3 times in 240, and 2 times when relays with relay children kept to
+  the first three levels, so that rule was dropped. The one case that I traced was also two moves, each under a second.
 - The margin at 300 ms is thin: several rounds of mending were for runs of 5.0 to 5.4 s.
 
 ## Figures
