@@ -128,10 +128,11 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	through = max(through, after)
 	if limit := query.GetLimit(); query.Limit != nil && limit <= through-after {
 		span.More = limit < through-after
-		if query.Newest {
-			after, span.ExpiredThrough = through-limit, 0
-		} else {
+		if !query.Newest {
 			through = after + limit
+		} else if after = through - limit; span.More || limit == 0 {
+			// It is the limit that leaves the removed messages out, and not retention.
+			span.ExpiredThrough = 0
 		}
 	}
 	span.After, span.Through = &wire.Cursor{Seq: after}, through

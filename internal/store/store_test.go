@@ -302,7 +302,7 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 	}
 	more := query.Limit != nil && uint64(len(want)) > *query.Limit
 	if query.Limit != nil && uint64(len(want)) >= *query.Limit && query.Newest {
-		want, expired = want[len(want)-int(*query.Limit):], false
+		want, expired = want[len(want)-int(*query.Limit):], expired && !more && *query.Limit > 0
 	} else if more {
 		want = want[:*query.Limit]
 	}
