@@ -62,7 +62,7 @@ func (c *ceiling) refusesUser(now time.Duration, user, post float64, strain Stra
 // far lighter than the busiest there.
 func (c *ceiling) refusesChannel(now time.Duration, user float64, channel *account) bool {
 	most := max(c.load, ordinaryLoad)
-	if user < max(lightLoad, channel.largest/4) {
+	if user < channel.modest(lightLoad) {
 		most *= 2
 	}
 	return c.note(now, channel.load > most)

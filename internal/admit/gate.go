@@ -86,6 +86,10 @@ type account struct {
 	load, largest float64
 }
 
+// modest returns the load up to which a user is not what fills a channel: a given least, or a quarter
+// of its busiest user's.
+func (a *account) modest(least float64) float64 { return max(least, a.largest/4) }
+
 // Gate holds the budgets of one shard's users and channels.
 type Gate struct {
 	Limits netmap.Limits
@@ -116,7 +120,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
 	load, share := 1+size/unitBytes, 1-reserve
-	if user.load+load-max(user.largest, load) < ordinaryLoad {
+	if user.load+load-max(user.largest, load) < channel.modest(ordinaryLoad) {
 		share = 1
 	}
 	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {

@@ -226,3 +226,21 @@ func TestAStrainRefusesOnlyTheFlooderOfAChannel(t *testing.T) {
 		t.Error("the strain never refused the flooder")
 	}
 }
+
+func TestAPoliteBurstGetsTheReserveBesideAFlooderOfLargePosts(t *testing.T) {
+	g, flood := NewGate(netmap.DefaultLimits()), &wire.Send{User: "mallory", Channel: "square", Payload: make([]byte, 100_000)}
+	for now := time.Duration(0); now < 20*time.Second; now += 5 * time.Millisecond {
+		g.Admit(now, flood, Strain{})
+		posts := 0
+		if now%(4*time.Second) == 0 {
+			posts = 30
+		} else if now%(125*time.Millisecond) == 0 {
+			posts = 1
+		}
+		for range posts {
+			if refusal := g.Admit(now, post("ada", "square"), Strain{}); refusal != nil {
+				t.Fatalf("at %v: %v", now, refusal)
+			}
+		}
+	}
+}
