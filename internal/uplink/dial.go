@@ -164,7 +164,7 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 		u.Refusal = problem
 	}
 	wait := problem.Retry()
-	if problem.Permanent() {
+	if problem.Permanent() && !c.grantFollowed {
 		wait = refusedTime
 	}
 	full := problem.Code == wire.Code_CODE_SHARD_FULL && c == &u.primary && (c.hadPass || u.Membership.Pass == nil)

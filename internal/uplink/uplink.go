@@ -92,9 +92,9 @@ type conn struct {
 	link     wire.LinkID
 	bridge   netmap.Bridge
 	welcomed bool
-	// hadPass is whether its Hello showed a pass.
-	hadPass       bool
-	opened, heard time.Duration
+	// hadPass is whether its Hello showed a pass, and grantFollowed whether a grant came too late for it.
+	hadPass, grantFollowed bool
+	opened, heard          time.Duration
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool
@@ -155,6 +155,10 @@ func (u *Uplink) SetGrants(grants []string) {
 		for _, c := range []*conn{&u.primary, &u.standby} {
 			if c.link != 0 {
 				u.Effects.Send(c.link, wire.Grant(grant))
+				c.grantFollowed = !c.welcomed
+			} else if u.Refusal.Permanent() {
+				// Its failures were the old grant's.
+				c.dialAt, c.failures, u.leisure = 0, 0, 0
 			}
 		}
 	}
