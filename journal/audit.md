@@ -80,7 +80,7 @@ middle of an operator's work. These are new scenarios, so that the old ones keep
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| How to drive the TypeScript client | A Node program that imitates the HTTP API, or JSON lines over pipes | Pipes. The imitation would have to invent cursors and refusals that the client does not have. A write to a pipe is synchronous, so a kill loses nothing that the app had seen. |
+| How to drive the TypeScript client | A Node program that imitates the HTTP API, or JSON lines over pipes | Pipes. The imitation would have to invent cursors and refusals that the client does not have. The app's writes block, so a kill loses nothing that it had seen. |
 | Who repeats a post when a phone is killed | The audit, or nobody | Nobody, once `send` has resolved. A repeat would hide an outbox that forgets. |
 | When a lapse ends | When the backend is willing again, or when it issues | When it issues. Nothing promises how soon a peer asks again: Go took about 5 s, and TypeScript up to 9 s. |
 | How a bridge holds attempts across a force | Frozen, or deaf on its old links only | Deaf. `network force` first waits 5 s for a frozen bridge, and a Go attempt expires in 3. |
@@ -100,3 +100,25 @@ The checker used to excuse any disorder between two epochs. That excuse is gone.
 
 One run of `returns` failed because the machine's own disk was briefly full: all four bridges said so together, and
 refused as they should.
+
+## The second audit
+
+It first judged three faults of the audit itself, and one excuse.
+
+| Fault | How it showed | Options | Choice |
+| --- | --- | --- | --- |
+| Node queues writes to a full pipe in memory | A kill in a burst lost 140 lines, which read as a cursor stored too early | Await each write; a private `setBlocking`; `writeFileSync` | `writeFileSync`, which leaves the handler synchronous |
+| 32 closing reads of 1.47 s do not fit in 45 s | `returns-far` cancelled its last read, and called the messages lost | A longer limit; all reads at once; two at a time over 300 ms | The last. All at once would let a read take 22 s in every scenario, where now it has 1.4 s. |
+| A phone killed just after its last grant came back with none | 4,496 late deliveries on real machines, all from two such kills | Start the lapse's window at the kill; have the app keep its grant | The app keeps it, which excuses nothing more |
+| The excuse for an undone post held by a second device | Two doctored records passed: the device had settled the post, or the other had only repeated the later one | | Both now fail |
+
+At 6d29c3d it ran all 36 scenarios with seed 11, and 13 more runs of `strays`, `returns-far`, `floods` and `phones`: 659,975 posts
+and 16 million deliveries. 46 of the 49 held. Ten runs of `strays` missed no reset.
+
+| Finding, with seed 11 | Scenario |
+| --- | --- |
+| A newest-first query whose limit equalled what retention had left said neither `more` nor `expired_through` | `retention` |
+| A burst of 18 posts cost a polite sender the channel's reserve, beside a flooder of large posts | `floods` |
+| A Go peer that got its grant back beside a frozen and then a deaf bridge had its messages after 7.1 s | `grants` |
+
+All three scenarios had passed with other seeds, so each audit should take a new one.
