@@ -121,4 +121,18 @@ and 16 million deliveries. 46 of the 49 held. Ten runs of `strays` missed no res
 | A burst of 18 posts cost a polite sender the channel's reserve, beside a flooder of large posts | `floods` |
 | A Go peer that got its grant back beside a frozen and then a deaf bridge had its messages after 7.1 s | `grants` |
 
-All three scenarios had passed with other seeds, so each audit should take a new one.
+The mends are c124575, 63e9495 and 4525f26, and all three scenarios then held with seed 11. Each fault needs a coincidence,
+so its proof is the unit test beside the mend. Each audit should take a new seed.
+
+### On eight machines
+
+Both runs had the product of 6d29c3d, and neither passed as first checked.
+
+| Run | Posts, deliveries | First verdict | Cause | Without that cause |
+| --- | --- | --- | --- | --- |
+| 1 | 92,135, 4.8 million | `on-time` 4,496 times | The phone without its grant, above | With those two stretches of 6 s excused, all held; at most 3.8 s |
+| 2, with that mended | 74,984, 3.9 million | `heads`, `history` and `position` 31 times | One load's clock drifted from 42 to 55 ms ahead of another's, past the 50 ms of slack | All held; at most 2.8 s |
+
+A probe after run 2 measured 59 ms. Taking that off as a constant held at 50 ms of slack but not at 5, which showed the drift.
+The offset for each 10 s is the median gap between two machines' first sightings of a message. With that taken off, the record
+held at 5 ms. `audit check` could do this itself, and would then need no `--slack`.
