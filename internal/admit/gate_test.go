@@ -230,7 +230,7 @@ func TestAStrainRefusesOnlyTheFlooderOfAChannel(t *testing.T) {
 func TestAPoliteBurstGetsTheReserveBesideAFlooderOfLargePosts(t *testing.T) {
 	g, flood := NewGate(netmap.DefaultLimits()), &wire.Send{User: "mallory", Channel: "square", Payload: make([]byte, 100_000)}
 	for now := time.Duration(0); now < 20*time.Second; now += 5 * time.Millisecond {
-		g.Admit(now, flood, Strain{})
+		_ = g.Admit(now, flood, Strain{})
 		posts := 0
 		if now%(4*time.Second) == 0 {
 			posts = 30
