@@ -19,7 +19,9 @@ throughput at 4 GB/s and helped only a little. Backing off on a measured delay w
 rate was the other choice, and was not built: it would have been tuned to one kind of machine.
 
 The pace then hurt two other cases. Peers that chase a very fast channel read it as history, so the pace is lifted for them.
-And a storm of 1,000-message reads on one busy machine sometimes took 9 to 10 s, not 1 to 2, so small reads are not paced.
+And a storm of 1,000-message reads on one busy machine sometimes took 9 to 10 s, not 1 to 2, so small reads were not paced.
+[Priorities](catch-up.md#live-messages-in-a-storm) then replaced that, and a crowd now starts slowly. At 50,000 peers (b9c18f0) all had caught up in
+22 s, the others' slowest was 1.36 s, and the crowd's own live messages took 0.98 s at most, where they had taken 10.
 
 ## The heal
 
