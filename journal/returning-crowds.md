@@ -75,7 +75,7 @@ many handshakes as the rest of the crowd). Failovers first shared the returners'
 every lone reconnect was gathered too.
 
 At 50,000 peers (c7f956d) the slowest delivery after the heal was then 3.6 s, of which 1.6 s was my schedule healing late. On new
-machines and a new seed (b9c18f0) it was 3.1 s, with the heal 0.7 to 0.9 s late.
+machines and a new seed (b9c18f0) it was 3.1 s, with the heal 0.7 to 0.9 s late, and at 4525f26, healed on time, 2.1 s.
 
 Over 300 ms round trips the audit then found idle peers back in time but with their backlog 5.1 to 5.4 s after the heal. Their wait
 between dials is now shorter by six round trips. Keeping 30 s of each channel at the bridge would have saved the history read
