@@ -49,7 +49,7 @@ and the browser's own work on the WebSocket costs as much as the whole script.
 | Also hold back the standby's dial and the catch-up until the screenful is in | 364, 365 | 358, 354 |
 
 The rehearsal is worth about 10 ms, and more under load. Holding work back lost, probably because it moved that work from a
-wait to the very end. In two profiling sessions on a busy machine, single runs still took up to 489 ms.
+wait to the very end. Profiled twice on a busy machine, single runs still took up to 489 ms.
 
 TLS adds a round trip, and a floor of 411 ms leaves the target no room. Only a read inside the upgrade request could win that
 back. It would have to be signed without the bridge's challenge, and so could be replayed; I did not build it.
