@@ -136,3 +136,6 @@ Both runs had the product of 6d29c3d, and neither passed as first checked.
 A probe after run 2 measured 59 ms. Taking that off as a constant held at 50 ms of slack but not at 5, which showed the drift.
 The offset for each 10 s is the median gap between two machines' first sightings of a message. With that taken off, the record
 held at 5 ms. `audit check` could do this itself, and would then need no `--slack`.
+
+A third run, at 4525f26 with seed 21 and the clocks set alike first, held every promise as first checked: 75,107 posts and 3.9 million
+deliveries, the slowest 1.36 s. On one machine, all 36 scenarios also held at that commit.

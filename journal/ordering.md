@@ -45,7 +45,8 @@ a send that has an attempt open in the new one.
 A force also undid a refusal: the survivor's log held an attempt that the others had since vouched was never saved. So a leader now
 vouches only once both followers have taken an entry of its own. That does not cover a backup, or the disk of a replaced bridge, taken
 while it held such an entry. Covering those means never vouching, which leaves sends unknown under overload, or dropping the survivor's
-last entries, which loses saved ones.
+last entries, which loses saved ones. Not yet tried: a backup that waits until its last entry has committed, and says so when a shard
+without a quorum cannot.
 
 **Signatures in batches.** With 4,096 posts in flight on eight cores, checks were 22% of the bridges' CPU, and each send took its own turn
 at the lock and its own write. A link's waiting sends now go together, up to 64.
