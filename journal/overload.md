@@ -82,6 +82,10 @@ A wrong step: I first capped the hints at 10 s. The backlog then came back in wa
 open again. Hints now wrap round to 5 s, and a window stays narrow while refused posts are due back.
 
 An ack of 177 s in the first run was the lab's mistake: it timed a post that it had itself held back behind refused ones.
+a9fa14b restarted such a post's clock, and with it 60,000 posts a second on 8 cores gave slowest acks of 2.8, 2.8 and 3.7 s and 20,000
+saved a second. The audit judged that clock looser than the old one, so it was taken back; the table below was measured with it. On the old
+clock, three runs at 4525f26 gave 8.7, 10 and 58 s, and 8,200 to 11,700 a second. Three that shared one disk gave 35 to 57 s. The clock
+cannot explain the lower rate, and why it differs is not known. Not yet tried: the lab hands such a post to the product, to be refused there.
 
 Three alternating runs of `saving --rate 30000 --duration 10s --unlimited --peers-per-process 10`, the bridges pinned to three cores
 and the peers to five, on a machine that others used too. The rate is over the whole run, until the last refused post is saved.

@@ -128,12 +128,6 @@ func (l *lane) recover(s *session, wait time.Duration, firstDone bool) {
 		}
 	}
 	l.queue = slices.DeleteFunc(l.queue, func(p *post) bool { return p.Outcome != record.Unanswered })
-	// A post that came while the refusals were being collected waits behind them too.
-	for i := 1; i < len(l.queue); i++ {
-		if p := l.queue[i]; p.pending == nil && p.Refusals == 0 && l.queue[i-1].Refusals > 0 {
-			p.Refusals++
-		}
-	}
 	l.flying, l.window = 0, repeatWindow
 	if wait > 0 {
 		l.actor.mu.Unlock()
