@@ -42,11 +42,23 @@ two histories agreeing about the time. So the attempt names its epoch. This is t
 survivor applies its old log in the new epoch. The sender needs the mirror of it: a late ack from the old epoch must not settle
 a send that has an attempt open in the new one.
 
-A force also undid a refusal: the survivor's log held an attempt that the others had since vouched was never saved. So a leader now
-vouches only once both followers have taken an entry of its own. That does not cover a backup, or the disk of a replaced bridge, taken
-while it held such an entry. Covering those means never vouching, which leaves sends unknown under overload, or dropping the survivor's
-last entries, which loses saved ones. Not yet tried: a backup that waits until its last entry has committed, and says so when a shard
-without a quorum cannot.
+**An attempt names a term.** A force also undid a refusal: the survivor's log held an attempt that a later leader had since vouched was
+never saved. A backup, or any old copy of a disk, does the same.
+
+| option | what decided it |
+| --- | --- |
+| Vouch only once both followers have taken an entry of this leader's | Built first (4525f26). It covers the three live disks and no copy, and never vouches while the old leader is dead. |
+| A backup waits until its last entry has committed | It misses a replaced bridge's disk and a file system's snapshot. Not built. |
+| Drop the survivor's last entries | It loses saved messages. Not built. |
+| Never vouch | Sends lost with a link end unknown under overload. Not built. |
+| Vouch only for attempts made since this leader was unrivalled | It trusts the sender's clock, and a retired leader that thaws could still log the attempt. Not built. |
+| The attempt names the last term that its sender heard, and no earlier leader takes it | Chosen. |
+
+Every log of the named term is a prefix of this leader's, and every later leader holds the committed stamp past the expiry. So no copy
+can save the attempt, whatever the clocks say. Any term is safe to name, so the sender simply repeats the last that it heard. The price is
+that a peer's first attempt at a home, and one in doubt across an election, cannot be refused.
+
+The group simulator now keeps every disk as it was after each write, and checks what a force from it would save.
 
 **Signatures in batches.** With 4,096 posts in flight on eight cores, checks were 22% of the bridges' CPU, and each send took its own turn
 at the lock and its own write. A link's waiting sends now go together, up to 64.

@@ -101,6 +101,5 @@ saved a second.
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
-- A leader cannot vouch for lost attempts until both followers have taken an entry of its own. Until then a send in doubt is attempted
-  again, and may be late.
+- A leader cannot vouch for attempts that were lost in an earlier term. Such a send is attempted again, and may be late.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ type Desk struct {
 	ledger  apply.Ledger
 	names   [netmap.Seats]string
 
-	// epoch and term are the leadership to which the flights belong.
+	// epoch and term are the leadership to which the flights belong. Without one, term is 0.
 	epoch    uint32
 	term     uint64
 	flights  map[apply.Name][]*flight
@@ -120,10 +121,19 @@ func CheckEpoch(send *wire.Send, epoch uint32) *wire.Problem {
 	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the attempt is for epoch %d, and the channel's shard is in epoch %d", send.Epoch, epoch).WithRetry(retryHint)
 }
 
+// checkTerm turns away an attempt whose sender has heard from a later leader. That one may vouch
+// that it was never saved, so no copy of this log may hold it: a force could apply it from there.
+func checkTerm(send *wire.Send, term uint64) *wire.Problem {
+	if send.Term <= term {
+		return nil
+	}
+	return problem(wire.Code_CODE_UNAVAILABLE, "the channel's shard has a later leader than this bridge")
+}
+
 // take answers a request, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
 	send := request.Send
-	if foreign := (apply.Outcome{Problem: CheckEpoch(send, d.epoch)}); foreign.Decided() {
+	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(send, d.epoch), checkTerm(send, d.term))}); foreign.Decided() {
 		d.reply(request, foreign, nil)
 		return nil, nil
 	}
@@ -173,8 +183,8 @@ func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strai
 func (d *Desk) unsavedThroughMs() int64 {
 	progress := d.replica.Progress()
 	through := chain.Stamp(progress.Stamp).UnixMilli()
-	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() || !d.replica.Unrivalled() {
-		// Retention may have removed it already, or a force may yet bring it back.
+	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
+		// Retention may have removed it already.
 		return 0
 	}
 	return through
@@ -243,10 +253,15 @@ func (d *Desk) Abandon() {
 // follow abandons the flights of a leadership that has ended, since others may fill their indexes.
 func (d *Desk) follow() replica.Status {
 	status := d.replica.Status()
-	if !status.Settled || status.Term != d.term || status.Epoch != d.epoch {
+	term := uint64(0)
+	if status.Settled {
+		term = status.Term
+	}
+	if term != d.term || status.Epoch != d.epoch {
+		d.term = 0
 		d.Abandon()
 	}
-	d.epoch, d.term = status.Epoch, status.Term
+	d.epoch, d.term = status.Epoch, term
 	return status
 }
 
@@ -278,7 +293,7 @@ func (d *Desk) fail(request Request, code wire.Code, detail string) {
 }
 
 func (d *Desk) reply(request Request, outcome apply.Outcome, holders []string) {
-	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs}
+	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term}
 	if outcome.Problem == nil {
 		ack.Id, ack.SavedBy = outcome.ID[:], holders
 	} else if leader := d.replica.Status().Leader; leader != replica.Nobody {

@@ -132,7 +132,7 @@ func (a *asker) save(from wire.LinkID, send *wire.Send) {
 	a.host.Save(shard, send, func(ack *wire.Ack) {
 		a.Send(&wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,
-			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Leader: ack.Leader,
+			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Term: ack.Term, Leader: ack.Leader,
 		})
 	})
 }

@@ -163,7 +163,8 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	}
 	s.hub.Send(via, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: user, Sender: s.link.Remote[:], Route: uint64(id),
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, Term: send.Term,
+		User: user, Sender: s.link.Remote[:], Route: uint64(id),
 	})
 	return nil
 }

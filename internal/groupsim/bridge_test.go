@@ -237,6 +237,9 @@ func (b *bridge) write(p *process) {
 	for ; progress == nil && count < len(p.writes) && p.writes[count].Rebuild == nil; count++ {
 		b.disk.put(b.disk.now().withWrite(p.writes[count]))
 		sync = sync || p.writes[count].Sync
+		if len(p.writes[count].Entries) > 0 {
+			b.copies = append(b.copies, b.disk.now())
+		}
 	}
 	written := len(b.disk.images) - 1
 	b.soon(b.slowness+b.upTo(b.sync), func() {

@@ -13,6 +13,8 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
+const attemptLife = 3 * time.Second
+
 // broken ends a run. Raft's own panics end it the same way.
 func broken(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
@@ -57,12 +59,16 @@ type checker struct {
 	terms     map[inEpoch]uint64
 	hashes    map[place]chain.Hash
 	entryOf   map[chain.ID]replica.Position
+	// heard is the term of each epoch's last answer.
+	heard map[uint32]uint64
+	// copies are the disks after each write to a log, as a backup could hold them.
+	copies []image
 }
 
 func newChecker() checker {
 	return checker{
 		leaders: map[inEpoch]*bridge{}, terms: map[inEpoch]uint64{},
-		hashes: map[place]chain.Hash{}, entryOf: map[chain.ID]replica.Position{},
+		hashes: map[place]chain.Hash{}, entryOf: map[chain.ID]replica.Position{}, heard: map[uint32]uint64{},
 	}
 }
 
@@ -72,14 +78,20 @@ func (w *world) newSend(channel int, behind *send) *send {
 	return s
 }
 
-func (w *world) attempt(b *bridge, s *send) {
+func (w *world) attempt(b *bridge, s *send) { w.offer(b, s, dawn.Add(w.now+attemptLife).UnixMilli()) }
+
+// ask makes an attempt that cannot be saved, to learn what became of the earlier ones.
+func (w *world) ask(b *bridge, s *send) { w.offer(b, s, 0) }
+
+func (w *world) offer(b *bridge, s *send, expiresMs int64) {
 	p, began := b.process, w.now
 	if p == nil {
 		return
 	}
 	frame := &wire.Send{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
-		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + 3*time.Second).UnixMilli(), Epoch: w.layout.Epoch,
+		Payload: []byte(s.key), ExpiresMs: expiresMs, Epoch: w.layout.Epoch,
+		Term: w.heard[w.layout.Epoch],
 	}
 	if s.resalted {
 		frame.Salt = fmt.Appendf(nil, "%16d", w.events)
@@ -90,11 +102,14 @@ func (w *world) attempt(b *bridge, s *send) {
 	s.open = append(s.open, frame)
 	b.do(p, func() {
 		p.waiting = append(p.waiting, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
+			if ack.Term != 0 {
+				w.heard[frame.Epoch] = ack.Term
+			}
 			if ack.Problem == nil {
 				w.checkAck(b, s, ack, began)
 			} else if ack.Problem.Code != wire.Code_CODE_UNKNOWN {
 				s.open = slices.DeleteFunc(s.open, func(other *wire.Send) bool {
-					return other == frame || ack.Problem.Code != wire.Code_CODE_EXPIRED && other.Epoch == frame.Epoch && other.ExpiresMs < ack.TimeMs
+					return other == frame || ack.Problem.Code != wire.Code_CODE_EXPIRED && other.Epoch == frame.Epoch && other.Term >= ack.Term && other.ExpiresMs < ack.TimeMs
 				})
 			}
 		}})
@@ -206,8 +221,7 @@ func (w *world) checkHistory(b *bridge) {
 	for channel, messages := range b.disk.now().messages {
 		for i, m := range messages {
 			w.checkMessage(channel, m)
-			number, _ := strconv.Atoi(string(m.Key()))
-			s := w.sends[number]
+			s := w.sendOf(m.Record)
 			switch {
 			case !found[s].IsZero():
 				broken("send %s was saved twice", s.key)
@@ -231,4 +245,28 @@ func (w *world) checkHistory(b *bridge) {
 			broken("%v has lost send %s, which the survivor held", b, s.key)
 		}
 	}
+}
+
+// checkCopies: whatever copy of a disk an epoch were forced from, it would save no send that was refused.
+func (w *world) checkCopies() {
+	for _, im := range w.copies {
+		last := im.entries[len(im.entries)-1]
+		if last.GetIndex() <= im.progress.Index || w.terms[inEpoch{im.hard.Epoch, last.GetIndex()}] == last.GetTerm() {
+			continue
+		}
+		changes, err := apply.Entries(im, 0, im.hard.Epoch+1, im.progress, im.entries[im.progress.Index-im.hard.BaseIndex:])
+		check(err)
+		for _, added := range changes.Runs {
+			for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
+				if s := w.sendOf(added.Run.Record(seq)); len(s.open) == 0 {
+					broken("a copy of a disk would save send %s, though every attempt was refused", s.key)
+				}
+			}
+		}
+	}
+}
+
+func (w *world) sendOf(record chain.Record) *send {
+	number, _ := strconv.Atoi(string(record.Key()))
+	return w.sends[number]
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/replica/savepb"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 // script runs a scene on a group that b0 leads, with the checkers watching, and then heals it.
@@ -342,7 +343,7 @@ func TestARefusalDoesNotSpeakForWhatADeposedLeaderHolds(t *testing.T) {
 	})
 }
 
-func TestARefusalSpeaksForWhatNoSeatHolds(t *testing.T) {
+func TestARefusalDoesNotSpeakForWhatABackupHolds(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		s := refuseWhatIsInDoubt(w, a, b, c, func() {
 			w.reconnect()
@@ -350,7 +351,31 @@ func TestARefusalSpeaksForWhatNoSeatHolds(t *testing.T) {
 			w.isolate(a)
 			w.run(time.Second)
 		})
-		if len(s.open) > 0 {
+		if len(s.open) == 0 {
+			broken("the send was refused, though a's disk once held it")
+		}
+	})
+}
+
+// The leader vouches for what it never saw, though a seat is down and a deposed leader was offered it.
+func TestARefusalSpeaksForWhatNoCopyHolds(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.isolate(a)
+		a.process.frozen = true
+		w.must(time.Minute, "another to lead", func() bool { return b.status().Open || c.status().Open })
+		w.save()
+		a.thaw()
+		if !a.status().Open {
+			broken("a has already learnt that it is deposed")
+		}
+		s := w.newSend(0, nil)
+		lost := &wire.Send{ExpiresMs: dawn.Add(w.now + attemptLife).UnixMilli(), Term: w.heard[0]}
+		s.open = append(s.open, lost)
+		w.attempt(a, s)
+		w.run(attemptLife + time.Second)
+		w.save()
+		w.ask(w.leader(), s)
+		if w.run(300 * ms); len(s.open) > 0 {
 			broken("the send is still in doubt")
 		}
 	})

@@ -221,6 +221,20 @@ func (w *world) heal() {
 		w.confirm(b)
 		w.checkHistory(b)
 	}
+	w.askAboutDoubts()
+	w.checkCopies()
+}
+
+// askAboutDoubts has the leader refuse all that it can of what is in doubt.
+func (w *world) askAboutDoubts() {
+	w.run(attemptLife)
+	w.save()
+	for _, s := range w.sends {
+		if leader := w.leader(); leader != nil && !s.acked && len(s.open) > 0 {
+			w.ask(leader, s)
+		}
+	}
+	w.run(300 * ms)
 }
 
 // save returns once a new message has been acknowledged.

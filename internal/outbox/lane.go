@@ -167,7 +167,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	o.lastAttempt++
 	frame := &wire.Send{
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
-		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch,
+		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch, Term: o.terms[l.Home],
 	}
 	if !o.onlyAsks(now, send) {
 		frame.ExpiresMs = o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs
@@ -178,7 +178,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.Epoch}
+	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.Epoch, term: frame.Term}
 	send.attempts = append(send.attempts, frame.Attempt)
 	if frame.ExpiresMs != 0 {
 		send.open = append(send.open, o.attempts[frame.Attempt])

@@ -75,6 +75,7 @@ type attempt struct {
 	at        time.Duration
 	expiresMs int64
 	epoch     uint32
+	term      uint64
 	answered  bool
 }
 
@@ -93,7 +94,9 @@ type Outbox struct {
 	pace
 	// pauses are the homes that have lately refused this user, by shard.
 	pauses map[uint32]pause
-	seen   linkState
+	// terms are those of the leaders that last answered.
+	terms map[Home]uint64
+	seen  linkState
 }
 
 type linkState struct {
@@ -105,7 +108,7 @@ type linkState struct {
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
-		attempts: map[uint64]attempt{}, pace: pace{limit: flightBytes},
+		attempts: map[uint64]attempt{}, terms: map[Home]uint64{}, pace: pace{limit: flightBytes},
 	}
 }
 
@@ -155,6 +158,9 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		// Were this to settle the send, a new attempt could still save it, behind later sends.
 		return
 	}
+	if ack.Term != 0 {
+		o.terms[l.Home] = ack.Term
+	}
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil {
@@ -170,7 +176,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	if refusal {
 		o.notePause(now, l, problem)
 		// It also speaks for attempts that were lost with a link.
-		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return a.epoch == made.epoch && a.expiresMs < ack.TimeMs })
+		send.refusal, send.open = problem, slices.DeleteFunc(send.open, func(a attempt) bool { return o.homeCanVouch(l, a) && a.expiresMs < ack.TimeMs })
 	}
 	if problem == nil && ack.Attempt < l.firstAttempt {
 		// The hedge was in vain.

@@ -73,10 +73,16 @@ func (o *Outbox) congested(now time.Duration, l *lane) bool {
 }
 
 // onlyAsks reports whether a send is too late for an attempt, and so should learn what became of
-// its earlier ones. The home speaks only for its own epoch.
+// its earlier ones.
 func (o *Outbox) onlyAsks(now time.Duration, send *Send) bool {
 	return o.congested(now, send.lane) && now-send.addedAt > lateAge+ackRoundTrips*o.uplink.RTT() &&
-		!send.unvouched && len(send.open) > 0 && send.open[0].epoch == send.lane.Epoch
+		!send.unvouched && len(send.open) > 0 && o.homeCanVouch(send.lane, send.open[0])
+}
+
+// homeCanVouch reports whether the leader that last answered can speak for an attempt. Another
+// epoch may have saved it, and an earlier leader's log may live on in a backup.
+func (o *Outbox) homeCanVouch(l *lane, a attempt) bool {
+	return a.epoch == l.Epoch && a.term >= o.terms[l.Home]
 }
 
 // book returns a hint that queues behind the earlier ones, so that a backlog comes back little

@@ -98,6 +98,26 @@ func TestALateSendInDoubtIsAskedAboutAndNotSaved(t *testing.T) {
 	}
 }
 
+// An earlier leader's log may live on in a backup, and a restore would save what it holds.
+func TestALeaderVouchesOnlyForAttemptsThatNamedItsTerm(t *testing.T) {
+	for refusedIn, want := range map[uint64]wire.Code{7: wire.Code_CODE_OVERLOADED, 8: wire.Code_CODE_UNKNOWN} {
+		r := newRig(1, true)
+		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 7})
+		outcome := r.post("c")
+		if lost := r.last(); lost.Term != 7 {
+			t.Fatalf("after an ack of term 7, an attempt named term %d", lost.Term)
+		}
+		for next := len(r.sent); r.sends > 0; r.pass(time.Millisecond) {
+			for ; next < len(r.sent); next++ {
+				r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt, Problem: tooSlow(time.Second), TimeMs: r.now.Milliseconds(), Term: refusedIn})
+			}
+		}
+		if got := (*outcome).Problem.Code; got != want {
+			t.Errorf("lost in term 7 and refused in term %d: %v, want %v", refusedIn, got, want)
+		}
+	}
+}
+
 func TestStarvedLanesTakeTurns(t *testing.T) {
 	r := newRig(0, true)
 	for len(r.sent) == r.sends {

@@ -51,8 +51,6 @@ type election struct {
 	busyUntil  int
 	// committed is the leader's commit index a tick ago.
 	committed uint64
-	// inherited is where the log ended when the leader last changed.
-	inherited uint64
 }
 
 // Drain makes the seat hand the lead over, and take it again only if no other can.
@@ -199,7 +197,6 @@ func (r *Replica) resign() {
 }
 
 func (r *Replica) leaderChanged() {
-	r.vote.inherited = r.tail.Index
 	r.reads.asked = r.reads.answered
 	for seat := range r.peers {
 		r.peers[seat].steady = 0

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/replica/savepb"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -87,10 +86,6 @@ func (r *Replica) Holders(index uint64) []int {
 	})
 	return holders
 }
-
-// Unrivalled reports whether both followers have taken an entry of this leader's. Until then one
-// may hold entries that this log lacks, which a force from its disk would apply.
-func (r *Replica) Unrivalled() bool { return len(r.Holders(r.vote.inherited+1)) == netmap.Seats }
 
 // SetSpace reports how full this seat's disk is.
 func (r *Replica) SetSpace(space savepb.Space) {

@@ -2360,6 +2360,8 @@ type Send struct {
 	Behind    *Behind `protobuf:"bytes,8,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The home's epoch in the sender's map. A home in any other answers CODE_UNAVAILABLE.
 	Epoch uint32 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The term of the last Ack from this home and epoch, or 0. A leader of an earlier term answers CODE_UNAVAILABLE.
+	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
 	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
 	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -2463,6 +2465,13 @@ func (x *Send) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Send) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 func (x *Send) GetUser() string {
 	if x != nil {
 		return x.User
@@ -2560,9 +2569,11 @@ type Ack struct {
 	Problem *Problem               `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	Id      []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
-	// The home's group time, with CODE_EXPIRED. With a refusal, if set: no attempt of this send, in
-	// this attempt's epoch, that expired before then was saved.
+	// The home's group time, with CODE_EXPIRED. With a refusal, if set: this send's attempts that expired
+	// before then, and named this epoch and at least this term, were not saved and never will be.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Set if a leader answers.
+	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	// Between bridges: the Send's route, via and home shard, and the leader's name if it is known.
 	Route         uint64 `protobuf:"varint,6,opt,name=route,proto3" json:"route,omitempty"`
 	Shard         uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2633,6 +2644,13 @@ func (x *Ack) GetSavedBy() []string {
 func (x *Ack) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Ack) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -3796,7 +3814,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x121\n" +
 	"\bcontacts\x18\x02 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xcf\x02\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xe3\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -3808,6 +3826,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12,\n" +
 	"\x06behind\x18\b \x01(\v2\x14.shardline.v1.BehindR\x06behind\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x12\n" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +
@@ -3816,13 +3835,15 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x1b\n" +
-	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xea\x01\n" +
+	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xfe\x01\n" +
 	"\x03Ack\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
 	"\bsaved_by\x18\x04 \x03(\tR\asavedBy\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\x04R\x05route\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\b \x01(\tR\x06leader\x12\x10\n" +
