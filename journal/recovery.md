@@ -33,6 +33,11 @@ The same runs found a bridge that slept through its own replacement and return, 
 addressed to processes that had gone (1 of 6,000). A rule against answers given under an older map turned out to be needless:
 removing it broke nothing, because the first envelope from either seat starts the roll call again. It was deleted.
 
+## Backups under the old map
+Two backups started without a force passed the roll call, and gave new messages the numbers of lost ones. The manual warned of it, and
+nothing stopped it. A bridge cannot tell an old disk, but `backup` knows that it is making one. So it leaves a mark, and the seats of a
+marked folder start as newcomers. Clearing the copy's own records at once would need a second Pebble, whose failed write never returns.
+
 ## Evidence
 A run of 30,000 seeds found one more stall (2 runs): a caller that had missed a map ignored a restarted seat's answers for
 ever. It now calls again. After that, 50,000 runs passed, with 11 million entries and 272,000 snapshots.

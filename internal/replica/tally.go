@@ -59,7 +59,7 @@ func (r *Replica) obstacle(t tally) string {
 	case unfounded && r.tail.Index == 0 && t.outdated:
 		return "another survivor: this one holds nothing, and another seat does"
 	case !t.blank && !t.founding && t.newcomers > 1:
-		return "an operator: two seats are new or empty, so give one back to its last holder, or force the shard"
+		return "an operator: two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	}
 	return ""
 }

@@ -43,7 +43,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	}
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
 	shard.progress, shard.epoch = saved.Progress, saved.Hard.Epoch
-	err = shard.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if shard.last++; !slices.Equal(key, shard.logKey(shard.last)) || len(value) < 8 {
 			return false, damaged("the log of shard %d lacks entry %d", number, shard.last)
 		}
@@ -63,24 +63,6 @@ func (s *Shard) read(from pebble.Reader, kind byte, into interface{ UnmarshalVTU
 		return s.store.events.check(damaged("key %q of shard %d is garbled", kind, s.number))
 	}
 	return err
-}
-
-// scan visits keys from lower up to upper, until visit returns false or an error.
-func (s *Shard) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return s.store.events.check(err)
-	}
-	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			more, err = visit(iterator.Key(), value)
-		}
-	}
-	if closing := iterator.Close(); closing != nil {
-		err = closing
-	}
-	return s.store.events.check(err)
 }
 
 // Write performs writes, none of which has a Rebuild, with at most one sync.

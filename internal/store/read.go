@@ -38,7 +38,7 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 	through = max(through, after)
 	previous, last, next := c.gone.Hash, c.gone.Hash, max(after, c.gone.ID.Seq()+1)
 	var records []byte
-	err = s.scan(from, s.recordKey(name, next), s.recordKey(name, through+1), func(_, value []byte) (bool, error) {
+	err = s.store.scan(from, s.recordKey(name, next), s.recordKey(name, through+1), func(_, value []byte) (bool, error) {
 		record, mark, err := decodeRecord(value)
 		if err != nil || mark.ID.Seq() != next {
 			return false, err

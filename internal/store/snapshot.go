@@ -42,7 +42,7 @@ func (v *View) Close() { _ = v.snapshot.Close() }
 // Marks returns the Mark of every channel.
 func (v *View) Marks() (marks []*savepb.Mark, err error) {
 	lower, upper := v.shard.bounds(kindChannel)
-	err = v.shard.scan(v.snapshot, lower, upper, func(key, value []byte) (bool, error) {
+	err = v.shard.store.scan(v.snapshot, lower, upper, func(key, value []byte) (bool, error) {
 		c, err := decodeChannel(value)
 		marks = append(marks, &savepb.Mark{Channel: string(key[prefixBytes:]), Head: encodeMark(c.head), Gone: encodeMark(c.gone)})
 		return true, err

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -137,7 +136,10 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 		return nil, damaged("%w", err)
 	}
 	s := &Store{f, db, events}
-	if err := s.claim(network); err != nil {
+	if err = s.claim(network); err == nil {
+		err = s.distrustBackup()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", f.dir, err), db.Close())
 	}
 	return s, nil
@@ -190,20 +192,26 @@ func (s *Store) get(from pebble.Reader, key []byte) ([]byte, error) {
 	return slices.Clone(value), nil
 }
 
+// scan visits keys from lower up to upper, until visit returns false or an error.
+func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return s.events.check(err)
+	}
+	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			more, err = visit(iterator.Key(), value)
+		}
+	}
+	if closing := iterator.Close(); closing != nil {
+		err = closing
+	}
+	return s.events.check(err)
+}
+
 // Sync makes all writes so far durable.
 func (s *Store) Sync() error { return s.db.LogData(nil, pebble.Sync) }
-
-// Backup writes a consistent copy into a new folder, which can later serve as a data folder.
-func (s *Store) Backup(dir string) error {
-	files := s.folder.fs
-	if names, _ := files.List(dir); len(names) > 0 {
-		return fmt.Errorf("backup folder %s is not empty", dir)
-	}
-	if err := makeDurableDir(files, dir); err != nil {
-		return err
-	}
-	return s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL())
-}
 
 // Damage delivers the first damage found while running.
 func (s *Store) Damage() <-chan error { return s.events.damage }
@@ -216,38 +224,3 @@ func (s *Store) Death() error { return s.events.death }
 
 // Close syncs and closes the database.
 func (s *Store) Close() error { return s.db.Close() }
-
-// events hears from Pebble.
-type events struct {
-	logger *slog.Logger
-	damage chan error
-	dying  sync.Once
-	dead   chan struct{}
-	death  error
-}
-
-// check reports err if it is a sign of damage, and returns it.
-func (e *events) check(err error) error {
-	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
-		err = damaged("%w", err)
-	}
-	if errors.Is(err, ErrDamaged) {
-		select {
-		case e.damage <- err:
-		default:
-		}
-	}
-	return err
-}
-
-func (e *events) Infof(format string, args ...any)  { e.logger.Debug(fmt.Sprintf(format, args...)) }
-func (e *events) Errorf(format string, args ...any) { e.logger.Error(fmt.Sprintf(format, args...)) }
-
-// Fatalf must not return, or Pebble would report the failed write as done.
-func (e *events) Fatalf(format string, args ...any) {
-	e.dying.Do(func() {
-		e.death = fmt.Errorf("the disk failed: "+format, args...)
-		close(e.dead)
-	})
-	select {}
-}

@@ -194,7 +194,7 @@ func TestSweepDeletesRecordsAndTheirKeys(t *testing.T) {
 	for _, kind := range []byte{kindRecord, kindName} {
 		count := 0
 		lower, upper := s.bounds(kind)
-		ok(s.scan(s.store.db, lower, upper, func(_, _ []byte) (bool, error) { count++; return true, nil }))
+		ok(s.store.scan(s.store.db, lower, upper, func(_, _ []byte) (bool, error) { count++; return true, nil }))
 		if count != 1 {
 			t.Errorf("%d keys of kind %q are left", count, kind)
 		}

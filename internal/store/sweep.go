@@ -20,7 +20,7 @@ func (s *Shard) Sweep(from string) (next string, err error) {
 	defer batch.Close()
 	_, upper := s.bounds(kindChannel)
 	steps := 0
-	err = s.scan(s.store.db, s.channelKey(from), upper, func(key, value []byte) (bool, error) {
+	err = s.store.scan(s.store.db, s.channelKey(from), upper, func(key, value []byte) (bool, error) {
 		name := string(key[prefixBytes:])
 		c, err := decodeChannel(value)
 		if err == nil {
@@ -42,7 +42,7 @@ func (s *Shard) sweepChannel(batch *pebble.Batch, name string, c channel, steps 
 		return nil
 	}
 	before := c
-	err := s.scan(s.store.db, s.recordKey(name, c.swept+1), s.recordKey(name, c.head.ID.Seq()+1), func(key, value []byte) (bool, error) {
+	err := s.store.scan(s.store.db, s.recordKey(name, c.swept+1), s.recordKey(name, c.head.ID.Seq()+1), func(key, value []byte) (bool, error) {
 		record, mark, err := decodeRecord(value)
 		if err != nil || !s.expired(mark.ID) {
 			return false, err

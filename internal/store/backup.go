@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/replica/savepb"
+)
+
+// backupMark is an empty file that lies in a backup until a bridge first opens it.
+const backupMark = "BACKUP"
+
+// Backup writes a consistent copy into a new folder, which can later serve as a data folder.
+func (s *Store) Backup(dir string) error {
+	files := s.folder.fs
+	if names, _ := files.List(dir); len(names) > 0 {
+		return fmt.Errorf("backup folder %s is not empty", dir)
+	}
+	if err := makeDurableDir(files, dir); err != nil {
+		return err
+	}
+	mark, err := files.Create(files.PathJoin(dir, backupMark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(mark.Close(), syncDir(files, dir)); err != nil {
+		return err
+	}
+	return s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL())
+}
+
+// distrustBackup makes the seats of a restored backup newcomers, as empty ones are. Two of them
+// then wait to be forced, where they would have reused the numbers of all that was saved since.
+func (s *Store) distrustBackup() error {
+	files, dir := s.folder.fs, s.folder.dir
+	mark := files.PathJoin(dir, backupMark)
+	if _, err := files.Stat(mark); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	err := s.scan(s.db, []byte{kindHard}, []byte{kindHard + 1}, func(key, value []byte) (bool, error) {
+		var hard savepb.Hard
+		if err := hard.UnmarshalVTUnsafe(value); err != nil {
+			return false, damaged("%w", err)
+		}
+		hard.ClearedAt, hard.Founding = 0, false
+		return true, batch.Set(key, savepb.Encode(&hard), nil)
+	})
+	if err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return errors.Join(files.Remove(mark), syncDir(files, dir))
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// events hears from Pebble.
+type events struct {
+	logger *slog.Logger
+	damage chan error
+	dying  sync.Once
+	dead   chan struct{}
+	death  error
+}
+
+// check reports err if it is a sign of damage, and returns it.
+func (e *events) check(err error) error {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
+		err = damaged("%w", err)
+	}
+	if errors.Is(err, ErrDamaged) {
+		select {
+		case e.damage <- err:
+		default:
+		}
+	}
+	return err
+}
+
+func (e *events) Infof(format string, args ...any)  { e.logger.Debug(fmt.Sprintf(format, args...)) }
+func (e *events) Errorf(format string, args ...any) { e.logger.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return, or Pebble would report the failed write as done.
+func (e *events) Fatalf(format string, args ...any) {
+	e.dying.Do(func() {
+		e.death = fmt.Errorf("the disk failed: "+format, args...)
+		close(e.dead)
+	})
+	select {}
+}
