@@ -114,3 +114,28 @@ With the bridges 80 ms apart too it takes 607 ms at most in ten returns. It was 
 A quorum's word takes up to three round trips (to a seat, its leader, and a majority) and a distant page one more.
 Even one of them leaves only 10 ms for everything else. Answering from a bridge's live window would skip them, but could
 leave out a message that was acknowledged before the query. A leader's lease would rest the answer on clocks. Neither was built.
+
+## Reads while a bridge fails
+
+An audit saw one `Subscribe` take 5.3 s beside a deaf bridge. With reads begun every 150 ms around ten kinds of fault
+(`go test ./e2e -run OneBridgesFault -v`), nine kinds broke 2.5 s. Logging each attempt showed four causes.
+
+| attempts of a slow read | cause | now |
+| --- | --- | --- |
+| 2.5 s, "no answer from shard" | The bridge waited for a seat that its feed had long left. | It asks again when the feed moves. |
+| That, then 3 s of silence | The retry went to the standby, which was the failed bridge. This was the audit's case. | The standby comes after two failures, or a refusal for overload. |
+| 3 s of silence | The primary was deaf, and its beats went on. | A read that has waited 0.5 s pings it. |
+| 1 s, "no quorum", several times | The primary was cut from the home, and only joined channels made a peer leave it. | After 1.5 s a read's homes count too. |
+
+The TypeScript client never judged an unanswered ping of its primary. Beside a deaf bridge its history failed after 12 s,
+and a new subscription got nothing for the 30 s that the test waited (`sdk/js/test/reads.test.ts`).
+
+| slowest read | before | after |
+| --- | --- | --- |
+| Go | 5.6 s | 1.9 s |
+| TypeScript, with the mended bridge in both | over 30 s | 1.9 s |
+
+**Wrong guess.** The first thought was that reads lacked the hedge that sends have. A hedge was not built: every read in a
+storm is slow, so it would double the storm, first window and all. A ping is one small frame, and a wait costs two unless the
+bridge says that it is stale. A Go peer whose standby has been put off for a crowd sends none. The 1.5 s keep an election from
+moving readers: in 30 faults, 2 of 543 peers of the other bridges moved.

@@ -84,6 +84,7 @@ type Bridge struct {
 	roster *roster.Roster
 	feeds  *feed.Reader
 	trunks trunks
+	stays  map[uint32]*stay
 	// askers are the inbound links of other bridges.
 	askers map[wire.LinkID]identity.Key
 }
@@ -102,7 +103,8 @@ func Start(config Config) (*Bridge, error) {
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
 		checker: access.NewChecker(), sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
-		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), askers: map[wire.LinkID]identity.Key{},
+		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), stays: map[uint32]*stay{},
+		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
 	b.failed, b.fail = context.WithCancelCause(context.Background())

@@ -4,50 +4,16 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// callTime is shorter than a peer's wait for spans, so that one stalled home holds up no other.
-const callTime = 2500 * time.Millisecond
-
 // homes is the history server's way to every channel's home.
 type homes struct {
 	bridge *Bridge
 	access.Notary
-}
-
-// call asks the seat that feeds this bridge with a shard, and waits for its one answer.
-func (b *Bridge) call(ctx context.Context, shard uint32, role wire.Role, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
-	answer := make(chan *wire.Frame, 1)
-	b.hub.LockBehind()
-	b.trunks.lastCall++
-	id, t := b.trunks.lastCall, b.trunks.byLink[b.trunkTo(b.feeds.Source(shard), role)]
-	if t == nil {
-		close(answer)
-	} else {
-		t.calls[id] = answer
-		b.hub.Send(t.link, request(id))
-	}
-	b.hub.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, callTime)
-	defer cancel()
-	select {
-	case frame := <-answer:
-		if frame != nil {
-			return frame, frame.GetReadEnd().GetProblem()
-		}
-	case <-ctx.Done():
-		b.hub.LockBehind()
-		if t != nil {
-			delete(t.calls, id)
-		}
-		b.hub.Unlock()
-	}
-	return nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has no answer from shard %d", b.name, shard)
 }
 
 func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
@@ -80,23 +46,22 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 }
 
 func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) ([]*wire.Span, *wire.Problem) {
-	b.hub.Lock()
-	source := b.feeds.Source(shard)
-	if !b.netmap.Load().HasSeat(b.name, shard) {
-		// If pages are to follow, their link is dialled while the ranges are found.
-		b.trunkTo(source, wire.Role_ROLE_PAGES)
-	}
-	b.hub.Unlock()
-	if source == b.name {
-		// On the feed link, the answer would wait behind the first runs of channels just joined.
-		ctx, cancel := context.WithTimeout(ctx, callTime)
-		defer cancel()
-		return b.host.Locate(ctx, shard, queries)
-	}
-	frame, problem := b.call(ctx, shard, wire.Role_ROLE_FEED, func(id uint64) wire.Message {
-		return &wire.Locate{Id: id, Shard: shard, Queries: queries}
+	return askSource(ctx, b, shard, func(ctx context.Context, seat string) ([]*wire.Span, *wire.Problem) {
+		if seat == b.name {
+			// On the feed link, the answer would wait behind the first runs of channels just joined.
+			return b.host.Locate(ctx, shard, queries)
+		}
+		if !b.netmap.Load().HasSeat(b.name, shard) {
+			// If pages are to follow, their link is dialled while the ranges are found.
+			b.hub.Lock()
+			b.trunkTo(seat, wire.Role_ROLE_PAGES)
+			b.hub.Unlock()
+		}
+		frame, problem := b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_FEED}, func(id uint64) wire.Message {
+			return &wire.Locate{Id: id, Shard: shard, Queries: queries}
+		})
+		return frame.GetSpans().GetSpans(), problem
 	})
-	return frame.GetSpans().GetSpans(), problem
 }
 
 func (h homes) Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
@@ -109,8 +74,10 @@ func (h homes) Fetch(channel string, epoch uint32, after, through uint64) (chain
 			return run, nil
 		}
 	}
-	frame, problem := b.call(b.hub.Context(), shard, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
-		return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
+	frame, problem := askSource(b.hub.Context(), b, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
+		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64) wire.Message {
+			return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
+		})
 	})
 	if problem != nil {
 		return chain.Run{}, problem

@@ -139,6 +139,7 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		b.feeds.Run(now, t.bridge, kind.Run.Channel, kind.Run.Seal.GetEpoch(), run)
 	case *wire.Frame_Fresh:
 		b.feeds.Fresh(now, t.bridge, kind.Fresh)
+		b.reviewStay(kind.Fresh.Shard)
 		b.history.Observe(kind.Fresh.Shard, now-time.Duration(kind.Fresh.Echo))
 		if b.roster.Chased() {
 			b.history.Hurry()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/uplink"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -68,6 +69,7 @@ type download struct {
 	peer     *Peer
 	parts    []*part
 	progress func()
+	wait     uplink.ReadWait
 }
 
 // Fetch runs a download to its end.
@@ -84,9 +86,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		patience = wire.Never / 2
 	}
 	deadline := time.Now().Add(patience)
-	d.progress = func() { deadline, failures = time.Now().Add(patience), 0 }
-	for len(d.parts) > 0 {
-		err := d.attempt(ctx, deadline, failures%2 == 1)
+	d.progress = func() { deadline, failures, d.wait = time.Now().Add(patience), 0, uplink.ReadWait{} }
+	for standby := false; len(d.parts) > 0; {
+		err := d.attempt(ctx, deadline, standby)
 		if stop, ok := errors.AsType[stopped](err); ok {
 			return stop.error
 		}
@@ -94,18 +96,24 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			break
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
+		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
 		wait := problem.Retry() + rand.N(min(firstRetry<<min(failures, 10), maxRetry))
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case problem.Permanent():
 			return problem
-		case time.Until(deadline) < wait && problem.GetCode() == wire.Code_CODE_OVERLOADED:
+		case time.Until(deadline) < wait && overloaded:
 			return problem
 		case time.Until(deadline) < wait:
 			return p.whyUnavailable(err)
 		}
 		d.peer.config.Logger.Debug("a read will be asked again", "cause", err, "hint", problem.Retry())
+		if overloaded {
+			d.wait = uplink.ReadWait{}
+		}
+		// One failure is most likely an election, and the standby may be the bridge that caused it.
+		standby = !standby && (failures > 0 || overloaded)
 		failures++
 		select {
 		case <-time.After(wait):
@@ -142,7 +150,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 		}
 	}()
 	var spans []*wire.Span
-	if err := d.peer.await(starting, r, spansTime, func(time.Duration) bool { spans = r.spans; return spans != nil }); err != nil {
+	if err := d.peer.await(starting, r, &d.wait, spansTime, func() bool { spans = r.spans; return spans != nil }); err != nil {
 		return err
 	}
 	if len(spans) != len(d.parts) {
@@ -157,7 +165,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	}
 	for err == nil && d.Run != nil {
 		var g *page
-		if g, err = d.peer.nextPage(ctx, r); err == nil {
+		if g, err = d.peer.nextPage(ctx, r, &d.wait); err == nil {
 			err = d.takePage(g)
 		}
 	}

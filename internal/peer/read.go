@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/uplink"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -34,6 +35,7 @@ var (
 type read struct {
 	id      uint64
 	link    wire.LinkID
+	queries []*wire.Query
 	arrived chan struct{}
 	unread  *time.Timer
 	credit  credit
@@ -88,15 +90,12 @@ func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby
 func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
 	p.hub.Lock()
 	defer p.hub.Unlock()
-	via, standby := p.core.Uplink.Links()
-	if preferStandby && standby != 0 {
-		via = standby
-	}
+	via := p.core.Uplink.ReadLink(preferStandby)
 	if !p.hub.Has(via) {
 		return nil, p.changed
 	}
 	p.lastRead++
-	r := &read{id: p.lastRead, link: via, arrived: make(chan struct{}, 1), credit: newCredit()}
+	r := &read{id: p.lastRead, link: via, queries: request.Queries, arrived: make(chan struct{}, 1), credit: newCredit()}
 	r.unread = time.AfterFunc(wire.Never, func() { p.stopRead(r, errUnread) })
 	if request.Id = r.id; paged {
 		request.Window = uint32(r.credit.window)
@@ -155,23 +154,28 @@ func (p *Peer) stopRead(r *read, reason error) {
 }
 
 // await waits until take, which runs under the lock, gets what it wants, or the read ends.
-func (p *Peer) await(ctx context.Context, r *read, limit time.Duration, take func(now time.Duration) bool) error {
+func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit time.Duration, take func() bool) error {
 	defer r.unread.Reset(unreadTime)
 	r.unread.Stop()
-	for {
+	for stallAt := wire.Never; ; {
 		now := p.hub.Lock()
-		taken, ended, rtt := take(now), r.ended, p.core.Uplink.RTT()
+		taken, ended, checkAt := take(), r.ended, wire.Never
+		if !taken && ended == nil {
+			checkAt = p.core.Uplink.Await(now, wait, r.queries)
+		}
+		stallAt = min(stallAt, now+limit+4*p.core.Uplink.RTT())
 		p.hub.Unlock()
 		switch {
 		case taken:
 			return nil
 		case ended != nil:
 			return ended
+		case now >= stallAt:
+			return errStalled
 		}
 		select {
 		case <-r.arrived:
-		case <-time.After(limit + 4*rtt):
-			return errStalled
+		case <-time.After(min(checkAt, stallAt) - now):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -179,9 +183,9 @@ func (p *Peer) await(ctx context.Context, r *read, limit time.Duration, take fun
 }
 
 // nextPage returns the next verified page, or io.EOF, and gives the bridge credit for it.
-func (p *Peer) nextPage(ctx context.Context, r *read) (*page, error) {
+func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*page, error) {
 	var g *page
-	err := p.await(ctx, r, pageTime, func(time.Duration) bool {
+	err := p.await(ctx, r, wait, pageTime, func() bool {
 		if len(r.pages) > 0 {
 			g, r.pages[0], r.pages = r.pages[0], nil, r.pages[1:]
 		}

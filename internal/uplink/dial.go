@@ -156,6 +156,8 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
+	default:
+		u.compareForReads(now)
 	}
 }
 

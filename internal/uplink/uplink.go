@@ -76,6 +76,10 @@ type Uplink struct {
 	placement []uint32
 	// failedAt orders the bridges for the next dial, by name.
 	failedAt map[string]time.Duration
+	// readUntil is how long each home of a late read counts as followed.
+	readUntil map[uint32]time.Duration
+	// judgedAt is the primary's last beat. The standby is judged by the reads of that moment too.
+	judgedAt time.Duration
 	// leisure is set while the primary's dials time out.
 	leisure time.Duration
 	// doubting is whether the primary was silent at the last Tick.
@@ -100,15 +104,19 @@ type conn struct {
 	awaited bool
 	// answered is whether it has answered any.
 	answered bool
-	// stale is how many of the peer's home shards its last beat called stale.
-	stale    int
-	dialAt   time.Duration
-	failures int
+	// paged is when its last page came. A Ping's answer may be queued behind more.
+	paged time.Duration
+	// stale is how many of the peer's home shards its last beat called stale: those of joined
+	// channels, and those of late reads.
+	stale                           int
+	staleForChannels, staleForReads bool
+	dialAt                          time.Duration
+	failures                        int
 }
 
 // New returns an uplink that dials on its first Tick.
 func New(config Config) *Uplink {
-	return &Uplink{Config: config, failedAt: map[string]time.Duration{}}
+	return &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}}
 }
 
 // SetMap takes a newer map, and leaves bridges that have lost their seats.
@@ -189,7 +197,7 @@ func (u *Uplink) State(now time.Duration) State {
 	switch {
 	case !u.primary.welcomed || now >= u.doubtAt():
 		return Connecting
-	case u.primary.stale > 0:
+	case u.primary.staleForChannels:
 		return Stale
 	}
 	return Connected
@@ -233,6 +241,8 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 		u.refused(now, c, kind.Goodbye)
 	case *wire.Frame_Welcome:
 		u.welcomed(now, c, kind.Welcome)
+	case *wire.Frame_Page:
+		c.paged = now
 	case *wire.Frame_Beat:
 		if c != &u.guest {
 			u.beat(now, c, kind.Beat)

@@ -33,7 +33,7 @@ func (u *Uplink) overdueAt(c *conn) time.Duration {
 	if !c.awaited {
 		return wire.Never
 	}
-	return c.pinged + pingTime + 2*u.rtt
+	return max(c.pinged, c.paged) + pingTime + 2*u.rtt
 }
 
 // watchAt returns when the standby is to be asked or given up, and when the primary is.
@@ -119,18 +119,15 @@ func (u *Uplink) ping(now time.Duration, c *conn) {
 
 func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	u.setClock(now, c, beat.TimeMs)
-	c.stale = 0
-	for _, home := range beat.Stale {
-		if u.Effects.Follows(home) {
-			c.stale++
-		}
-	}
+	u.noteStale(now, c, beat.Stale)
 	switch {
 	case beat.Echo != 0:
 		c.awaited, c.answered = false, true
 		u.measure(now - c.pinged)
 		if c == &u.standby && now >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
+		} else if c == &u.primary {
+			u.compareForReads(now)
 		}
 	case c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery:
 		u.ping(now, &u.primary)
@@ -139,6 +136,20 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		u.hastenStandby(now)
 	}
 	u.doubting = u.doubting && now >= u.doubtAt()
+}
+
+func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
+	if c == &u.primary {
+		u.judgedAt = now
+	}
+	c.stale, c.staleForChannels, c.staleForReads = 0, false, false
+	for _, home := range homes {
+		joined, read := u.Effects.Follows(home), u.judgedAt < u.readUntil[home]
+		if joined || read {
+			c.stale++
+		}
+		c.staleForChannels, c.staleForReads = c.staleForChannels || joined, c.staleForReads || read
+	}
 }
 
 // measure follows a falling round trip at once and a rising one slowly, since a queue or a pause

@@ -53,6 +53,7 @@ export class Client {
     this.uplink = new Uplink(settings, identity, profile, {
       attached: (promoted) => {
         this.subscriptions.attached(promoted);
+        if (promoted) this.requests.hasten();
         this.posts.restart();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
@@ -62,7 +63,10 @@ export class Client {
       },
       received: (frame) => this.dispatch(frame),
       followsHome: (shard) => this.subscriptions.followsHome(shard),
+      awaitsHome: (shard) =>
+        this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
       reading: () => this.reads.busy,
+      ignoredSince: (link) => this.reads.ignoredSince(link),
       wake,
     });
     this.archive = new Archive(writer, settings.keep);

@@ -88,6 +88,11 @@ export class Dialler {
     );
   }
 
+  /** Whether the standby has been put off to spare the bridges. */
+  inCrowd(now: number): boolean {
+    return this.standbyAt > now + STANDBY_SPREAD_MS;
+  }
+
   dialled(dial: Dial, others: readonly Dial[]): void {
     if (this.isAside(dial.target)) return;
     this.dialAt = dial.dialledAt + STAGGER_MS + (this.streak < ROUND ? 0 : this.random() * GAP_SPREAD_MS);

@@ -14,6 +14,8 @@ const MAX_LIMIT = 10_000;
 const PATIENCE_MS = 12_000;
 /** Nothing else watches a standby closely, so a request that it does not answer goes back to the primary. */
 const STANDBY_PATIENCE_MS = 1000;
+/** Longer than an election. From then on a request's homes count as a subscribed channel's do. */
+const LATE_MS = 1400;
 
 export interface HistoryOptions {
   /** A message ID, which is left out, or a time, which is included. */
@@ -95,7 +97,9 @@ class Request implements Reader {
   readonly answer = new Deferred<HistoryPage[]>();
   readonly backoff = new Backoff();
   state: "waiting" | "reading" | "done" = "waiting";
-  deadline = performance.now() + PATIENCE_MS;
+  progressAt = performance.now();
+  /** A bridge that cannot answer may be alone in that. */
+  tryStandby = false;
   error?: ShardlineError;
   /** When the present read is given up, if it has no spans by then. */
   spansDue = Infinity;
@@ -105,6 +109,10 @@ class Request implements Reader {
     readonly queries: Query[],
     private readonly reads: Reads,
   ) {}
+
+  get deadline(): number {
+    return this.progressAt + PATIENCE_MS;
+  }
 
   spans(spans: Span[]): void {
     this.spansDue = Infinity;
@@ -116,7 +124,7 @@ class Request implements Reader {
 
   page(query: number, run: Run): undefined {
     this.gatherings?.[query]?.add(run);
-    this.deadline = performance.now() + PATIENCE_MS;
+    this.progressAt = performance.now();
   }
 
   end(error?: ShardlineError): void {
@@ -130,6 +138,8 @@ class Request implements Reader {
     }
     this.state = "waiting";
     this.error = error ?? new ShardlineError("unavailable", "the answer was cut short");
+    // One failure is most likely an election, and the standby may be the bridge that caused it.
+    this.tryStandby = !this.tryStandby && (this.backoff.failures > 0 || this.error.code === "overloaded");
     this.backoff.fail(performance.now(), this.error.retryAfterMs);
     if (!this.error.transient || this.backoff.notBefore > this.deadline) this.fail(this.error);
   }
@@ -165,8 +175,7 @@ export class History {
       if (request.state === "reading" && now > request.spansDue) {
         this.reads.cancel(request, new ShardlineError("unavailable", "the standby gave no answer"));
       }
-      // A bridge that cannot reach the home may be alone in that.
-      const link = request.backoff.failures % 2 === 1 && standby?.welcomed ? standby : primary;
+      const link = request.tryStandby && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
         request.state = "reading";
         request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
@@ -174,6 +183,19 @@ export class History {
       }
     }
     this.requests = this.requests.filter(({ state }) => state !== "done");
+  }
+
+  lateChannels(now: number): string[] {
+    const late = this.requests.filter(({ progressAt }) => now - progressAt > LATE_MS);
+    return late.flatMap(({ queries }) => queries.map(({ channel }) => channel));
+  }
+
+  /** The standby has taken over, so the last bridge's failures say nothing about the next try. */
+  hasten(): void {
+    for (const request of this.requests) {
+      request.backoff.reset();
+      request.tryStandby = false;
+    }
   }
 
   failAll(error: ShardlineError): void {

@@ -13,6 +13,8 @@ const URGENT_WINDOW_BYTES = 4 << 20;
 /** Catch-up gives way to urgent reads for this long at a stretch, so that they cannot starve it. */
 const YIELD_MS = 1000;
 const STALL_MS = 45_000;
+/** A read that waits has its bridge pinged twice: in case it is deaf, and then in case it has lost the home. */
+const PING_AFTER_MS = [500, 1500];
 
 export type Query = MessageInitShape<typeof QuerySchema> & { channel: string };
 
@@ -33,6 +35,8 @@ interface Open {
   /** Pages that the reader has not finished with. */
   unconsumed: number;
   activeAt: number;
+  /** Pings since then. */
+  pings: number;
 }
 
 /** The reads in progress, and their credit. */
@@ -40,6 +44,7 @@ export class Reads {
   private readonly open = new Map<bigint, Open>();
   private lastId = 0n;
   private unhinderedAt = 0;
+  private pagedAt = 0;
 
   get busy(): boolean {
     return this.open.size > 0;
@@ -49,6 +54,12 @@ export class Reads {
     return this.count(true) > 0;
   }
 
+  /** Since when a link has left a ping unanswered, while a read waits there and nothing is ahead of the answer. */
+  ignoredSince(link: Link): number | undefined {
+    const waiting = [...this.open.values()].some((read) => read.link === link && read.pings > 0);
+    return waiting && link.askedAt !== undefined ? Math.max(link.askedAt, this.pagedAt) : undefined;
+  }
+
   hasRoom(urgent: boolean): boolean {
     return this.count(urgent) < MAX_OF_EACH_KIND;
   }
@@ -56,7 +67,7 @@ export class Reads {
   start(link: Link, reader: Reader): void {
     const id = ++this.lastId;
     const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
-    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now() });
+    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now(), pings: 0 });
     link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial } });
   }
 
@@ -77,7 +88,11 @@ export class Reads {
     const yielding = this.urgent && now - this.unhinderedAt < YIELD_MS;
     for (const [id, read] of this.open) {
       const { reader, link, window } = read;
-      if (read.unconsumed > 0) read.activeAt = now;
+      if (read.unconsumed > 0) this.touch(read, now);
+      if (now - read.activeAt > (PING_AFTER_MS[read.pings] ?? Infinity) + 3 * link.rttMs) {
+        read.pings++;
+        if (link.askedAt === undefined) link.ping();
+      }
       const stalled = link.closed || now - read.activeAt > STALL_MS;
       if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
       else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
@@ -88,7 +103,7 @@ export class Reads {
     const read = this.open.get(id);
     if (!read) return;
     if (spans.length !== read.reader.queries.length) throw new Error("the spans do not match the queries");
-    read.activeAt = performance.now();
+    this.touch(read, performance.now());
     read.reader.spans(spans);
   }
 
@@ -101,7 +116,8 @@ export class Reads {
     if (frame.seal?.epoch !== map.epochOf(run.channel)) {
       return this.cancel(read.reader, new ShardlineError("unavailable", "a page is from another epoch"));
     }
-    read.activeAt = performance.now();
+    this.touch(read, performance.now());
+    this.pagedAt = read.activeAt;
     read.unconsumed++;
     void Promise.resolve(read.reader.page(query, run)).then(() => {
       const now = performance.now();
@@ -113,6 +129,11 @@ export class Reads {
 
   takeEnd({ id, problem }: ReadEnd): void {
     this.finish(id, problem && fromProblem(problem));
+  }
+
+  private touch(read: Open, now: number): void {
+    read.activeAt = now;
+    read.pings = 0;
   }
 
   private credit(id: bigint, link: Link, bytes: number): void {

@@ -20,7 +20,10 @@ export interface UplinkUser {
   mapChanged(map: NetworkMap): void;
   received(frame: Incoming): Promise<void>;
   followsHome(shard: number): boolean;
+  /** Whether a request has waited for this home for longer than an election takes. */
+  awaitsHome(shard: number): boolean;
   reading(): boolean;
+  ignoredSince(link: Link): number | undefined;
   /** Something happened that may let other work go on. */
   wake(): void;
 }
@@ -77,6 +80,9 @@ export class Uplink implements LinkOwner {
   tick(now: number): void {
     if (!this.enabled) return;
     this.grants.tick(this.networkMs());
+    // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
+    const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
+    this.watchdog.ignoredSince = tested && this.client.ignoredSince(tested);
     if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now)) {
       this.giveUp(this.standby, now);
     }
@@ -173,6 +179,7 @@ export class Uplink implements LinkOwner {
     this.primary = link;
     link.heardAt = performance.now();
     this.watchdog.staleHomes = [];
+    this.watchdog.ignoredSince = undefined;
     this.client.attached(promoted);
   }
 
@@ -231,7 +238,10 @@ export class Uplink implements LinkOwner {
   private takeBeat(link: Link, beat: Beat): void {
     const now = performance.now();
     const { primary, watchdog } = this;
-    const stale = beat.stale.filter((home) => this.client.followsHome(home));
+    // The standby is judged by the same requests as the primary was, though they may have ended since.
+    const awaited = (home: number) =>
+      link === primary ? this.client.awaitsHome(home) : watchdog.staleHomes.includes(home);
+    const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
       watchdog.staleHomes = stale;

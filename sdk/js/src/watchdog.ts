@@ -17,11 +17,15 @@ const STALE_SWITCH_GAP_MS = 1500;
 export class Watchdog {
   /** Homes of this client's channels of which the primary has had no news. */
   staleHomes: number[] = [];
+  /** Since when the primary has ignored a read's ping. It may be heard and yet be deaf. */
+  ignoredSince?: number;
   private patienceMs = SILENCE_MS;
   private switchedAt = -Infinity;
 
   silent(primary: Timings, now: number): boolean {
-    return now - primary.heardAt > this.patienceMs + primary.rttMs;
+    const answerDue = (this.ignoredSince ?? Infinity) + ANSWER_MS + primary.rttMs;
+    const slack = this.patienceMs - SILENCE_MS + primary.rttMs;
+    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue) + slack;
   }
 
   suspect(primary: Timings, now: number): boolean {

@@ -8,7 +8,7 @@ import { promisify } from "node:util";
 import { importPKCS8, SignJWT } from "jose";
 import { WebSocket } from "ws";
 import { Client, type Options } from "../../src/index.js";
-import { program } from "./program.js";
+import { auditProgram, program } from "./program.js";
 
 export const run = promisify(execFile);
 
@@ -18,6 +18,7 @@ export interface Node {
   pid: number;
   dir: string;
   argv: string[];
+  address: string;
   admin: string;
   web: string;
   api: string;
@@ -28,6 +29,14 @@ export interface Rights {
   seconds?: number;
   /** The channels that the grant covers begin with this. */
   prefix?: string;
+}
+
+/** Which ways a bridge loses, to how many of the other bridges, and whether to clients. */
+export interface Cut {
+  mute?: boolean;
+  deaf?: boolean;
+  bridges?: number;
+  clients?: boolean;
 }
 
 /** A network from `shardline up`: real bridges and one Go peer, each its own process. */
@@ -129,10 +138,26 @@ export class Network {
 
   /** Starts a dead bridge again. */
   launch(name: string | undefined, ...flags: string[]): void {
-    const node = this.node(name);
-    const child = spawn(program, [...node.argv.slice(1), ...flags], { stdio: "ignore" });
-    node.pid = child.pid as number;
-    this.restarted.push(child);
+    this.spawn(this.node(name), program, flags);
+  }
+
+  /** Starts every bridge again as one that `cut` works on. */
+  async allowCuts(): Promise<void> {
+    for (const { name } of this.bridges) await this.kill(name);
+    for (const bridge of this.bridges) this.spawn(bridge, auditProgram, ["--conditions={}"]);
+    await this.command("network", "check", "--wait=30s");
+  }
+
+  async cut(name: string | undefined, { mute, deaf, bridges = 0, clients }: Cut): Promise<void> {
+    const victim = this.node(name);
+    const others = this.bridges.filter((bridge) => bridge !== victim).slice(0, bridges);
+    const holdUp = async ({ admin }: Node, far: string[], writes?: boolean, reads?: boolean) => {
+      const body = JSON.stringify({ Mute: writes ? far : [], Deaf: reads ? far : [] });
+      if (!(await fetch(`${admin}/conditions`, { method: "POST", body })).ok) throw new Error("the cut was refused");
+    };
+    // A link obeys only the bridge that dialled it.
+    for (const other of others) await holdUp(other, [victim.address], deaf, mute);
+    await holdUp(victim, [...others.map(({ address }) => address), ...(clients ? ["peers"] : [])], mute, deaf);
   }
 
   async until(name: string | undefined, path: "livez" | "readyz"): Promise<void> {
@@ -155,6 +180,12 @@ export class Network {
     for (const child of running) child.kill(child === this.up ? "SIGINT" : "SIGKILL");
     await Promise.all(running.map((child) => once(child, "exit")));
     await rm(this.dir, { recursive: true });
+  }
+
+  private spawn(node: Node, path: string, flags: string[]): void {
+    const child = spawn(path, [...node.argv.slice(1), ...flags], { stdio: "ignore" });
+    node.pid = child.pid as number;
+    this.restarted.push(child);
   }
 
   private answers(name: string | undefined, path: string): Promise<boolean> {

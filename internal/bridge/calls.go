@@ -1,0 +1,82 @@
+package bridge
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// callTime is shorter than a peer's wait for spans, so that one stalled home holds up no other.
+const callTime = 2500 * time.Millisecond
+
+// stay is the time for which one seat feeds this bridge with a home.
+type stay struct {
+	seat string
+	over context.Context
+	end  context.CancelFunc
+}
+
+// reviewStay ends a home's stay if its feed has moved. It needs the lock.
+func (b *Bridge) reviewStay(shard uint32) {
+	if s := b.stays[shard]; s != nil && s.seat != b.feeds.Source(shard) {
+		s.end()
+		delete(b.stays, shard)
+	}
+}
+
+func (b *Bridge) stayAt(shard uint32) *stay {
+	b.hub.Lock()
+	defer b.hub.Unlock()
+	if b.reviewStay(shard); b.stays[shard] == nil {
+		s := &stay{seat: b.feeds.Source(shard)}
+		s.over, s.end = context.WithCancel(context.Background())
+		b.stays[shard] = s
+	}
+	return b.stays[shard]
+}
+
+// askSource asks the seat that feeds this bridge with a home. If the feed moves first, it asks the
+// new seat instead, so a failed seat holds a read up no longer than it does the feed.
+func askSource[T any](ctx context.Context, b *Bridge, shard uint32, ask func(ctx context.Context, seat string) (T, *wire.Problem)) (T, *wire.Problem) {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	for {
+		s := b.stayAt(shard)
+		asking, giveUp := context.WithCancel(ctx)
+		stop := context.AfterFunc(s.over, giveUp)
+		answer, problem := ask(asking, s.seat)
+		moved := !stop()
+		if giveUp(); problem == nil || !moved || ctx.Err() != nil {
+			return answer, problem
+		}
+	}
+}
+
+// call sends a request about a shard over a trunk, and waits for its one answer.
+func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
+	answer := make(chan *wire.Frame, 1)
+	b.hub.LockBehind()
+	b.trunks.lastCall++
+	id, t := b.trunks.lastCall, b.trunks.byLink[b.trunkTo(via.bridge, via.role)]
+	if t == nil {
+		close(answer)
+	} else {
+		t.calls[id] = answer
+		b.hub.Send(t.link, request(id))
+	}
+	b.hub.Unlock()
+	select {
+	case frame := <-answer:
+		if frame != nil {
+			return frame, frame.GetReadEnd().GetProblem()
+		}
+	case <-ctx.Done():
+		b.hub.LockBehind()
+		if t != nil {
+			delete(t.calls, id)
+		}
+		b.hub.Unlock()
+	}
+	return nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has no answer from shard %d", b.name, shard)
+}

@@ -1,0 +1,99 @@
+package uplink
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const step = 10 * time.Millisecond
+
+// bridgeState says how the bridge on a link behaves, at a time since the read began.
+type bridgeState func(link wire.LinkID, at time.Duration) (deaf, stale bool)
+
+// pinger holds the pings that are on their way.
+type pinger struct {
+	dialler
+	waiting []wire.LinkID
+}
+
+func (p *pinger) Follows(uint32) bool { return false }
+
+func (p *pinger) Send(link wire.LinkID, message wire.Message) {
+	if _, ok := message.(*wire.Ping); ok {
+		p.waiting = append(p.waiting, link)
+	}
+}
+
+// waitOut has a peer on link 1, with its standby on link 2, wait 3 s for a read.
+func waitOut(t *testing.T, state bridgeState) (movedAt time.Duration, pings int) {
+	const began = 3 * time.Second
+	p := &pinger{}
+	u := New(Config{Effects: p, Rand: rand.New(rand.NewPCG(1, 0))})
+	u.SetMap(0, &netmap.Map{
+		Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
+	})
+	u.SetGrants([]string{"grant"})
+	beat := func(now time.Duration, link wire.LinkID, echo uint64) {
+		frame := &wire.Beat{Echo: echo}
+		deaf, stale := state(link, now-began)
+		if stale {
+			frame.Stale = []uint32{0}
+		}
+		if echo == 0 || !deaf {
+			u.Receive(now, link, wire.Wrap(frame))
+		}
+	}
+	var wait ReadWait
+	for now := step; now < began+3*time.Second; now += step {
+		dialled := p.last
+		if u.Tick(now); p.last > dialled {
+			u.Receive(now, p.last, wire.Wrap(&wire.Welcome{}))
+		}
+		if primary, _ := u.Links(); primary != 1 {
+			return now - began, pings
+		}
+		if now%wire.BeatEvery == 0 {
+			beat(now, 1, 0)
+		}
+		if now >= began {
+			u.Await(now, &wait, []*wire.Query{{Channel: "club"}})
+		}
+		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+			pings++
+			beat(now, p.waiting[0], 1)
+		}
+		if u.State(now) == Stale {
+			t.Fatal("a read made the peer stale, though it has joined nothing")
+		}
+	}
+	return wire.Never, pings
+}
+
+func TestAWaitingReadMovesThePeerOnlyToABetterBridge(t *testing.T) {
+	const noticed = 900 * time.Millisecond
+	for name, c := range map[string]struct {
+		state    bridgeState
+		moves    bool
+		maxPings int
+	}{
+		"busy":    {func(wire.LinkID, time.Duration) (bool, bool) { return false, false }, false, 2},
+		"deaf":    {func(link wire.LinkID, _ time.Duration) (bool, bool) { return link == 1, false }, true, 2},
+		"cut off": {func(link wire.LinkID, at time.Duration) (bool, bool) { return false, link == 1 && at > noticed }, true, 3},
+		"an election that the primary feels for longer": {
+			func(link wire.LinkID, at time.Duration) (bool, bool) {
+				return false, link == 1 && at > noticed && at < 1400*time.Millisecond
+			}, false, 2,
+		},
+		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 7},
+	} {
+		movedAt, pings := waitOut(t, c.state)
+		if c.moves && movedAt > 1600*time.Millisecond || !c.moves && movedAt != wire.Never || pings > c.maxPings {
+			t.Errorf("%s: moved after %v, with %d pings", name, movedAt, pings)
+		}
+	}
+}
