@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/wire"
@@ -49,38 +48,13 @@ func (b *Bridge) greet(l *link.Link) {
 	}
 }
 
-// networkTime returns the time that grants are judged by, once a home has told it.
-func (b *Bridge) networkTime() (time.Time, bool) {
-	now := b.hub.LockBehind()
-	defer b.hub.Unlock()
-	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
-}
-
-// rightsOf checks a Hello's grants. One good grant is enough.
-func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time) (rights access.Rights, problem *wire.Problem) {
-	problem = wire.Problemf(wire.Code_CODE_DENIED, "the network is closed, and no grant was shown")
-	for _, token := range tokens[max(len(tokens)-access.MaxGrants, 0):] {
-		grant, err := access.ParseGrant(token, b.netmap.Load(), holder, now)
-		if err == nil {
-			rights, err = rights.With(grant, now.UnixMilli())
-		}
-		if err != nil {
-			problem = wire.Problemf(wire.Code_CODE_DENIED, "%v", err)
-		}
-	}
-	if rights.User == "" {
-		return rights, problem
-	}
-	return rights, nil
-}
-
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now, known := b.networkTime()
 	if !known {
 		// An operator must be able to look at a bridge that reaches no quorum.
 		now = time.Now()
 	}
-	rights, _ := b.rightsOf(l.Remote, hello.Grants, now)
+	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	defer time.AfterFunc(guestTime, l.Close).Stop()
 	_ = l.Serve(func(frame *wire.Frame) error {

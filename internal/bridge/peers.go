@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/history"
 	"github.com/shardline/shardline/internal/link"
@@ -23,6 +22,7 @@ type session struct {
 	ctx  context.Context
 	// standby is whether sends on this link are hedges.
 	standby bool
+	strange strangeGrants
 
 	mu    sync.Mutex
 	reads map[uint64]reading
@@ -35,35 +35,42 @@ type reading struct {
 }
 
 func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
-	arrival, problem := b.checkArrival(l, hello)
+	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY}
+	arrival, problem := s.checkArrival(hello)
 	if problem != nil {
 		l.Refuse(problem)
 		return
 	}
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
+	s.ctx = ctx
 	now := b.hub.LockBehind()
 	id := b.hub.Add(l)
 	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
 	b.hub.Unlock()
-	b.hub.Serve(id, l, (&session{Bridge: b, link: l, ctx: ctx, standby: hello.Role == wire.Role_ROLE_STANDBY}).receive)
+	b.hub.Serve(id, l, s.receive)
 }
 
-func (b *Bridge) checkArrival(l *link.Link, hello *wire.Hello) (arrival roster.Arrival, problem *wire.Problem) {
-	now, known := b.networkTime()
+func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, problem *wire.Problem) {
+	now, known := s.networkTime()
 	if !known {
-		return arrival, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)
+		return arrival, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
-	arrival.Key, arrival.Shard = l.Remote, hello.Shard
-	arrival.Rights, problem = b.rightsOf(l.Remote, hello.Grants, now)
-	arrival.Returning = problem == nil && b.checker.Ticket(b.netmap.Load(), "", hello.Shard, l.Remote, hello.Pass)
-	if from, err := netip.ParseAddrPort(l.RemoteAddr().String()); err == nil {
+	arrival.Key, arrival.Shard = s.link.Remote, hello.Shard
+	arrival.Rights, problem = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange)
+	if problem != nil && len(s.strange.tokens) > 0 && s.mayBeOld(s.strange.to, hello.MapVersion) {
+		// A denial would be final, though another bridge may know better.
+		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s does not know the grant's issuer, but its map may be old", s.name).WithRetry(startingWait)
+	}
+	arrival.Returning = problem == nil && s.checker.Ticket(s.netmap.Load(), "", hello.Shard, arrival.Key, hello.Pass)
+	if from, err := netip.ParseAddrPort(s.link.RemoteAddr().String()); err == nil {
 		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
 	}
 	return arrival, problem
 }
 
 func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
+	s.reviewGrants(id)
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Send:
 		s.queueSend(id, kind.Send)
@@ -84,20 +91,6 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		s.roster.Receive(now, id, frame)
 	}
 	return nil
-}
-
-// takeGrant leaves the link as it is if the grant is bad, since the earlier ones still hold.
-func (s *session) takeGrant(id wire.LinkID, token string) {
-	at, _ := s.networkTime()
-	grant, err := access.ParseGrant(token, s.netmap.Load(), s.link.Remote, at)
-	if err == nil {
-		now := s.hub.LockBehind()
-		err = s.roster.Grant(now, id, grant)
-		s.hub.Unlock()
-	}
-	if err != nil {
-		s.config.Logger.Debug("ignored a grant", "peer", s.link.Remote, "error", err)
-	}
 }
 
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {

@@ -1,0 +1,93 @@
+package bridge
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// strangeGrants are a link's grants that no issuer in a map has signed. The bridge may have missed
+// the map that lists their issuer, and the peer shows each grant only once.
+type strangeGrants struct {
+	tokens []string
+	bytes  int
+	to     *netmap.Map
+}
+
+func (g *strangeGrants) parse(token string, m *netmap.Map, holder identity.Key, now time.Time) (*access.Grant, error) {
+	grant, err := access.ParseGrant(token, m, holder, now)
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		if len(g.tokens) == 0 {
+			g.to = m
+		}
+		g.tokens, g.bytes = append(g.tokens, token), g.bytes+len(token)
+		for len(g.tokens) > access.MaxGrants || g.bytes > wire.MaxFrameBytes {
+			g.bytes -= len(g.tokens[0])
+			g.tokens = slices.Delete(g.tokens, 0, 1)
+		}
+	}
+	return grant, err
+}
+
+// networkTime returns the time that grants are judged by, once a home has told it.
+func (b *Bridge) networkTime() (time.Time, bool) {
+	now := b.hub.LockBehind()
+	defer b.hub.Unlock()
+	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
+}
+
+// rightsOf checks a Hello's grants. One good grant is enough.
+func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time, strange *strangeGrants) (rights access.Rights, problem *wire.Problem) {
+	problem = wire.Problemf(wire.Code_CODE_DENIED, "the network is closed, and no grant was shown")
+	for _, token := range tokens[max(len(tokens)-access.MaxGrants, 0):] {
+		grant, err := strange.parse(token, b.netmap.Load(), holder, now)
+		if err == nil {
+			rights, err = rights.With(grant, now.UnixMilli())
+		}
+		if err != nil {
+			problem = wire.Problemf(wire.Code_CODE_DENIED, "%v", err)
+		}
+	}
+	if rights.User == "" {
+		return rights, problem
+	}
+	return rights, nil
+}
+
+// mayBeOld reports whether a peer has a newer map than m, or no home could have passed one on.
+func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
+	now := b.hub.LockBehind()
+	defer b.hub.Unlock()
+	return peersVersion > m.Version || len(b.feeds.Stale(now)) == len(m.Shards)
+}
+
+// takeGrant leaves the link as it is if the grant is bad, since the earlier ones still hold.
+func (s *session) takeGrant(id wire.LinkID, token string) {
+	at, _ := s.networkTime()
+	grant, err := s.strange.parse(token, s.netmap.Load(), s.link.Remote, at)
+	if err == nil {
+		now := s.hub.LockBehind()
+		err = s.roster.Grant(now, id, grant)
+		s.hub.Unlock()
+	}
+	if err != nil {
+		s.config.Logger.Debug("ignored a grant", "peer", s.link.Remote, "error", err)
+	}
+}
+
+// reviewGrants tries the strange grants again if a new map has come.
+func (s *session) reviewGrants(id wire.LinkID) {
+	if tokens := s.strange.tokens; len(tokens) > 0 && s.strange.to != s.netmap.Load() {
+		s.strange = strangeGrants{}
+		for _, token := range tokens {
+			s.takeGrant(id, token)
+		}
+	}
+}
