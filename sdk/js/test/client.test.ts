@@ -11,6 +11,24 @@ await network.liftLimits();
 const writer = await network.client("writer");
 const padded = (texts: string[]) => texts.map((text) => text.padEnd(1000));
 
+test("a client subscribes to 2,000 channels over several calls, and to no more", async () => {
+  const client = await network.client("joiner");
+  const channels = numbered("crowded", 2000);
+  const heard: ReturnType<typeof listen>[] = [];
+  for (const end of [700, 1400, 2000]) {
+    heard.push(...channels.slice(heard.length, end).map((channel) => listen(client, channel)));
+    await Promise.all(heard.map(({ ready }) => ready));
+  }
+  expect(() => listen(client, "one more")).toThrow(expect.objectContaining({ code: "invalid" }));
+  heard.shift()?.close();
+  heard.push(listen(client, "one more"));
+  await heard.at(-1)?.ready;
+  const joined = [...channels.slice(1), "one more"];
+  await Promise.all(joined.map((channel) => say(writer, channel, [channel])));
+  await expect.poll(() => heard.map(({ texts }) => texts.join())).toEqual(joined);
+  await client.close();
+});
+
 describe("sending", () => {
   test("posts reach a subscriber and a Go peer once, in order", async () => {
     const channel = "\ufeffcafé ☕";
