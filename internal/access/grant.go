@@ -93,6 +93,13 @@ func Expiry(token string) (time.Time, error) {
 	return claims.ExpiresAt.Time, nil
 }
 
+// UserOf reads whom a grant names, without checking it.
+func UserOf(token string) string {
+	var claims jwt.RegisteredClaims
+	_ = peek(token, &claims)
+	return claims.Subject
+}
+
 // NamesForPosting reads whether a grant covers posts to a channel, without checking it.
 func NamesForPosting(token, channel string) bool {
 	var grant Grant

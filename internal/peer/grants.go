@@ -30,6 +30,14 @@ type addedGrant struct {
 	expires time.Time
 }
 
+// checkUser keeps the peer one user: a new link belongs to whomever its first grant names.
+func (g *grants) checkUser(token string) error {
+	if user, own := access.UserOf(token), access.UserOf(g.renewed); own != "" && user != own {
+		return fmt.Errorf("bad grant: it is for user %q, and the peer is %q's", user, own)
+	}
+	return nil
+}
+
 // AddGrant presents one more grant, now and on later links, until it expires.
 func (p *Peer) AddGrant(token string) error {
 	now := p.hub.Lock()
@@ -37,6 +45,9 @@ func (p *Peer) AddGrant(token string) error {
 	expires, err := access.Expiry(token)
 	if err == nil && p.core.Map != nil && p.core.Uplink.KnowsTime() {
 		_, err = access.ParseGrant(token, p.core.Map, identity.Of(p.config.Key), p.networkTime(now))
+	}
+	if err == nil {
+		err = p.grants.checkUser(token)
 	}
 	if err == nil {
 		p.grants.added = append(p.grants.added, addedGrant{token, expires})
@@ -52,8 +63,14 @@ func (p *Peer) networkTime(now time.Duration) time.Time {
 	return time.UnixMilli(p.core.Uplink.NetworkMs(now))
 }
 
+func (p *Peer) dropVoidGrants(now time.Duration) {
+	p.grants.added = slices.DeleteFunc(p.grants.added, func(g addedGrant) bool {
+		return g.expires.Before(p.networkTime(now)) || p.grants.checkUser(g.token) != nil
+	})
+}
+
 func (p *Peer) presentGrants(now time.Duration) {
-	p.grants.added = slices.DeleteFunc(p.grants.added, func(g addedGrant) bool { return g.expires.Before(p.networkTime(now)) })
+	p.dropVoidGrants(now)
 	var tokens []string
 	for _, grant := range p.grants.added {
 		tokens = append(tokens, grant.token)

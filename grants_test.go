@@ -1,0 +1,41 @@
+package shardline_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/testnet"
+)
+
+func grantFor(t *testing.T, network *testnet.Network, peer *shardline.Peer, user, channel string) string {
+	t.Helper()
+	issue := network.Grant(user, access.Scope{Channels: []string{channel}}, time.Hour)
+	return must(issue(t.Context(), peer.Status().Identity.String()))(t)
+}
+
+func restartAll(t *testing.T, network *testnet.Network) {
+	t.Helper()
+	for i := range network.Bridges {
+		network.Restart(t, i)
+		network.AwaitReady(t)
+	}
+}
+
+func TestAnotherUsersGrantDoesNotChangeWhoPosts(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	peer := network.Peer(t, func(o *shardline.Options) { o.Grant = network.Grant("ada", access.Everything(), time.Hour) })
+	if _, denied := errors.AsType[*shardline.DeniedError](peer.AddGrant(grantFor(t, network, peer, "bob", "club"))); !denied {
+		t.Error("AddGrant took another user's grant")
+	}
+	restartAll(t, network)
+	s := subscribe(t, peer, "club", shardline.Now())
+	post(t, peer, "club", 1, 1)
+	if user := next(t, s, shardline.EventMessage).Message.User; user != "ada" {
+		t.Errorf("after a reconnect ada's peer posts as %q", user)
+	}
+	post(t, peer, "lobby", 1, 1)
+}
