@@ -2,6 +2,7 @@ package shardline_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,4 +39,24 @@ func TestAnotherUsersGrantDoesNotChangeWhoPosts(t *testing.T) {
 		t.Errorf("after a reconnect ada's peer posts as %q", user)
 	}
 	post(t, peer, "lobby", 1, 1)
+}
+
+func TestEveryGrantThatAddGrantTakesStaysInForce(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	peer := network.Peer(t, func(o *shardline.Options) {
+		o.Grant = network.Grant("ada", access.Scope{Channels: []string{"lobby"}}, time.Hour)
+	})
+	channels := []string{"lobby"}
+	for i := range access.MaxGrants + 1 {
+		channel := fmt.Sprint("club-", i)
+		err := peer.AddGrant(grantFor(t, network, peer, "ada", channel))
+		if _, denied := errors.AsType[*shardline.DeniedError](err); denied && i > access.MaxGrants/2 {
+			break
+		}
+		channels = append(channels, must(channel, err)(t))
+	}
+	must(peer.Heads(t.Context(), channels))(t)
+	restartAll(t, network)
+	must(peer.Heads(t.Context(), channels))(t)
 }

@@ -17,6 +17,8 @@ const (
 	grantTimeout  = 30 * time.Second
 	// grantCheck bounds a sleep, during which the device itself may have slept.
 	grantCheck = time.Minute
+	// maxAdded leaves room on a link for the callback's grants, whose lives overlap.
+	maxAdded = access.MaxGrants - 4
 )
 
 // grants are the tokens that the peer shows: the callback's latest, and those added by hand.
@@ -49,11 +51,16 @@ func (p *Peer) AddGrant(token string) error {
 	if err == nil {
 		err = p.grants.checkUser(token)
 	}
-	if err == nil {
-		p.grants.added = append(p.grants.added, addedGrant{token, expires})
-		p.presentGrants(now)
+	p.dropVoidGrants(now)
+	switch {
+	case err != nil || slices.ContainsFunc(p.grants.added, func(g addedGrant) bool { return g.token == token }):
+		return err
+	case len(p.grants.added) >= maxAdded:
+		return fmt.Errorf("a peer holds %d added grants at most: issue one for several channels", maxAdded)
 	}
-	return err
+	p.grants.added = append(p.grants.added, addedGrant{token, expires})
+	p.presentGrants(now)
+	return nil
 }
 
 func (p *Peer) networkTime(now time.Duration) time.Time {
