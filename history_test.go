@@ -1,6 +1,8 @@
 package shardline_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -84,5 +86,26 @@ func TestHistoryOfLargePayloadsOutlivesItsBridge(t *testing.T) {
 			t.Fatalf("descending %v: got %v", descending, got)
 		}
 		network.AwaitReady(t)
+	}
+}
+
+func TestACancelledHistoryStopsThoughPagesKeepComing(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	const count = 1000
+	peer := network.Peer(t)
+	post(t, peer, "club", 1, count)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	got, last := 0, error(nil)
+	for _, last = range peer.History(ctx, shardline.Query{Channel: "club"}).Messages() {
+		if got++; got == 1 {
+			// The pause lets the other pages arrive.
+			time.Sleep(time.Second)
+			cancel()
+		}
+	}
+	if !errors.Is(last, context.Canceled) || got > count/2 {
+		t.Errorf("%d of %d came after a cancel at the first, and then error %v", got, count, last)
 	}
 }

@@ -184,6 +184,10 @@ func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit 
 
 // nextPage returns the next verified page, or io.EOF, and gives the bridge credit for it.
 func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*page, error) {
+	// For a slow reader a page is always waiting, so await would never look at ctx.
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	var g *page
 	err := p.await(ctx, r, wait, pageTime, func() bool {
 		if len(r.pages) > 0 {
