@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -34,10 +35,20 @@ func parseParams(query string, known ...string) *params {
 	}
 	for name := range values {
 		if !slices.Contains(known, name) {
-			p.failf("unknown parameter %.40q: this request takes %s", name, strings.Join(known, ", "))
+			p.failf("unknown parameter %.40q: this request takes %s", name, cmp.Or(strings.Join(known, ", "), "none"))
 		}
 	}
 	return p
+}
+
+// withoutParams makes a handler refuse every parameter.
+func withoutParams(handle handler) handler {
+	return func(s *Server, w http.ResponseWriter, r *http.Request) error {
+		if p := parseParams(r.URL.RawQuery); p.err != nil {
+			return p.err
+		}
+		return handle(s, w, r)
+	}
 }
 
 func (p *params) failf(format string, args ...any) {
