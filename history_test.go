@@ -3,7 +3,10 @@ package shardline_test
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,5 +110,50 @@ func TestACancelledHistoryStopsThoughPagesKeepComing(t *testing.T) {
 	}
 	if !errors.Is(last, context.Canceled) || got > count/2 {
 		t.Errorf("%d of %d came after a cancel at the first, and then error %v", got, count, last)
+	}
+}
+
+// narrowConn takes a few megabytes a second, and counts the times that the other end hangs up.
+type narrowConn struct {
+	net.Conn
+	lost *atomic.Int64
+}
+
+func (c narrowConn) Read(p []byte) (int, error) {
+	count, err := c.Conn.Read(p)
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.lost.Add(1)
+	}
+	time.Sleep(time.Duration(count) * 100 * time.Nanosecond)
+	return count, err
+}
+
+func TestAPeersManyReadsDoNotOverflowItsLink(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	const readers, count = 24, 15
+	var lost atomic.Int64
+	peer := network.Peer(t, func(o *shardline.Options) {
+		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return narrowConn{conn, &lost}, err
+		}
+	})
+	for range count {
+		must(peer.Send(t.Context(), "photos", make([]byte, 127<<10)))(t)
+	}
+	before := lost.Load()
+	var reading sync.WaitGroup
+	for range readers {
+		reading.Go(func() {
+			for _, err := range peer.History(testnet.Context(t), shardline.Query{Channel: "photos"}).Messages() {
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	if reading.Wait(); lost.Load() > before {
+		t.Errorf("bridges hung up %d times on a peer that was reading", lost.Load()-before)
 	}
 }

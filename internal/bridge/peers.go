@@ -26,6 +26,7 @@ type session struct {
 
 	mu    sync.Mutex
 	reads map[uint64]reading
+	share history.Share
 	sends sendQueue
 }
 
@@ -101,7 +102,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, To: s.link, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, To: s.link, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
@@ -131,7 +132,7 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 	case len(s.reads) >= wire.MaxReads:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case s.reads == nil:
-		s.reads = map[uint64]reading{}
+		s.reads, s.share = map[uint64]reading{}, history.NewShare()
 	}
 	s.reads[read.Id] = r
 	return nil

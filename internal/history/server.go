@@ -39,6 +39,7 @@ func NewServer(home Home) *Server { return &Server{newCache(home), newTraffic()}
 type Request struct {
 	*wire.Read
 	To     Reader
+	Share  Share
 	Credit *Credit
 	// Allowed is asked before each page, since a grant can end during a download.
 	Allowed func(channel string) *wire.Problem
@@ -131,6 +132,12 @@ func (s *Server) sendPiece(ctx context.Context, request Request, next step, prio
 func (s *Server) sendPage(ctx context.Context, request Request, of step, run follow.Sealed, priority crowd.Priority) *wire.Problem {
 	if problem := request.Credit.await(ctx); problem != nil {
 		return problem
+	}
+	select {
+	case request.Share[priority] <- struct{}{}:
+		defer func() { <-request.Share[priority] }()
+	case <-ctx.Done():
+		return errCancelled
 	}
 	if request.To.Drained(ctx) != nil {
 		return errCancelled

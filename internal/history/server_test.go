@@ -30,7 +30,7 @@ func read(ctx context.Context, s *Server, lengths ...uint64) (queries []uint32, 
 	for _, length := range lengths {
 		request.Queries = append(request.Queries, &wire.Query{Channel: "square", Limit: &length})
 	}
-	problem = s.Serve(ctx, Request{Read: request, To: to, Credit: NewCredit(request.Window), Allowed: func(string) *wire.Problem { return nil }})
+	problem = s.Serve(ctx, Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(request.Window), Allowed: func(string) *wire.Problem { return nil }})
 	return to.queries, problem
 }
 
