@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -140,8 +141,8 @@ func (s *Subscription) place(l *lane, from Position, span *wire.Span, fetching b
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)
-	if len(events) > 0 && from.cursor != nil {
-		start = *from.cursor
+	if len(events) > 0 {
+		start = *cmp.Or(from.cursor, &Cursor{})
 	}
 	l.cursor.Store(&start)
 	if !fetching {

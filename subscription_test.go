@@ -269,3 +269,25 @@ func TestRenewedGrantsKeepAMeshAlive(t *testing.T) {
 		t.Error("no edge outlived its first ticket")
 	}
 }
+
+func TestACursorPassesExpiredMessagesOnlyWithItsEvent(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: func(l *netmap.Limits) { l.RetentionSeconds = 1 }})
+	peer := network.Peer(t)
+	first := post(t, peer, "club", 1, 3)[0]
+	testnet.Eventually(t, "the messages have expired", func() bool {
+		history := peer.History(t.Context(), shardline.Query{Channel: "club"})
+		return len(seqs(t, history)) == 0
+	})
+	for _, from := range []shardline.Position{shardline.Start(), shardline.AfterID(first.ID)} {
+		resumed := subscribe(t, peer, "club", shardline.At(subscribe(t, peer, "club", from).Cursors()["club"]))
+		for event, err := range resumed.Events(testnet.Context(t)) {
+			if must(event, err)(t).Kind == shardline.EventCaughtUp {
+				t.Error("a reader that resumed from its first cursor never heard of the gap")
+			}
+			if event.Channel != "" {
+				break
+			}
+		}
+	}
+}
