@@ -3,7 +3,7 @@ import { bigEndian, concat, view } from "./bytes.js";
 import { type Message, Records, type Run } from "./chain.js";
 import type { Cursor } from "./id.js";
 import { type Change, sortable, under } from "./storage.js";
-import type { Writer } from "./writer.js";
+import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
 const PRUNE_EVERY = 64;
@@ -43,12 +43,12 @@ export class Archive {
   }
 
   /** Moves the cursor elsewhere, and drops the messages that no longer lead up to it. */
-  jump(channel: string, place: Place): Promise<void> {
-    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)]);
+  jump(channel: string, place: Place, series?: Series): Promise<void> {
+    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)], false, series);
   }
 
   /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */
-  append(run: Run, after: number, place: Place, head: number): Promise<void> {
+  append(run: Run, after: number, place: Place, head: number, series: Series): Promise<void> {
     const prefix = runsPrefix(run.channel);
     const oldest = head - this.keep;
     const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
@@ -60,7 +60,7 @@ export class Archive {
       // A copy, because IndexedDB would store the whole of the frame that the piece is a view of.
       changes.push({ put: `${prefix}${sortable(piece.through)}/${piece.after}`, value: piece.bytes.slice() });
     }
-    return this.writer.write(changes);
+    return this.writer.write(changes, false, series);
   }
 
   /** The newest `limit` stored messages, oldest first. */

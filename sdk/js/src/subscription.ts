@@ -4,6 +4,7 @@ import { Deferred } from "./deferred.js";
 import { asError } from "./errors.js";
 import type { Sink, Start } from "./follower.js";
 import type { Cursor } from "./id.js";
+import type { Series } from "./writer.js";
 
 /** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
 const MAX_BACKLOG_BYTES = 12 << 20;
@@ -52,6 +53,7 @@ export class Delivery implements Sink, Subscription {
   /** Resolves when everything so far has been handled and stored. */
   settled = Promise.resolve();
   private handled = Promise.resolve();
+  private readonly writes: Series = { broken: false };
   private backlogBytes = 0;
   private movedAt = 0;
   private open = true;
@@ -69,7 +71,7 @@ export class Delivery implements Sink, Subscription {
   }
 
   placed(place: Place, fresh: boolean): void {
-    if (fresh) this.enqueue(undefined, () => this.archive.jump(this.channel, place));
+    if (fresh) this.enqueue(undefined, () => this.archive.jump(this.channel, place, this.writes));
     void this.settled.then(this.fixed.resolve);
   }
 
@@ -78,7 +80,7 @@ export class Delivery implements Sink, Subscription {
     this.backlogBytes += run.bytes.length;
     const after = place.seq - messages.length;
     this.enqueue({ kind: "messages", messages }, async () => {
-      await this.archive.append(run, after, place, this.owner.head());
+      await this.archive.append(run, after, place, this.owner.head(), this.writes);
       this.backlogBytes -= run.bytes.length;
       this.movedAt = performance.now();
       this.owner.stored(place.seq);
@@ -86,7 +88,7 @@ export class Delivery implements Sink, Subscription {
   }
 
   jumped(kind: "reset" | "expired", place: Place): void {
-    this.enqueue({ kind, cursor: place }, () => this.archive.jump(this.channel, place));
+    this.enqueue({ kind, cursor: place }, () => this.archive.jump(this.channel, place, this.writes));
   }
 
   caughtUp(): void {

@@ -2,8 +2,13 @@ import { Deferred } from "./deferred.js";
 import { asError } from "./errors.js";
 import type { Change, Storage } from "./storage.js";
 
+/** Writes that build on each other. Once one has failed, the rest are left out. */
+export interface Series {
+  broken: boolean;
+}
+
 interface Batch {
-  changes: Change[];
+  parts: { changes: readonly Change[]; series?: Series }[];
   sync: boolean;
   written: Deferred<void>;
 }
@@ -16,18 +21,22 @@ export class Writer {
   constructor(readonly storage: Storage) {}
 
   /** The promise may be ignored where a lost write does no harm. */
-  write(changes: readonly Change[], sync = false): Promise<void> {
+  write(changes: readonly Change[], sync = false, series?: Series): Promise<void> {
     if (!this.next) {
-      const batch: Batch = { changes: [], sync, written: new Deferred() };
+      const batch: Batch = { parts: [], sync, written: new Deferred() };
       this.next = batch;
       this.busy = this.busy
         .then(() => {
           this.next = undefined;
-          return this.storage.write(batch.changes, batch.sync);
+          const sound = batch.parts.flatMap((part) => (part.series?.broken ? [] : part.changes));
+          return this.storage.write(sound, batch.sync);
         })
-        .then(batch.written.resolve, (thrown) => batch.written.reject(asError(thrown)));
+        .then(batch.written.resolve, (thrown) => {
+          for (const part of batch.parts) if (part.series) part.series.broken = true;
+          batch.written.reject(asError(thrown));
+        });
     }
-    this.next.changes.push(...changes);
+    this.next.parts.push({ changes, series });
     this.next.sync ||= sync;
     return this.next.written.promise;
   }

@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, describe, expect, test } from "vitest";
 import { Deferred } from "../src/deferred.js";
 import { type Client, MemoryStorage, type Progress } from "../src/index.js";
+import type { Change } from "../src/storage.js";
 import { Network } from "./support/network.js";
 import { listen, numbered, say, textOf } from "./support/talk.js";
 
@@ -229,6 +230,33 @@ test("subscribing again while the last handler runs repeats nothing", async () =
   await say(writer, "again", ["second"]);
   released.resolve();
   await expect.poll(() => heard.texts).toEqual(["second"]);
+});
+
+test("a write that fails leaves no gap in the stored messages", async () => {
+  let failure: Deferred<void> | undefined;
+  const storage = new (class extends MemoryStorage {
+    override async write(changes: readonly Change[]): Promise<void> {
+      const held = failure;
+      failure = undefined;
+      await held?.promise;
+      return super.write(changes);
+    }
+  })();
+  const reader = await network.client("reader", { storage });
+  const heard = listen(reader, "quota");
+  await heard.ready;
+  const full = new Deferred<void>();
+  for (const text of ["one", "two", "three"]) {
+    if (text === "two") failure = full;
+    await say(writer, "quota", [text]);
+    await expect.poll(() => heard.texts.at(-1)).toBe(text);
+  }
+  full.reject(new Error("the quota is used up"));
+  await expect.poll(() => heard.others.at(-1)?.kind).toBe("ended");
+  const again = listen(reader, "quota");
+  await say(writer, "quota", ["four"]);
+  await expect.poll(() => again.texts.at(-1)).toBe("four");
+  expect((await reader.stored("quota")).map(textOf)).toEqual(["one", "two", "three", "four"]);
 });
 
 describe("access", () => {
