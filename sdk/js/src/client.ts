@@ -185,8 +185,7 @@ export class Client {
     const handled = this.subscriptions.closeAll();
     this.posts.close();
     await handled;
-    await this.writer.idle();
-    await this.writer.storage.close();
+    await this.writer.close();
     this.emit("status", this.status);
   }
 

@@ -56,6 +56,7 @@ async function lock(path: string): Promise<void> {
 /** Storage for Node: a log in a directory, with all of its content also in memory. */
 export class FileStorage extends MemoryStorage {
   private log?: FileHandle;
+  private closed = false;
   private bytes = 0;
   private rewriteAtBytes = 0;
 
@@ -73,6 +74,8 @@ export class FileStorage extends MemoryStorage {
   }
 
   override async write(changes: readonly Change[], sync: boolean): Promise<void> {
+    // The directory may have another user by now, whose log a rewrite would replace.
+    if (this.closed) throw new ShardlineError("closed", "the storage is closed");
     const log = this.log && this.bytes < this.rewriteAtBytes ? this.log : await this.rewrite();
     const batch = encode(changes);
     try {
@@ -88,6 +91,8 @@ export class FileStorage extends MemoryStorage {
   }
 
   override async close(): Promise<void> {
+    if (this.closed) return;
+    this.closed = true;
     await this.log?.close();
     await rm(join(this.dir, "lock"), { force: true });
   }

@@ -1,5 +1,5 @@
 import { Deferred } from "./deferred.js";
-import { asError } from "./errors.js";
+import { asError, closedError } from "./errors.js";
 import type { Change, Storage } from "./storage.js";
 
 /** Writes that build on each other. Once one has failed, the rest are left out. */
@@ -17,6 +17,7 @@ interface Batch {
 export class Writer {
   private next?: Batch;
   private busy = Promise.resolve();
+  private closed = false;
 
   constructor(readonly storage: Storage) {}
 
@@ -28,6 +29,7 @@ export class Writer {
       this.busy = this.busy
         .then(() => {
           this.next = undefined;
+          if (this.closed) throw closedError();
           const sound = batch.parts.flatMap((part) => (part.series?.broken ? [] : part.changes));
           return this.storage.write(sound, batch.sync);
         })
@@ -44,5 +46,15 @@ export class Writer {
   /** Waits for every write so far. */
   idle(): Promise<void> {
     return this.busy;
+  }
+
+  /** Closes the storage behind every write so far. Later ones fail. */
+  close(): Promise<void> {
+    const closed = this.busy.then(() => {
+      this.closed = true;
+      return this.storage.close();
+    });
+    this.busy = closed.catch(() => {});
+    return closed;
   }
 }

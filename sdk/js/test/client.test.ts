@@ -259,6 +259,29 @@ test("a write that fails leaves no gap in the stored messages", async () => {
   expect((await reader.stored("quota")).map(textOf)).toEqual(["one", "two", "three", "four"]);
 });
 
+test("a closed client writes nothing more", async () => {
+  const late: string[] = [];
+  const storage = new (class extends MemoryStorage {
+    closed = false;
+    override async get(key: string) {
+      await sleep(5);
+      return super.get(key);
+    }
+    override async write(changes: readonly Change[]): Promise<void> {
+      if (this.closed) late.push(JSON.stringify(changes).slice(0, 80));
+      return super.write(changes);
+    }
+    override async close() {
+      this.closed = true;
+    }
+  })();
+  const client = await network.client("brief", { storage });
+  client.subscribe("late", () => {}, { after: { seq: 1, epoch: 0 } });
+  await client.close();
+  await sleep(200);
+  expect(late).toEqual([]);
+});
+
 describe("access", () => {
   const failure = (client: Client) => expect.poll(() => client.status.error?.message);
 

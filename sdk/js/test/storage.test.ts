@@ -59,3 +59,19 @@ test("a directory has one user at a time", async () => {
   await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
   await storage.close();
 });
+
+test("a closed storage leaves its successor alone", async () => {
+  const value = new Uint8Array([1]);
+  const first = await FileStorage.open(dir);
+  await first.close();
+  const second = await FileStorage.open(dir);
+  await second.write([{ put: "a", value }], true);
+  await expect(first.write([{ put: "late", value }], false)).rejects.toMatchObject({ code: "closed" });
+  await second.write([{ put: "b", value }], true);
+  await first.close();
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
+  await second.close();
+  const third = await FileStorage.open(dir);
+  expect((await third.last({ from: "a", to: "z" }, 9)).map(([key]) => key)).toEqual(["a", "b"]);
+  await third.close();
+});
