@@ -76,10 +76,11 @@ export class Follower {
 
   takeSpan(span: Span): void {
     const fresh = !this.place;
-    this.place ??= toCursor(span.after);
+    // A new place starts before what retention has removed, so that the gap has its event.
+    this.place ??= toCursor(span.expiredThrough > 0 ? undefined : span.after);
     this.sink.placed(this.place, fresh);
     if (span.resetTo) this.jump("reset", toCursor(span.resetTo));
-    if (!fresh && span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
+    if (span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
     const through = Number(span.through);
     this.head = Math.max(this.head, through);
     if (!this.confirmed || span.resetTo)

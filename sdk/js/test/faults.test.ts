@@ -192,6 +192,9 @@ test("a cursor behind the retention hears what it has missed", async () => {
   await say(client, "fleeting", ["fresh"]);
   await expect.poll(() => heard.texts).toEqual(["fresh"]);
   expect(heard.others[0]).toEqual({ kind: "expired", cursor: { seq: 3, epoch: 0 } });
+  const whole = listen(await network.client("newcomer"), "fleeting", { start: "beginning" });
+  await expect.poll(() => whole.others[0]).toBeDefined();
+  expect(whole.others[0]?.kind).toBe("expired");
 });
 
 test("a link on which one page takes seconds still catches up", async () => {
