@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 func seqs(t *testing.T, history *shardline.History) (got []uint64) {
@@ -156,4 +157,29 @@ func TestAPeersManyReadsDoNotOverflowItsLink(t *testing.T) {
 	if reading.Wait(); lost.Load() > before {
 		t.Errorf("bridges hung up %d times on a peer that was reading", lost.Load()-before)
 	}
+}
+
+func TestSlowReadersLeaveRoomForAnotherRead(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: unlimited})
+	peer := network.Peer(t)
+	for range 60 {
+		must(peer.Send(t.Context(), "photos", make([]byte, shardline.MaxPayloadBytes)))(t)
+	}
+	const readers = wire.MaxReads * 3 / 4
+	begun := make(chan struct{}, readers)
+	for range readers {
+		go func() {
+			for m, err := range peer.History(t.Context(), shardline.Query{Channel: "photos"}).Messages() {
+				if err == nil && m.Seq == 1 {
+					begun <- struct{}{}
+				}
+				time.Sleep(500 * time.Millisecond)
+			}
+		}()
+	}
+	for range readers {
+		<-begun
+	}
+	must(peer.Heads(t.Context(), []string{"photos"}))(t)
 }

@@ -19,6 +19,8 @@ const (
 	// unreadTime is how long a read holds its places, here and at the bridge, for a reader that
 	// has stopped. The download goes on from its cursor when the reader does.
 	unreadTime = 5 * time.Second
+	// placeTime is how long a read waits for a place before it takes a slow reader's.
+	placeTime = time.Second
 	// headroomBytes is what a fast download holds unused. Every page is garbage a moment after it
 	// came, and a program with a small heap would otherwise collect hundreds of times a second.
 	headroomBytes = 24 << 20
@@ -68,10 +70,8 @@ func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
 
 // startRead waits for a place and a link, and sends the request.
 func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby bool) (*read, error) {
-	select {
-	case p.readSlots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	if err := p.takePlace(ctx); err != nil {
+		return nil, err
 	}
 	for {
 		r, changed := p.sendRead(request, paged, standby)
@@ -85,6 +85,34 @@ func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+func (p *Peer) takePlace(ctx context.Context) error {
+	for {
+		select {
+		case p.readSlots <- struct{}{}:
+			return nil
+		case <-time.After(placeTime):
+			if r := p.slowestRead(); r != nil {
+				p.stopRead(r, errUnread)
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// slowestRead returns the read with the most pages that wait for its reader, or nil if none has any.
+func (p *Peer) slowestRead() (slowest *read) {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	most := 0
+	for _, r := range p.reads {
+		if len(r.pages) > most {
+			slowest, most = r, len(r.pages)
+		}
+	}
+	return slowest
 }
 
 func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
