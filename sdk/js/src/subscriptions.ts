@@ -138,7 +138,8 @@ export class Subscriptions {
     this.loading++;
     try {
       follower.place = await this.archive.place(follower.channel);
-      if (after && (after.seq !== follower.place?.seq || after.epoch !== follower.place.epoch)) {
+      const open = this.channels.get(follower.channel) === channel;
+      if (open && after && (after.seq !== follower.place?.seq || after.epoch !== follower.place.epoch)) {
         follower.place = { seq: after.seq, epoch: after.epoch };
         await this.archive.jump(follower.channel, follower.place);
       }

@@ -282,6 +282,18 @@ test("a closed client writes nothing more", async () => {
   expect(late).toEqual([]);
 });
 
+test("a subscription that is closed at once leaves the stored cursor alone", async () => {
+  const reader = await network.client("reader");
+  const heard = listen(reader, "fickle");
+  await heard.ready;
+  await say(writer, "fickle", ["kept"]);
+  await expect.poll(() => heard.texts).toEqual(["kept"]);
+  heard.close();
+  listen(reader, "fickle", { after: { seq: 0, epoch: 0 } }).close();
+  await listen(reader, "fickle").ready;
+  expect((await reader.stored("fickle")).map(textOf)).toEqual(["kept"]);
+});
+
 describe("access", () => {
   const failure = (client: Client) => expect.poll(() => client.status.error?.message);
 
