@@ -139,3 +139,27 @@ held at 5 ms. `audit check` could do this itself, and would then need no `--slac
 
 A third run, at 4525f26 with seed 21 and the clocks set alike first, held every promise as first checked: 75,107 posts and 3.9 million
 deliveries, the slowest 1.36 s. On one machine, all 36 scenarios also held at that commit.
+
+## Copies of a disk
+
+The promises admitted that a restore could save a refused send, and no run had shown it. A post must lie in one leader's log
+alone, and then be refused for longer than its attempts live. Cutting off only the leader would not do, since the next saves the
+retry within a second. So `doubts` parts all bridges, lowers the users' limit to one post a second, copies the leader's disk, and
+lets the others elect before it returns.
+
+| Scenario, with seed 22 | 7a14f4d | 003dccb |
+| --- | --- | --- |
+| `doubts`: refused posts saved from a backup or an old disk | 29 | 0 |
+| `doubts`: attempts that ended unknown | 0 | 539 and 662 |
+| `rival-keys`: posts that ended `key_reused` and were saved from a backup | 8 | 4 |
+
+| Where the audit was wrong | Now |
+| --- | --- |
+| It timed a post that only a restore saved from its send, 27 s before. | Due 5 s after that restore, and only if it was never acknowledged. |
+| `doubts` ended its stall while the limit still held. A post in doubt may not be refused, so some were saved after 11.9 s or ended unknown. | The stall lasts until the limit is lifted, 6.5 s longer. It excuses no wrong answer. |
+| `rival-keys` first used every channel, and the first sender won where its leader kept its log. | Only the channels of the leader that is copied. |
+| `overload-faults` first killed and then froze. The restarted bridge was not ready until the flood had ended, so the freeze missed it. | It freezes first. |
+
+Two more findings have no scenario. The TypeScript client reported a post denied before its removal was synced, so a power cut
+and a wider grant saved it. And a backup that is restored a second time without a force founds the map's epoch again, which no bridge
+can tell from the first time: `one-message` broke 1,639 times.

@@ -107,6 +107,16 @@ func (s *story) restoreTwice(reset uint64, seconds float64) {
 	s.save(message(5, 2, 30, "k6"))
 }
 
+// restoreInDoubt has a restore at second 30 save a post of second 10, which the reader gets at one time.
+func (s *story) restoreInDoubt(outcome record.Outcome, seconds float64) {
+	s.save(message(5, 1, 10, "k5"))
+	s.Posts[4].Attempts[0].Outcome, s.Posts[4].Attempts[0].Hint, s.events[5].At = outcome, time.Second, at(seconds)
+	s.window(record.Stall, 9, 12)
+	s.window(record.Forced, 9, 30)
+	s.window(record.Stall, 29, 30)
+	s.window(record.Stall, 50, 51)
+}
+
 // stray saves the fourth post again in a new epoch, after its sender's next.
 func (s *story) stray() {
 	s.fork(3)
@@ -281,6 +291,10 @@ var tales = []tale{
 	{"a reset to the start, from an abandoned epoch", "", func(s *story) { s.restoreTwice(0, 24) }},
 	{"a reset to neither the fork nor the start", check.Reset, func(s *story) { s.restoreTwice(1, 24) }},
 	{"late after a second restore", check.OnTime, func(s *story) { s.restoreTwice(3, 26) }},
+	{"an unknown post that a restore saves", "", func(s *story) { s.restoreInDoubt(record.Unknown, 34.9) }},
+	{"late after the restore that saved it", check.OnTime, func(s *story) { s.restoreInDoubt(record.Unknown, 35.1) }},
+	{"an acknowledged post that comes only with a restore", check.OnTime, func(s *story) { s.restoreInDoubt(record.OK, 31) }},
+	{"a refused post that a restore saves", check.NeverSaved, func(s *story) { s.restoreInDoubt(record.Refused, 31) }},
 	{"a stray attempt saved after a later post", check.SenderOrder, func(s *story) { s.stray() }},
 	{"a post in a new epoch, after a later one in the old", check.SenderOrder, func(s *story) {
 		s.fork(3)

@@ -133,7 +133,7 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 
 // deadline returns when a message was sent, and by when a subscriber that stays connected must have it.
 // The clock starts at the first attempt, or the first after one that failed, and again when an excuse ends.
-// A post that comes again, or that a restore brought back, is timed from the last outage before it came.
+// A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
 func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time, bound bool) {
 	if r.Peer == "" || m.post == nil {
 		return 0, 0, false
@@ -153,7 +153,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 	slices.SortFunc(excuses, func(a, b *record.Window) int { return cmp.Compare(a.From, b.From) })
 	deadline = start.Add(deliveryTime + c.slack)
 	for _, w := range excuses {
-		if w.From <= deadline || again && w.From <= came {
+		if w.From <= deadline || again && w.From <= came || c.channel(m.Channel).savedByForce(m, w) {
 			deadline = max(deadline, w.To.Add(deliveryTime+c.slack))
 		}
 	}

@@ -30,6 +30,8 @@ type log struct {
 	epoch    uint32
 	messages []*saved
 	from, to record.Time
+	// begun is when the force or restore that began it was over.
+	begun record.Time
 	// base is the log that it grew from, which had saved all that was acknowledged before from.
 	base *log
 	// firstAck[i] is the earliest ack of any message from i on.
@@ -63,6 +65,14 @@ func (ch *channel) mayUndo(first, last *saved, reset *record.Event) bool {
 // revived reports whether one restore undid a message, and a later one brought it back.
 func (ch *channel) revived(m *saved) bool {
 	return ch.final().has(m) && slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > m.epoch && !l.has(m) })
+}
+
+// savedByForce reports whether a post that was never acknowledged lay in the log of a disk, before an outage
+// in which its epoch was begun from that disk.
+func (ch *channel) savedByForce(m *saved, outage *record.Window) bool {
+	return m.Time < outage.From &&
+		slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch == m.epoch && outage.From <= l.begun }) &&
+		!slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK })
 }
 
 // at returns the message with a seq, or nil.
@@ -164,6 +174,7 @@ func (c *checker) buildLogs(ch *channel) {
 				c.breach(Reset, "%s began epoch %d at #%d, and nobody had forced it", ch.name, m.epoch, m.Seq)
 			} else {
 				next.from, l.to = forced[len(ch.logs)-1].From, forced[len(ch.logs)-1].To
+				next.begun = l.to
 				// A backup may be older than the epoch that it replaces.
 				next.base = ch.during(next.from, next.from)[0]
 			}

@@ -231,6 +231,31 @@ func (l *Load) Flood(peer *Peer, channel string, rate, size int, duration time.D
 	})
 }
 
+// Contest has a peer of the Go package begin a post, and returns the function with which another device of
+// its user saves another payload under the same key. The caller sees to it that the second wins.
+func (l *Load) Contest(first, second *Peer, channel string) (win func()) {
+	winning := make(chan struct{})
+	var won sync.WaitGroup
+	won.Add(1)
+	l.spawn(&l.talkers, func(random *rand.Rand) {
+		lane := l.newLane(random, first, channel)
+		loser := lane.draft(1000)
+		winner := &draft{loser.Post, []byte("another payload")}
+		winner.Digest, loser.Want = record.Digest(winner.payload), record.KeyReused
+		wait := lane.launch(loser, lane.pipeline())
+		<-winning
+		lane.attempt(l.settling, second, winner)
+		won.Done()
+		wait()
+		l.Out.Write(record.Entry{Post: &winner.Post})
+		l.Out.Write(record.Entry{Post: &loser.Post})
+	})
+	return func() {
+		close(winning)
+		won.Wait()
+	}
+}
+
 // trespass tries to post, read and subscribe without a grant.
 func (l *Load) trespass(random *rand.Rand) {
 	s := l.newSubscriber(record.Stream{Name: "trespasses", Channels: l.Channels[:1], After: "start", Forbidden: true})

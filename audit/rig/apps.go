@@ -1,12 +1,17 @@
 package rig
 
 import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/audit/fault"
 	"github.com/shardline/shardline/audit/load"
 	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/operate"
 )
 
 // These scenarios are about what happens to an app's devices: cuts, crashes and grants that run out.
@@ -60,6 +65,34 @@ func grants(r *rig) {
 	r.skew(-day, 3*outage)
 	r.skew(day, 3*outage)
 	singleFaults(r)
+}
+
+// issuers changes the issuer's key as docs/access.md says, with a bridge away at each change of the map.
+func issuers(r *rig) {
+	oldFile, newFile := filepath.Join(r.dir, operate.IssuerKeyFile), r.config("issuer", ".pem")
+	keyIn := func(file string) string { return strings.TrimSpace(r.operate("key", file)) }
+	oldKey, newKey := keyIn(oldFile), keyIn(newFile)
+	r.down(r.busiest(), "and misses the new issuer", outage, func() {
+		r.operate("network", "set", "--issuer", oldKey, "--issuer", newKey)
+		r.issueWith(newFile)
+		r.rest(grantLifetime / 2)
+	})
+	// The grants from `up` last for years.
+	for _, p := range r.peers {
+		backend := r.backend(p.Name, "")
+		backend.Lifetime = time.Hour
+		grant := need(backend.Grant(context.Background(), keyIn(r.config(p.Name, ".pem"))))
+		must(os.WriteFile(r.config(p.Name, ".grant"), []byte(grant), 0o600))
+		back := r.note(record.Window{Kind: record.Away, Peers: []string{p.Name}})
+		p.kill()
+		start(p)
+		back()
+	}
+	r.freeze(r.busiest(), outage)
+	r.rest(outage)
+	must(os.Rename(newFile, oldFile))
+	r.down(r.busiest(), "and misses the old issuer's end", outage, func() { r.operate("network", "set", "--issuer", newKey) })
+	r.cut(r.busiest(), kindsOfCut[0], outage)
 }
 
 func phones(r *rig) {

@@ -25,6 +25,7 @@ type device struct {
 
 func (r *rig) startLoad() {
 	m := r.netmap()
+	r.issueWith(filepath.Join(r.dir, operate.IssuerKeyFile))
 	for shard := range uint32(shards) {
 		for _, prefix := range []string{"audit/busy", "audit/quiet", "audit/lively", "audit/still"} {
 			r.channels = append(r.channels, localnet.ChannelIn(m, shard, prefix))
@@ -38,7 +39,7 @@ func (r *rig) startLoad() {
 	for i := range cmp.Or(r.deviceCount, 8) {
 		// Each user has two devices, in different shards.
 		name, user := fmt.Sprint("device-", i), fmt.Sprint("user-", i/2)
-		grant := r.backend(user, "audit/").Grant
+		grant := r.grants(user, "audit/")
 		if r.lapses && i%4 < 2 {
 			grant = r.lapse(name, user, false)
 			// Their lapses begin at different times.
@@ -63,7 +64,7 @@ func (r *rig) startLoad() {
 }
 
 func (r *rig) open(name, user, prefix string, index int) *device {
-	return r.openWith(name, r.backend(user, prefix).Grant, index)
+	return r.openWith(name, r.grants(user, prefix), index)
 }
 
 // openWith starts a peer of the Go package. Every third one is a leaf.
@@ -84,8 +85,16 @@ func (r *rig) openWith(name string, grant load.GrantFunc, index int) *device {
 }
 
 func (r *rig) backend(user, prefix string) load.Backend {
-	issuer := need(keyfile.Read(filepath.Join(r.dir, operate.IssuerKeyFile)))
-	return load.Backend{Issuer: issuer, User: user, Prefix: prefix, Lifetime: grantLifetime}
+	return load.Backend{Issuer: *r.issuer.Load(), User: user, Prefix: prefix, Lifetime: grantLifetime}
+}
+
+func (r *rig) issueWith(keyFile string) { r.issuer.Store(new(need(keyfile.Read(keyFile)))) }
+
+// grants returns a callback that follows a change of issuer.
+func (r *rig) grants(user, prefix string) load.GrantFunc {
+	return func(ctx context.Context, identity string) (string, error) {
+		return r.backend(user, prefix).Grant(ctx, identity)
+	}
 }
 
 // lapse returns a callback that withholds grants now and then.
@@ -100,7 +109,7 @@ func (r *rig) openPhone(index int) *load.Phone {
 	name, user := fmt.Sprint("phone-", index), fmt.Sprint("user-", index)
 	config := phone.Config{
 		Bin: r.Bin, Dir: filepath.Join(r.dir, name), Network: r.netmap().Network.String(),
-		Channels: r.channels[index*len(r.channels)/shards:], Grant: r.backend(user, "audit/").Grant,
+		Channels: r.channels[index*len(r.channels)/shards:], Grant: r.grants(user, "audit/"),
 	}
 	for _, b := range r.bridges {
 		config.Bridges = append(config.Bridges, b.Web)

@@ -69,9 +69,19 @@ func throttled(r *rig) {
 	r.rest(outage)
 }
 
+func overload(r *rig) { r.overload(2*outage, func() {}) }
+
+func overloadFaults(r *rig) {
+	r.overload(5*outage, func() {
+		r.rest(outage)
+		r.freeze(r.busiest(), outage)
+		r.rest(outage)
+		r.down(r.busiest(), "disk kept", outage, func() {})
+	})
+}
+
 // overload stays within every budget of the map, so only the shards' own strain can refuse it.
-func overload(r *rig) {
-	const lasts = 2 * outage
+func (r *rig) overload(lasts time.Duration, meanwhile func()) {
 	for _, b := range r.bridges {
 		b.set(fault.Conditions{SyncBytesPerSecond: 5 << 20})
 		defer b.set(fault.Conditions{})
@@ -83,5 +93,7 @@ func overload(r *rig) {
 		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
 		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, 25, 30_000, lasts)
 	}
-	r.rest(lasts + outage)
+	began := time.Now()
+	meanwhile()
+	r.rest(lasts + outage - time.Since(began))
 }

@@ -22,16 +22,22 @@ func strays(r *rig) {
 	}
 }
 
-func (r *rig) forceWithStrays(survivor, holder *node) {
-	defer r.label("forced back to %s, while %s holds attempts", survivor.Name, holder.Name)()
-	defer r.note(record.Window{Kind: record.Forced, Channels: r.sharedBy(survivor), From: record.Now().Add(-time.Second)})()
-	defer r.note(record.Window{Kind: record.Stall})()
+// forceTo returns the command that forces all of a bridge's shards back to its disk.
+func (r *rig) forceTo(survivor *node) []string {
 	m, command := r.netmap(), []string{"network", "force", "--yes", "--survivor", survivor.Name}
 	for shard := range uint32(shards) {
 		if m.HasSeat(survivor.Name, shard) {
 			command = append(command, fmt.Sprint(shard))
 		}
 	}
+	return command
+}
+
+func (r *rig) forceWithStrays(survivor, holder *node) {
+	defer r.label("forced back to %s, while %s holds attempts", survivor.Name, holder.Name)()
+	defer r.note(record.Window{Kind: record.Forced, Channels: r.sharedBy(survivor), From: record.Now().Add(-time.Second)})()
+	defer r.note(record.Window{Kind: record.Stall})()
+	m, command := r.netmap(), r.forceTo(survivor)
 	var far []string
 	behind := []string{survivor.Address}
 	for _, other := range r.others(survivor) {

@@ -158,22 +158,18 @@ func (r *rig) backUp() (restore func()) { return r.backUpThen(func() {}) }
 
 // backUpThen has the restore do something before the bridges start.
 func (r *rig) backUpThen(beforeStart func()) (restore func()) {
-	kept, command := r.shuffled()[:2], []string{"network", "force", "all", "--yes"}
-	folder := need(os.MkdirTemp(r.dir, "backup-"))
-	forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
-	for _, b := range kept {
-		r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), filepath.Join(folder, b.Name))
-		command = append(command, "--survivor", b.Name)
-	}
+	return r.backUpOf(r.shuffled()[:2], record.Now().Add(-time.Second), beforeStart)
+}
+
+// backUpOf restores a shard from the first of the bridges that has a seat in it. They have all that was
+// acknowledged before a time.
+func (r *rig) backUpOf(kept []*node, whole record.Time, beforeStart func()) (restore func()) {
+	forced := r.note(record.Window{Kind: record.Forced, From: whole})
+	putBack, command := r.takeBackups(kept)
 	r.rest(3 * time.Second)
 	return func() {
 		r.blackout(func() {
-			for _, b := range r.bridges {
-				b.wipe()
-			}
-			for _, b := range kept {
-				must(os.CopyFS(b.Dir, os.DirFS(filepath.Join(folder, b.Name))))
-			}
+			putBack()
 			r.operate(command...)
 			for _, b := range r.bridges {
 				r.copyMapTo(b)
@@ -184,6 +180,45 @@ func (r *rig) backUpThen(beforeStart func()) (restore func()) {
 		r.rest(outage)
 		r.load.Touch()
 	}
+}
+
+// takeBackups returns the function that leaves the bridges nothing but the backups, and the command that forces from them.
+func (r *rig) takeBackups(kept []*node) (putBack func(), command []string) {
+	folder, command := need(os.MkdirTemp(r.dir, "backup-")), []string{"network", "force", "all", "--yes"}
+	for _, b := range kept {
+		r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), filepath.Join(folder, b.Name))
+		command = append(command, "--survivor", b.Name)
+	}
+	return func() {
+		for _, b := range r.bridges {
+			b.wipe()
+		}
+		for _, b := range kept {
+			must(os.CopyFS(b.Dir, os.DirFS(filepath.Join(folder, b.Name))))
+		}
+	}, command
+}
+
+// unforced starts a backup of every bridge under the old map, and forces the shards only later.
+func unforced(r *rig) {
+	forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
+	putBack, command := r.takeBackups(r.shuffled())
+	r.rest(3 * time.Second)
+	end, stalled := r.label("backups started under the old map"), r.note(record.Window{Kind: record.Stall, Silent: true})
+	signalAll(syscall.SIGKILL)(r.bridges...)
+	discardAll(r.bridges)
+	putBack()
+	for _, b := range r.bridges {
+		b.launch()
+	}
+	r.rest(2 * outage)
+	r.operate(command...)
+	awaitReady(r.bridges...)
+	stalled()
+	end()
+	forced()
+	r.rest(outage)
+	r.load.Touch()
 }
 
 func restore(r *rig) {

@@ -4,6 +4,7 @@ package rig
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/audit/check"
@@ -59,6 +61,7 @@ type rig struct {
 	bridges, peers []*node
 	devices        []*device
 	phones         []*load.Phone
+	issuer         atomic.Pointer[ed25519.PrivateKey]
 	// lapsing are the backends that withhold grants.
 	lapsing  []*load.Lapsing
 	channels []string
