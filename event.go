@@ -1,39 +1,5 @@
 package shardline
 
-import "github.com/shardline/shardline/internal/wire"
-
-// Position is where a subscription starts in a channel. The zero value is [Now].
-type Position struct {
-	cursor *Cursor
-	after  *ID
-	last   uint64
-}
-
-// Now starts after the channel's newest message.
-func Now() Position { return Position{} }
-
-// Start starts with the channel's first message.
-func Start() Position { return At(Cursor{}) }
-
-// At starts just after a cursor.
-func At(cursor Cursor) Position { return Position{cursor: &cursor} }
-
-// AfterID starts with the first message whose ID is greater. The ID may be another channel's.
-func AfterID(id ID) Position { return Position{after: &id} }
-
-// Last starts with the newest n messages.
-func Last(n int) Position { return Position{last: uint64(max(n, 0))} }
-
-func (p Position) query(channel string) *wire.Query {
-	switch {
-	case p.cursor != nil:
-		return &wire.Query{Channel: channel, After: p.cursor.frame()}
-	case p.after != nil:
-		return &wire.Query{Channel: channel, AfterId: p.after[:]}
-	}
-	return &wire.Query{Channel: channel, Newest: true, Limit: &p.last}
-}
-
 // EventKind says which fields of an [Event] are set.
 type EventKind string
 

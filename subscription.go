@@ -90,6 +90,10 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		}
 	})
 	spans, err := s.peer.locate(ctx, channels, from, early)
+	if err == nil {
+		from = maps.Clone(from)
+		err = s.peer.findResets(ctx, channels, from, spans)
+	}
 	s.peer.node.Locked(func(live *peer.Live) {
 		for i, l := range lanes {
 			if err != nil {

@@ -102,6 +102,9 @@ func (id ID) Stamp() Stamp { return Stamp(binary.BigEndian.Uint64(id[:])) }
 // Time returns when the message was saved.
 func (id ID) Time() time.Time { return id.Stamp().Time() }
 
+// Shard returns the home of the message's channel.
+func (id ID) Shard() uint32 { return uint32(binary.BigEndian.Uint64(id[8:]) >> 52) }
+
 // Epoch returns the home shard's epoch when the message was saved.
 func (id ID) Epoch() uint32 { return uint32(binary.BigEndian.Uint64(id[8:])>>40) & MaxEpoch }
 
