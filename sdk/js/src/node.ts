@@ -1,9 +1,10 @@
-import { type FileHandle, mkdir, open, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { type FileHandle, mkdir, open, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
 import { bigEndian, concat } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
+import { lockFolder } from "./folder-lock.js";
 import { type Change, MemoryStorage } from "./storage.js";
 
 // The log is a series of batches: length (4) | CRC-32 (4) | changes.
@@ -25,34 +26,6 @@ function* decode(log: Buffer): Generator<Change[]> {
   }
 }
 
-const codeOf = (error: unknown) => (error as NodeJS.ErrnoException).code;
-
-function isRunning(pid: number): boolean {
-  try {
-    return pid > 0 && process.kill(pid, 0);
-  } catch (error) {
-    return codeOf(error) === "EPERM";
-  }
-}
-
-/** Node has no file locks, so the lock is a file that names its process, and that process's start. */
-async function lock(path: string): Promise<void> {
-  const self = `${process.pid} ${performance.timeOrigin}`;
-  try {
-    await writeFile(path, self, { flag: "wx" });
-  } catch (error) {
-    if (codeOf(error) !== "EEXIST") throw error;
-    const holder = await readFile(path, "utf8");
-    const pid = Number.parseInt(holder, 10);
-    // A restarted container gives a new process the old one's ID.
-    if (pid === process.pid ? holder === self : isRunning(pid)) {
-      throw new ShardlineError("locked", `${path} is held by process ${pid}`);
-    }
-    await rm(path, { force: true });
-    await lock(path);
-  }
-}
-
 /** Storage for Node: a log in a directory, with all of its content also in memory. */
 export class FileStorage extends MemoryStorage {
   private log?: FileHandle;
@@ -60,14 +33,16 @@ export class FileStorage extends MemoryStorage {
   private bytes = 0;
   private rewriteAtBytes = 0;
 
-  private constructor(private readonly dir: string) {
+  private constructor(
+    private readonly dir: string,
+    private readonly unlock: () => Promise<void>,
+  ) {
     super();
   }
 
   static async open(dir: string): Promise<FileStorage> {
     await mkdir(dir, { recursive: true, mode: 0o700 });
-    await lock(join(dir, "lock"));
-    const storage = new FileStorage(dir);
+    const storage = new FileStorage(dir, await lockFolder(dir));
     const log = await readFile(join(dir, "log"), { flag: "a+" });
     for (const changes of decode(log)) storage.apply(changes);
     return storage;
@@ -94,7 +69,7 @@ export class FileStorage extends MemoryStorage {
     if (this.closed) return;
     this.closed = true;
     await this.log?.close();
-    await rm(join(this.dir, "lock"), { force: true });
+    await this.unlock();
   }
 
   /** Replaces the log with one that holds only what is current. */

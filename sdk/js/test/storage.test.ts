@@ -1,4 +1,4 @@
-import { mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
@@ -74,4 +74,16 @@ test("a closed storage leaves its successor alone", async () => {
   const third = await FileStorage.open(dir);
   expect((await third.last({ from: "a", to: "z" }, 9)).map(([key]) => key)).toEqual(["a", "b"]);
   await third.close();
+});
+
+test("of those who race for a dead process's lock, one wins at most", async () => {
+  for (let round = 0; round < 100; round++) {
+    await writeFile(join(dir, `lock_${process.pid}_1_dead`), "");
+    const tries = await Promise.allSettled([0, 1, 2].map(() => FileStorage.open(dir)));
+    const opened = tries.flatMap((tried) => (tried.status === "fulfilled" ? [tried.value] : []));
+    for (const storage of opened) await storage.close();
+    expect(opened.length).toBeLessThanOrEqual(1);
+  }
+  await (await FileStorage.open(dir)).close();
+  expect(await readdir(dir)).toEqual(["log"]);
 });
