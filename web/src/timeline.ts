@@ -61,7 +61,8 @@ export class Timeline {
     });
     const pending = [...room.posts.values()].map((post) => {
       const item = this.rowOf(post, () => row(this.user, post.payload));
-      return mark(item, post.state, post.state === "failed" ? `: ${post.error?.message}` : "");
+      const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
+      return mark(item, post.state, post.state === "failed" ? `${doubt}: ${post.error?.message}` : "");
     });
     arrange(find("#messages"), [...saved, ...pending]);
     find("#earlier").hidden = !room.hasEarlier;

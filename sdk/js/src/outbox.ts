@@ -178,7 +178,8 @@ export class Outbox implements Decisions<Entry> {
   }
 
   saved(entry: Entry, { id, savedBy }: Ack): void {
-    this.remove(entry);
+    // If this write is lost the post is sent again, and its key gets the same answer.
+    void this.remove(entry);
     entry.outcome.resolve({ id: formatId(id), seq: seqAt(view(id), 0), epoch: epochAt(view(id), 0), savedBy });
     this.update(entry, "saved");
   }
@@ -187,11 +188,17 @@ export class Outbox implements Decisions<Entry> {
     this.update(entry, "waiting", error);
   }
 
+  /** The app hears of it only once the post is off the disk, or a restart with a wider grant would save it. */
   failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
-    this.remove(entry);
-    entry.maybeSaved = maybeSaved;
-    entry.outcome.reject(error);
-    this.update(entry, "failed", error);
+    const report = (stillStored: boolean) => {
+      entry.maybeSaved = maybeSaved || stillStored;
+      entry.outcome.reject(error);
+      this.update(entry, "failed", error);
+    };
+    this.remove(entry, true).then(
+      () => report(false),
+      () => report(true),
+    );
   }
 
   /** Signing and storing run side by side, and posts still enter their pipelines in call order. */
@@ -210,14 +217,13 @@ export class Outbox implements Decisions<Entry> {
         pipeline.push(entry, !written);
         this.changed(entry);
       });
-    this.admitting = entry.admitted.catch(() => this.remove(entry));
+    this.admitting = entry.admitted.catch(() => void this.remove(entry));
   }
 
-  private remove(entry: Entry): void {
+  private remove(entry: Entry, sync = false): Promise<void> {
     this.entries.delete(nameOf(entry));
     this.bytes -= entry.payload.length;
-    // If this write is lost the post is sent again, and its key gets the same answer.
-    void this.writer.write([{ remove: entry.storedAs }]);
+    return this.writer.write([{ remove: entry.storedAs }], sync);
   }
 
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {

@@ -5,7 +5,7 @@ import { type Pace, weightOf } from "./pace.js";
 import type { Draft } from "./statements.js";
 
 /** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
-export const ATTEMPT_LIFE_MS = 15_000;
+const ATTEMPT_LIFE_MS = 15_000;
 const LONGEST_HEDGE_MS = 10_000;
 /** Hedges slow down this much at most, as the Go peer's do, besides the time that a slow link needs for the post. */
 const MAX_SLOWDOWN = 5;
@@ -225,8 +225,8 @@ export class Pipeline<T extends Draft> {
   }
 
   private popFailed(slot: Slot<T>, error: ShardlineError, now: number): void {
-    // A key that names another payload can never save this one.
-    const maybeSaved = error.code !== "key_reused" && (slot.uncertain || slot.open.size > 0);
+    // Even a reused key proves nothing, since a restore can undo its message and save this one.
+    const maybeSaved = slot.uncertain || slot.open.size > 0;
     if (maybeSaved) {
       const { key, salt } = slot.post;
       this.barrier = { key, salt, lapsesMs: BigInt(slot.expiresMs) };

@@ -53,6 +53,7 @@ export class Delivery implements Sink, Subscription {
   /** Resolves when everything so far has been handled and stored. */
   settled = Promise.resolve();
   private handled = Promise.resolve();
+  private placeStored = Promise.resolve();
   private readonly writes: Series = { broken: false };
   private backlogBytes = 0;
   private movedAt = 0;
@@ -71,8 +72,12 @@ export class Delivery implements Sink, Subscription {
   }
 
   placed(place: Place, fresh: boolean): void {
-    if (fresh) this.enqueue(undefined, () => this.archive.jump(this.channel, place, this.writes));
-    void this.settled.then(this.fixed.resolve);
+    if (fresh) {
+      this.enqueue(undefined, () => this.archive.jump(this.channel, place, this.writes));
+      this.placeStored = this.settled;
+    }
+    // It waits for no handler, which may itself be waiting for `ready`.
+    void this.placeStored.then(this.fixed.resolve);
   }
 
   messages(run: Run, messages: Message[], place: Place): void {

@@ -1,0 +1,22 @@
+import { expect, test } from "vitest";
+import { Archive } from "../src/archive.js";
+import { MemoryStorage } from "../src/storage.js";
+import { Delivery } from "../src/subscription.js";
+import { Writer } from "../src/writer.js";
+
+test("a handler may wait for its own subscription to be ready", async () => {
+  const heard: string[] = [];
+  const archive = new Archive(new Writer(new MemoryStorage()), 10);
+  const delivery: Delivery = new Delivery(
+    "club",
+    async (event) => {
+      await delivery.ready;
+      heard.push(event.kind);
+    },
+    archive,
+    { head: () => 0, stored() {}, ended() {} },
+  );
+  delivery.caughtUp();
+  delivery.placed({ seq: 0, epoch: 0 }, false);
+  await expect.poll(() => heard).toEqual(["caught-up"]);
+});
