@@ -33,6 +33,33 @@ We chose a tree for each channel with lazy edges, and a beat from the peer's own
 - **Relays report their free places** to the bridge, which introduces each newcomer to the shallowest. We first planned to
   have the bridge track every parent, but that picture is lost when a peer changes bridge and keeps its edges.
 
+## Keeping a tree within six hops
+
+**Problem.** A relay that took a deeper parent moved its subtree down at once, and the subtree heard afterwards. Under cuts
+at 300 ms round trips nearly every run had members too deep at some look, and about 1 run in 45 had one at two looks in a row.
+
+`simulate --peers 1200 --shards 2 --bridges 4 --round-trip 300ms --warmup 15s --duration 40s`, with `mesh-split` and
+`partition` at seeds 12000 to 12119. The first figure counts members that were too deep at any one look.
+
+| option | too deep | runs that failed | copies, `mesh-split` | by peers, `mesh-split` |
+| --- | --- | --- | --- | --- |
+| Sink at once | 3,682 | 5 | 1.022 | 80.0% |
+| Announce the path, and keep the bridge for as long as the news should take | 7 | 1 | 1.024 | 79.8% |
+| Announce it, and keep the bridge until the subtree confirms. **Chosen.** | 0 | 0 | 1.021 | 79.7% |
+| The same, and an orphan with children may take any lazy neighbour | 0 | 0 | 1.021 | 79.7% |
+| The same, and an orphan keeps its old depth for 4 s, so as to need fewer confirmations | 0 | 0 | 1.022 | 79.6% |
+
+All that the timer missed were children on a link that TCP had not yet revived after the heal. That also rules out two
+options that we did not build. A parent that drops a child cannot tell it so, and a height reported upward goes stale.
+
+Over seeds 20000 to 20399 of both scenarios, the depth check failed in 18 runs of 800 before and in none after, when no
+member was too deep at any look. The mean of the slowest delivery went from 3.71 to 3.70 s, and idle traffic did not move.
+The price is that a relay with a silent child stays on its bridge. Peers carry 79.8% of a `mesh-split` run's deliveries
+instead of 80.1%, and as many as before by its end.
+
+**Still open.** A relay that lies about its path hides depth and cycles. A relay that ends an edge itself, as after an
+exile, does not wait for that child to hear of it.
+
 ## What failed
 
 - The first threshold for a mesh was four members of a channel on one bridge in one shard. A 40-member channel over four

@@ -39,3 +39,17 @@ The peers' share is higher by channel in all six pairs, by 1 to 8 points. CPU, b
 
 It stays. The saving should grow with the number of shards, where a scattered club has one member on each bridge, but the
 hash was not run at a million peers.
+
+## Returning members and the cap
+
+A pass always lets a member back, so a shard can exceed its cap by those whose places newcomers took. A simulated million
+once had a shard of 11,616, because a fifth of the peers left before the cold start had ended. With a longer warm-up and
+another seed the largest had 9,894. We considered three ways to close the gap, and built none.
+
+| option | why not |
+| --- | --- |
+| Hold the places of those who left | No hold covers a phone that is away for two days. A seat cannot tell a departure from a move to another seat, and identities that never return would close a shard that has room. |
+| Turn returning members away from a shard that is over its cap | The count is too high just when they return: a dead seat's members count for 3 s more, and a cut-off member for up to 35 s. A failover in a full shard would evict members, whose next choice may be full too. |
+| Send connected members away, a few a second | A move drops all edges and costs three round trips for each shard tried, inside the 5 s promise. A peer that is pinned to its shard, or finds all full, would be put off the network. |
+
+The excess is bounded by the bridges' link limit, and shrinks by itself, since the shard takes no newcomer meanwhile.

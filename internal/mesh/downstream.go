@@ -10,8 +10,11 @@ import (
 
 // edge is another peer's use of this node for one channel.
 type edge struct {
-	to    *neighbour
-	eager bool
+	to *neighbour
+	// A paused child has the bridge push for now.
+	eager, paused bool
+	// depth is the greatest at which a child's subtree is known to be ready for the child to stand.
+	depth int
 	// has is the highest seq that the other peer holds or has been sent.
 	has       uint64
 	expiresMs int64
@@ -24,6 +27,10 @@ func (ch *channel) edgeTo(other *neighbour) *edge {
 		return ch.served[i]
 	}
 	return nil
+}
+
+func (ch *channel) hasChildren() bool {
+	return slices.ContainsFunc(ch.served, func(e *edge) bool { return e.eager })
 }
 
 // room returns how many more children the channel can take, and how many of them may be leaves.
@@ -56,7 +63,10 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 	case *wire.Frame_Prune:
 		if ch := n.channels.Get(kind.Prune.Channel); ch != nil {
 			n.removeEdge(now, ch, from)
+			n.settle(ch)
 		}
+	case *wire.Frame_Standing:
+		n.noteFooting(from, kind.Standing)
 	case *wire.Frame_Have:
 		n.eachEdge(now, from, kind.Have.Heads, func(*channel, *edge) {})
 	case *wire.Frame_Pull:
@@ -95,7 +105,7 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 		return
 	}
 	from.address = netip.AddrPortFrom(from.address.Addr(), uint16(graft.ListenPort))
-	e := &edge{to: from, eager: graft.Eager, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
+	e := &edge{to: from, eager: graft.Eager, depth: ch.depth() + 1, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
 	if old := ch.edgeTo(from); old != nil && old.eager == e.eager {
 		old.expiresMs = e.expiresMs
 		return
@@ -142,19 +152,24 @@ func (ch *channel) suggestions() (contacts []*wire.Contact) {
 func (n *Node) pathThrough(ch *channel) []uint64 { return append(slices.Clip(ch.path), n.Self.Hop()) }
 
 // setPath passes a change of path down the subtree, where it reveals cycles and excess depth.
-func (n *Node) setPath(now time.Duration, ch *channel, path []uint64) {
-	if !slices.Equal(path, ch.path) {
-		ch.path = path
-		if ch.depth() >= wire.MaxDepth {
-			n.pruneWhere(now, ch, func(e *edge) bool { return e.eager })
-		}
-		for _, e := range ch.served {
-			if e.eager {
-				n.Effects.Send(e.to.link, &wire.Grafted{Channel: ch.name, Eager: true, Path: n.pathThrough(ch)})
-			}
+func (n *Node) setPath(ch *channel, path []uint64) {
+	if slices.Equal(path, ch.path) {
+		return
+	}
+	ch.path = path
+	for _, e := range ch.served {
+		if e.eager {
+			e.depth = min(e.depth, ch.depth()+1)
+			n.Effects.Send(e.to.link, &wire.Grafted{Channel: ch.name, Eager: true, Path: n.pathThrough(ch)})
 		}
 	}
-	n.report(ch)
+}
+
+// relay pushes to an edge that has asked for that.
+func (n *Node) relay(ch *channel, e *edge) {
+	if e.eager && !e.paused {
+		n.push(ch, e)
+	}
 }
 
 // push sends an edge what it lacks, if the window reaches back that far.

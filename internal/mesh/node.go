@@ -174,7 +174,7 @@ func (n *Node) announce(channels []*channel) {
 	}
 	join := &wire.Join{}
 	for _, ch := range channels {
-		ch.fed = ch.parent == nil
+		ch.fed = ch.fed || ch.parent == nil
 		ch.reported = standing{fed: ch.fed}
 		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed))
 	}
@@ -283,7 +283,7 @@ func (n *Node) tidy(now time.Duration) {
 	for ch := range n.channels.All {
 		n.memory.Trim(now, &ch.window)
 		n.expireEdges(now, ch)
-		n.report(ch)
+		n.settle(ch)
 	}
 	for ch := range n.waiting.All {
 		if ch.deadline() == wire.Never {

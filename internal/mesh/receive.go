@@ -36,9 +36,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: frame.Seal})
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {
-		if e.eager {
-			n.push(ch, e)
-		}
+		n.relay(ch, e)
 	}
 	if ch.parent != nil && from != ch.parent {
 		// The parent need not send what a repair has brought.

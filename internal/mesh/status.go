@@ -33,9 +33,9 @@ type Neighbour struct {
 type ChannelStatus struct {
 	Channel string `json:"channel"`
 	Head    uint64 `json:"head"`
-	// Depth is the number of hops from a bridge.
+	// Depth is the number of hops from a bridge, or will be once a relay above has finished sinking.
 	Depth int `json:"depth"`
-	// Parent is the identity of the peer that pushes the channel, or "" for the bridge.
+	// Parent is the identity of the peer that pushes the channel, or "" while the bridge does.
 	Parent   string `json:"parent"`
 	Children int    `json:"children"`
 	// Lazy counts the lazy edges, in both directions.
@@ -56,7 +56,7 @@ func (n *Node) Channels() []ChannelStatus {
 	list := make([]ChannelStatus, 0, n.channels.Len())
 	for _, ch := range n.channels.Values() {
 		status := ChannelStatus{Channel: ch.name, Head: ch.window.Head.Seq, Depth: ch.depth()}
-		if ch.parent != nil {
+		if ch.parent != nil && !ch.fed {
 			status.Parent = ch.parent.key.String()
 		}
 		if ch.lazy != nil {

@@ -18,13 +18,14 @@ const (
 )
 
 // upstream is where a channel comes from: a parent, or else the bridge. Only for the moment of
-// a graft onto the lazy neighbour is it neither.
+// a graft onto the lazy neighbour is it neither. A node that is sinking has a parent, and is fed.
 type upstream struct {
 	// fed is whether the bridge pushes.
 	fed    bool
 	parent *neighbour
 	// path leads from the root down to the parent.
 	path []uint64
+	told footing
 	// lazy is asked for repairs, and is the first choice for a new parent.
 	lazy     *neighbour
 	grafting *neighbour
@@ -109,6 +110,9 @@ func (n *Node) graft(now time.Duration, ch *channel, other *neighbour, wait time
 	ch.grafting, ch.graftBy = other, now+wait
 	n.waiting.Put(ch, ch)
 	n.sendGraft(ch, other, true)
+	if ch.told = (footing{paused: ch.fed && ch.hasChildren()}); ch.told.paused {
+		n.sendFooting(ch, other, ch.told)
+	}
 }
 
 // hear handles a frame from a neighbour that this node dialled.
@@ -145,24 +149,26 @@ func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted)
 	}
 	// A path through a peer that has just failed this one is about to fail too.
 	unsound := func(hop uint64) bool { return hop == n.Self.Hop() || from == ch.grafting && n.shunned[hop] > now }
-	sinks := from == ch.grafting && ch.tooLong(answer.Path)
-	if sinks || len(answer.Path) == 0 || len(answer.Path) >= wire.MaxDepth || slices.ContainsFunc(answer.Path, unsound) {
+	tooLong := from == ch.grafting && ch.tooLong(answer.Path)
+	if tooLong || len(answer.Path) == 0 || len(answer.Path) >= wire.MaxDepth || slices.ContainsFunc(answer.Path, unsound) {
 		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name})
 		n.lose(now, ch, from)
 		return
 	}
+	n.setPath(ch, answer.Path)
 	if from == ch.grafting {
-		ch.parent, ch.grafting, ch.fed, ch.referrals, ch.ladder.strikes = from, nil, false, 0, 0
+		ch.parent, ch.grafting, ch.referrals, ch.ladder.strikes = from, nil, 0, 0
+		ch.fed, ch.told.depth = ch.agreedDepth() < ch.depth(), ch.depth()
 		n.exchange(ch, answer.Contacts)
 	}
-	n.setPath(now, ch, answer.Path)
+	n.settle(ch)
 	n.seek(now, ch)
 }
 
 // tooLong keeps a relay with children from sinking, unless its bridge says so, and from the last level.
-// Its subtree would be pushed too deep, and orphans that sink together can form a cycle.
+// The deepest of its subtree would have to leave, and find parents of their own.
 func (ch *channel) tooLong(path []uint64) bool {
-	return len(path) > cmp.Or(ch.lostPath, wire.MaxDepth-2) && slices.ContainsFunc(ch.served, func(e *edge) bool { return e.eager })
+	return len(path) > cmp.Or(ch.lostPath, wire.MaxDepth-2) && ch.hasChildren()
 }
 
 // abandon gives up on a neighbour that has not kept its side of an edge.
@@ -193,7 +199,8 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 	}
 	if ch.parent == nil && ch.grafting == nil {
 		ch.fed = true
-		n.setPath(now, ch, nil)
+		n.setPath(ch, nil)
+		n.report(ch)
 	}
 	n.seek(now, ch)
 }

@@ -71,7 +71,6 @@ func TestALeafGivesUpOnAParentThatStaysAway(t *testing.T) {
 }
 
 func TestAnOrphanWithChildrenSinksOnlyOnItsBridgesWord(t *testing.T) {
-	const child = 50
 	d, lazy := newDialler(), identity.Key{2}
 	d.ListenPort = 7400
 	d.introduce(lazy)

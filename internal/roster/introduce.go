@@ -44,6 +44,8 @@ type place struct {
 	promisedAt, doubtedUntil time.Duration
 	// given is the parent that it was last offered.
 	given *membership
+	// adopted is whether it has a parent. A relay that takes one stays eager until its subtree is ready.
+	adopted bool
 	// root is whether the bridge means to go on pushing to it.
 	root bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
@@ -97,18 +99,21 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	if m == nil {
 		return
 	}
-	orphaned := standing.Eager && !m.eager
-	r.setEager(m, standing.Eager)
+	adopted := !standing.Eager || standing.Depth > 1
+	orphaned, unfed := m.adopted && !adopted, !m.eager
+	m.setSource(standing.Eager, adopted)
 	room, leafRoom := int(min(standing.Room, wire.FanOut)), int(min(standing.LeafRoom, wire.FanOut))
 	m.promised = max(m.promised-max(m.room-room, 0), 0)
 	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
 	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
-	if !m.eager || orphaned {
+	if adopted || orphaned {
 		m.depth, m.offers = int(standing.Depth), 0
 	}
 	r.enlist(m)
 	if orphaned {
 		m.depth = 0
+	}
+	if unfed && m.eager {
 		r.Counters.Pushed += r.serve(m, new(answerBytes))
 	}
 	r.introduce(now, m)
@@ -123,11 +128,11 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 	r.callBack(now, m.peer)
 	// A relay's place waits for its call back and for its first report.
 	unsettled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling || m.peer.reachable && !relay
-	if !m.eager && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
+	if m.adopted && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
 		// It came from another bridge with its edges, which need tickets to last.
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
-	if !m.eager || !m.placed || unsettled {
+	if m.adopted || !m.placed || unsettled {
 		return
 	}
 	switch wanted := 1 + c.members/rootShare; {

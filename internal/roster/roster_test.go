@@ -23,6 +23,7 @@ type rig struct {
 	denied   []string
 	followed map[string]bool
 	pushes   map[wire.LinkID]int
+	offers   int
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -31,6 +32,8 @@ func (r *rig) Send(link wire.LinkID, m wire.Message) {
 		r.denied = append(r.denied, m.Channel)
 	case *wire.Run:
 		r.pushes[link]++
+	case *wire.Introduce:
+		r.offers += min(len(m.Contacts), 1)
 	}
 }
 func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
@@ -194,5 +197,29 @@ func TestACallBackDoesNotProlongGathering(t *testing.T) {
 	r.wait(time.Second / 2)
 	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[last] != 1 {
 		t.Error("a relay's pushes are still gathered after its turn")
+	}
+}
+
+func TestASinkingRelayIsPushedToAndOfferedNoOtherParent(t *testing.T) {
+	const root, sinker = 1, 2
+	r := newRig(netmap.DefaultLimits())
+	stand := func(link wire.LinkID, depth uint32) {
+		r.Receive(r.now, link, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: depth, Room: 2, LeafRoom: 2}))
+	}
+	for _, link := range []wire.LinkID{root, sinker} {
+		r.admit(link, true, false)
+		r.join(link, "club")
+		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
+		r.CalledBack(0, link, true)
+		stand(link, 1)
+	}
+	stand(sinker, 2)
+	r.wait(5 * time.Second)
+	clear(r.pushes)
+	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[sinker] != 1 || r.offers != 1 {
+		t.Fatalf("while it sank it had %d pushes, and %d offers in all", r.pushes[sinker], r.offers)
+	}
+	if stand(sinker, 1); r.offers != 2 {
+		t.Error("it was offered no parent after losing that one")
 	}
 }

@@ -77,7 +77,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 			m = r.enter(now, peer, want.Channel, want.After != nil)
 		}
 		m.placed, m.has, m.told, m.ticket = want.After != nil, want.GetAfter(), 0, nil
-		if r.setEager(m, want.Eager); m.eager {
+		if m.setSource(want.Eager, !want.Eager); m.eager {
 			r.Counters.Pushed += r.serve(m, &budget)
 			r.introduce(now, m)
 		} else if !m.topic.window.Head.Known {
@@ -141,14 +141,16 @@ func (r *Roster) release(t *topic) {
 	}
 }
 
-func (r *Roster) setEager(m *membership, eager bool) {
+func (m *membership) setSource(eager, adopted bool) {
 	if eager {
 		m.topic.eager.Put(m, m)
 	} else if m.eager {
 		m.topic.eager.Delete(m)
+	}
+	if adopted {
 		m.circle.setRoot(m, false)
 	}
-	m.eager = eager
+	m.eager, m.adopted = eager, adopted
 }
 
 func (r *Roster) restart(t *topic, epoch uint32) {

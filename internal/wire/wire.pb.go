@@ -1795,12 +1795,13 @@ func (x *Ping) GetStamp() uint64 {
 }
 
 // Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
+// A relay also sends it to its parent, to pause or resume the pushes and to agree to a longer path.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Eager   bool                   `protobuf:"varint,2,opt,name=eager,proto3" json:"eager,omitempty"`
 	After   uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// Hops from a bridge; 1 for a root.
+	// Hops from a bridge; 1 for a root. To a parent, the greatest depth that the sender's subtree is ready for.
 	Depth uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	// Free places for children, and how many of those a leaf may take.
 	Room          uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`

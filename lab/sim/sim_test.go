@@ -51,3 +51,19 @@ func TestASeedReplays(t *testing.T) {
 		t.Errorf("one seed gave two runs:\n%v\n%v", first, second)
 	}
 }
+
+// In these runs relays with subtrees take deeper parents as a cut heals.
+func TestTreesStayShallowThroughACut(t *testing.T) {
+	for scenario, seed := range map[string]int64{"mesh-split": 12000, "partition": 12037} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			report := run(t, sim.Config{
+				Scenario: scenario, Seed: seed, Peers: 1200, Shards: 2, Bridges: 4,
+				RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+			})
+			if len(report.Violations) > 0 {
+				t.Error(report)
+			}
+		})
+	}
+}

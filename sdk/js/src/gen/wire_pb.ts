@@ -736,6 +736,7 @@ export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
 
 /**
  * Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
+ * A relay also sends it to its parent, to pause or resume the pushes and to agree to a longer path.
  *
  * @generated from message shardline.v1.Standing
  */
@@ -756,7 +757,7 @@ export type Standing = Message<"shardline.v1.Standing"> & {
   after: bigint;
 
   /**
-   * Hops from a bridge; 1 for a root.
+   * Hops from a bridge; 1 for a root. To a parent, the greatest depth that the sender's subtree is ready for.
    *
    * @generated from field: uint32 depth = 4;
    */
