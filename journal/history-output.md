@@ -19,6 +19,10 @@ start of a process. That gap was left alone. The package's code is the same with
 `encoding/json` and formatted it with `fmt`. It now picks four fields out with `gjson`, and copies the payload to the
 output in one pass, eight bytes at a time.
 
+**Letting `gjson` read the payload too** would drop the hand-made cut and unescaping. In four alternating runs on four busy
+cores, `history` fell from 284–378 to 108–159 MB/s for text, and from 276–366 to 95–133 for binary, so the cut stays. A
+benchmark of one repeated line had shown only 15 to 40% more time, and `encoding/json` three to seven times as much.
+
 **The server** wrote each line with `encoding/json`. It now appends by hand, and scans strings eight bytes at a time. A
 property test and a fuzz target read the result back with `encoding/json`. This also let it escape U+0085, at which some
 languages split lines.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"time"
 
@@ -13,17 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/httpapi"
 )
-
-// parameters returns those of the named flags that the user gave, as the API's query parameters.
-func parameters(cmd *cobra.Command, names ...string) url.Values {
-	query := url.Values{}
-	for _, name := range names {
-		if flag := cmd.Flags().Lookup(name); flag.Changed {
-			query.Set(name, flag.Value.String())
-		}
-	}
-	return query
-}
 
 func historyCommand() *cobra.Command {
 	cmd := &cobra.Command{

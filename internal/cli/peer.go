@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,10 +47,6 @@ func peerCommand() *cobra.Command {
 	Require(cmd, "network", "bridge", "dir", "grant")
 	logger := LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if os.Getenv("GOMAXPROCS") == "" {
-			// A peer handles one message at a time, and waking a second thread for it only costs CPU.
-			runtime.GOMAXPROCS(1)
-		}
 		f.options.Shard = IfSet(cmd, "shard", shard)
 		return UnlessSignalled(cmd, f.run(cmd.Context(), logger()))
 	}
@@ -98,6 +94,7 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	api := httpapi.New(token)
+	api.OnFullBatch = useOneThread()
 	defer ServeHTTP(listener, api, logger)()
 	peer, err := f.open(ctx, logger)
 	if err != nil {
@@ -112,4 +109,14 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	logger.Info("started", "identity", status.Identity, "user", status.User, "shard", status.Shard, "api", client.API)
 	<-ctx.Done()
 	return peer.Close()
+}
+
+// readToken reads a file that holds one word, however an editor saved it.
+func readToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	token := strings.Trim(string(text), "\ufeff \t\r\n")
+	if err == nil && (token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' })) {
+		err = fmt.Errorf("%s must hold one token, in ASCII and on one line", path)
+	}
+	return token, err
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -18,20 +17,6 @@ import (
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/httpapi"
 )
-
-// withPeer adds --peer to a command that talks to one.
-func withPeer(cmd *cobra.Command, run func(ctx context.Context, peer apiclient.Client, args []string) error) *cobra.Command {
-	dir := cmd.Flags().String("peer", cmp.Or(os.Getenv("SHARDLINE_PEER"), filepath.Join(DefaultDir, "peer-0")),
-		"the folder of a running peer; $SHARDLINE_PEER sets the default")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		peer, err := apiclient.Load(*dir)
-		if err != nil {
-			return err
-		}
-		return run(cmd.Context(), peer, args)
-	}
-	return cmd
-}
 
 func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -96,7 +96,7 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		return err
 	}
 	defer subscription.Close()
-	out := openStream(w, mark)
+	out := openStream(w, mark, s.OnFullBatch)
 	defer out.close()
 	out.ready(subscription.Cursors())
 	open := len(positions)

@@ -1,17 +1,10 @@
 package httpapi
 
 import (
-	"bytes"
 	"net/http"
-	"sync"
 
 	"github.com/shardline/shardline"
 )
-
-// batchBytes is how much of a stream is gathered for one write.
-const batchBytes = 128 << 10
-
-var batches = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
 	p := parseParams(r.URL.RawQuery, "channel")
@@ -67,8 +60,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	batch, _ := batches.Get().(*bytes.Buffer)
-	batch.Reset()
+	batch := newBatch()
 	defer batches.Put(batch)
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	history, begun := s.peer.History(r.Context(), query), false
@@ -85,7 +77,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			// A failed write cancels the request's context, which ends the loop.
 			_, _ = batch.WriteTo(w)
 			begun = true
-			threads.noteBatch()
+			s.OnFullBatch()
 		}
 	}
 	end := history.End()

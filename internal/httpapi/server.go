@@ -34,6 +34,9 @@ var routes = map[string]map[string]handler{
 
 // Server is the API's handler. It refuses requests with a retry hint until Attach gives it a peer.
 type Server struct {
+	// OnFullBatch is called for every 128 KiB that a download writes at once. Set it before Attach.
+	OnFullBatch func()
+
 	token    []byte
 	peer     *shardline.Peer
 	attached chan struct{}
@@ -41,7 +44,7 @@ type Server struct {
 
 // New returns a server that admits the bearers of token.
 func New(token string) *Server {
-	return &Server{token: []byte(token), attached: make(chan struct{})}
+	return &Server{OnFullBatch: func() {}, token: []byte(token), attached: make(chan struct{})}
 }
 
 // Attach starts serving a peer. It is called once.

@@ -15,16 +15,17 @@ const keepAliveTime = 15 * time.Second
 // stream writes server-sent events. A failed write cancels the request's context, which ends them.
 type stream struct {
 	// mu is shared with the keep-alive timer.
-	mu        sync.Mutex
-	w         http.ResponseWriter
-	batch     *bytes.Buffer
-	mark      *bookmark
-	keepAlive *time.Timer
+	mu          sync.Mutex
+	w           http.ResponseWriter
+	batch       *bytes.Buffer
+	mark        *bookmark
+	keepAlive   *time.Timer
+	onFullBatch func()
 }
 
-func openStream(w http.ResponseWriter, mark *bookmark) *stream {
+func openStream(w http.ResponseWriter, mark *bookmark, onFullBatch func()) *stream {
 	w.Header().Set("Content-Type", "text/event-stream")
-	s := &stream{w: w, mark: mark}
+	s := &stream{w: w, mark: mark, onFullBatch: onFullBatch}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.keepAlive = time.AfterFunc(keepAliveTime, s.comment)
@@ -107,15 +108,14 @@ func (s *stream) write(kind string, moved bool, notice Notice) {
 // pending returns the unwritten events. An idle stream holds no buffer.
 func (s *stream) pending() *bytes.Buffer {
 	if s.batch == nil {
-		s.batch, _ = batches.Get().(*bytes.Buffer)
-		s.batch.Reset()
+		s.batch = newBatch()
 	}
 	return s.batch
 }
 
 func (s *stream) flush() {
 	if s.pending().Len() >= batchBytes {
-		threads.noteBatch()
+		s.onFullBatch()
 	}
 	_, _ = s.pending().WriteTo(s.w)
 	_ = http.NewResponseController(s.w).Flush()

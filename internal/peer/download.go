@@ -108,8 +108,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		case time.Until(deadline) < wait:
 			return p.whyUnavailable(err)
 		}
-		d.peer.config.Logger.Debug("a read will be asked again", "cause", err, "hint", problem.Retry())
+		p.config.Logger.Debug("a read will be asked again", "cause", err, "hint", problem.Retry())
 		if overloaded {
+			// The bridge has answered, and the hint's time is no sign of a fault.
 			d.wait = uplink.ReadWait{}
 		}
 		// One failure is most likely an election, and the standby may be the bridge that caused it.

@@ -1,4 +1,4 @@
-package httpapi
+package cli
 
 import (
 	"os"
@@ -13,10 +13,18 @@ const (
 	fastThreads = 4
 )
 
-// threads lends a peer's process more threads during a fast download. It otherwise runs on one,
-// which costs least for a message at a time, but would decrypt, verify and encode in turn.
-var threads lender
+// useOneThread leaves a peer's process one thread, unless $GOMAXPROCS is set. A peer handles one
+// message at a time, and waking a second thread for it only costs CPU. It returns what to call for
+// each full batch of a download.
+func useOneThread() (noteBatch func()) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return func() {}
+	}
+	runtime.GOMAXPROCS(1)
+	return new(lender).noteBatch
+}
 
+// lender adds threads during a fast download, which one would decrypt, verify and encode in turn.
 type lender struct {
 	mu sync.Mutex
 	// batches counts those of the present second.
@@ -24,14 +32,13 @@ type lender struct {
 	lent    bool
 }
 
-// noteBatch counts a full batch.
 func (l *lender) noteBatch() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.batches++; l.batches == 1 && !l.lent {
 		time.AfterFunc(time.Second, l.review)
 	}
-	if l.batches == fastBatches && runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "" {
+	if l.batches == fastBatches && !l.lent {
 		runtime.GOMAXPROCS(min(runtime.NumCPU(), fastThreads))
 		l.lent = true
 	}

@@ -1,0 +1,73 @@
+package bridge
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/history"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+type reading struct {
+	credit *history.Credit
+	cancel context.CancelFunc
+}
+
+func (s *session) startRead(id wire.LinkID, read *wire.Read) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	r := reading{history.NewCredit(read.Window), cancel}
+	if problem := s.addRead(read, r); problem != nil {
+		cancel()
+		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		return
+	}
+	request := history.Request{Read: read, To: s.link, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+		if err := chain.CheckChannel(channel); err != nil {
+			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+		}
+		now := s.hub.LockBehind()
+		defer s.hub.Unlock()
+		rights, attached := s.roster.Rights(id)
+		if !attached {
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+		}
+		s.roster.Reading(id, channel)
+		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
+	}}
+	go func() {
+		problem := s.history.Serve(ctx, request)
+		s.endRead(read.Id)
+		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+	}()
+}
+
+func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, taken := s.reads[read.Id]
+	switch {
+	case taken || len(read.Queries) > wire.MaxChannels:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own, and at most %d queries", wire.MaxChannels)
+	case len(s.reads) >= wire.MaxReads:
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
+	case s.reads == nil:
+		s.reads, s.share = map[uint64]reading{}, history.NewShare()
+	}
+	s.reads[read.Id] = r
+	return nil
+}
+
+func (s *session) withRead(id uint64, use func(reading)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r, ok := s.reads[id]; ok {
+		use(r)
+	}
+}
+
+func (s *session) endRead(id uint64) {
+	s.withRead(id, func(r reading) {
+		r.cancel()
+		delete(s.reads, id)
+	})
+}
