@@ -79,6 +79,9 @@ func (f *Folder) load(network, self identity.Key) (*netmap.Map, uplink.Membershi
 	if err == nil {
 		err = json.Unmarshal(text, &stored)
 	}
+	if err == nil && stored.Format != folderFormat {
+		err = fmt.Errorf("it has format %d, and this version reads format %d", stored.Format, folderFormat)
+	}
 	if err == nil {
 		m, err = netmap.Parse(stored.Map, network)
 	}
