@@ -91,16 +91,24 @@ func (p *Pending) settle(ack *wire.Ack) {
 
 // admit fails the send if the one that it is behind has failed.
 func (p *Pending) admit() bool {
+	admitted := !p.failBehind()
+	p.earlier = nil
+	return admitted
+}
+
+// failBehind is admit's check, for a send that may yet have to be checked again.
+func (p *Pending) failBehind() bool {
 	earlier := p.earlier
-	if p.earlier = nil; earlier == nil || !earlier.settled() {
-		return true
+	if earlier == nil || !earlier.settled() {
+		return false
 	}
+	p.earlier = nil
 	if unknown, ok := errors.AsType[*UnknownError](earlier.err); ok {
 		p.fail(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
 		p.fail(refused)
 	}
-	return p.err == nil
+	return p.err != nil
 }
 
 // Send posts a message and waits for the outcome, as [Pending.Wait] does.
@@ -122,6 +130,10 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 	}
 	if len(payload) > MaxPayloadBytes {
 		pending.fail(ErrTooLarge)
+		return pending
+	}
+	// A send that is bound to fail should cost no signature, and take no turn among the hints.
+	if pending.failBehind() {
 		return pending
 	}
 	frame := &wire.Send{Channel: channel, Key: pending.key, Payload: payload}
