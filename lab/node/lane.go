@@ -28,7 +28,9 @@ type post struct {
 	key     string
 	doubted bool
 	pending *shardline.Pending
-	began   int64
+	// turnedAway is whether pending has been refused.
+	turnedAway bool
+	began      int64
 }
 
 // lane is one sender's unsettled posts in one channel, in order. Its actor's lock guards it.
@@ -37,8 +39,8 @@ type lane struct {
 	queue []*post
 	// flying is how many posts at the front of the queue have an attempt under way.
 	flying, window int
-	// watched is set while a goroutine awaits answers, and stalled while it waits to repeat.
-	watched, stalled bool
+	// watched is set while a goroutine awaits answers.
+	watched bool
 }
 
 func (a *actor) send(line Line) {
@@ -54,19 +56,28 @@ func (a *actor) send(line Line) {
 	l.queue = append(l.queue, p)
 	switch {
 	case a.session == nil:
-	case l.stalled || l.flying < len(l.queue)-1:
-		// The network would refuse it along with a refused post that it waits behind.
-		if ahead := len(l.queue) - 2; ahead >= 0 && l.queue[ahead].Refusals > 0 {
-			p.Refusals++
-		}
-	default:
+	case l.flying == len(l.queue)-1:
 		l.attemptNext()
+	case l.queue[len(l.queue)-2].turnedAway:
+		l.offerBehind(p, l.queue[len(l.queue)-2])
+	}
+}
+
+// offerBehind hands over a post that is due behind a refused one. The product must refuse it too,
+// and nothing but that answer may move its clock.
+func (l *lane) offerBehind(p, refused *post) {
+	l.attempt(p, refused)
+	_, err := p.pending.Wait(context.Background())
+	if refusal, ok := errors.AsType[*shardline.RefusedError](err); ok {
+		p.noteRefusal(refusal.RetryAfter)
+	} else {
+		l.actor.fail("a post to %q behind a refused one came to: %v", p.Channel, err)
 	}
 }
 
 // resume starts a lane again in a new session.
 func (l *lane) resume() {
-	l.flying, l.window, l.stalled = 0, resumeWindow, false
+	l.flying, l.window = 0, resumeWindow
 	l.fill()
 }
 
@@ -77,7 +88,20 @@ func (l *lane) fill() {
 }
 
 func (l *lane) attemptNext() {
-	a, p := l.actor, l.queue[l.flying]
+	var ahead *post
+	if l.flying > 0 {
+		ahead = l.queue[l.flying-1]
+	}
+	l.attempt(l.queue[l.flying], ahead)
+	if l.flying++; !l.watched {
+		s := l.actor.session
+		l.watched = true
+		s.tasks.Go(func() { l.watch(s) })
+	}
+}
+
+func (l *lane) attempt(p, ahead *post) {
+	a := l.actor
 	payload := trace.Payload(a.cast.Seed, uint64(p.line.Post), p.line.Bytes)
 	if p.began = a.clock().Now(); p.Refusals > 0 {
 		p.Clock = p.began
@@ -86,15 +110,10 @@ func (l *lane) attemptNext() {
 		p.key, p.Tried = keyFor(p.line.Post, p.Clock, payload).String(), p.began
 	}
 	options := []shardline.SendOption{shardline.WithKey(p.key)}
-	if l.flying > 0 {
-		options = append(options, shardline.Behind(l.queue[l.flying-1].pending))
+	if ahead != nil {
+		options = append(options, shardline.Behind(ahead.pending))
 	}
-	s := a.session
-	p.pending = s.client.SendAsync(p.Channel, payload, options...)
-	if l.flying++; !l.watched {
-		l.watched = true
-		s.tasks.Go(func() { l.watch(s) })
-	}
+	p.pending, p.turnedAway = a.session.client.SendAsync(p.Channel, payload, options...), false
 }
 
 // watch takes answers in order until no attempt is under way.
@@ -118,12 +137,12 @@ func (l *lane) watch(s *session) {
 
 // recover collects the answers behind a failed post, which end with it, and waits out the hints.
 func (l *lane) recover(s *session, wait time.Duration, firstDone bool) {
-	l.stalled = true
 	if firstDone {
 		wait = 0
 	}
-	for _, p := range l.queue[1:l.flying] {
-		if hint, done := l.await(s, p); !done {
+	// Posts that fall due meanwhile join the attempts under way.
+	for i := 1; i < l.flying; i++ {
+		if hint, done := l.await(s, l.queue[i]); !done {
 			wait = max(wait, hint)
 		}
 	}
@@ -134,7 +153,6 @@ func (l *lane) recover(s *session, wait time.Duration, firstDone bool) {
 		_ = Sleep(s.ctx, wait)
 		l.actor.mu.Lock()
 	}
-	l.stalled = false
 }
 
 // await notes the answer to a post's attempt. It lets go of the lock while it waits.
@@ -162,7 +180,9 @@ func (l *lane) await(s *session, p *post) (wait time.Duration, done bool) {
 		a.fail("posting to %q: %v", p.Channel, err)
 		p.Outcome = record.Refused
 	case refused:
-		p.noteRefusal(wait)
+		if p.noteRefusal(wait); p.line.NoRetry && !p.doubted {
+			p.Outcome = record.Refused
+		}
 	default:
 		p.Unknowns++
 		p.doubted = true
@@ -174,10 +194,8 @@ func (p *post) noteRefusal(hint time.Duration) {
 	if p.Refusals++; hint <= 0 {
 		p.BadAnswers++
 	}
-	if !p.doubted {
-		if p.key = ""; p.line.NoRetry {
-			p.Outcome = record.Refused
-		}
+	if p.turnedAway = true; !p.doubted {
+		p.key = ""
 	}
 }
 
