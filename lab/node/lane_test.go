@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/lab/record"
+)
+
+func TestEveryPostGoesToTheProductWhenItIsDue(t *testing.T) {
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: func(l *netmap.Limits) {
+		l.UserMessageRate, l.UserMessageBurst = 100, 5
+	}})
+	c := &cast{Process: &Process{}}
+	c.Patience = time.Minute
+	c.clock.Store(Clock{ZeroUnixMS: time.Now().UnixMilli()}.Start())
+	a := newActor(c, Script{})
+	a.session = &session{client: network.Peer(t), ctx: context.Background()}
+	for i := range 100 {
+		line := Line{Post: i}
+		line.At, line.Channel, line.Bytes = a.clock().Now(), "club", 10
+		a.send(line)
+		a.mu.Lock()
+		if p := a.posts[i]; p.pending == nil && p.Outcome != record.Saved {
+			t.Errorf("the lab holds post %d", i)
+		}
+		a.mu.Unlock()
+		time.Sleep(time.Millisecond)
+	}
+	a.settle()
+	refused := 0
+	for i, p := range a.posts {
+		if refused += min(p.Refusals, 1); p.Seq != uint64(i+1) || p.Refusals == 0 && p.Clock != p.line.At {
+			t.Errorf("post %d, due at %d, came to %+v", i, p.line.At, p.Post)
+		}
+	}
+	if refused == 0 || len(a.failures) > 0 {
+		t.Errorf("%d posts were refused, and the failures are %q", refused, a.failures)
+	}
+}
