@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardline/shardline/internal/apply"
@@ -95,8 +96,12 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
 	}
 	var batch []*flight
-	taken := 0
+	taken, overdue := 0, countOverdue(now, requests)
 	for size := 0; taken < len(requests) && size < replica.MaxBatchBytes; taken++ {
+		if request := requests[taken]; taken < overdue && !request.Send.InDoubt {
+			d.reply(request, apply.Outcome{Problem: overloaded("the shard's queue is too long", d.gate.spread(strain)).WithPause()}, nil)
+			continue
+		}
 		strain.Bytes = d.bytes
 		f, err := d.take(now, requests[taken], judge, strain)
 		if err != nil {
@@ -109,6 +114,16 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	}
 	d.propose(batch)
 	return taken, nil
+}
+
+// countOverdue returns how many requests at the front of a long queue have waited too long. They
+// are refused unseen, since looking up their keys is what the queue waits for.
+func countOverdue(now time.Duration, requests []Request) int {
+	keep := len(requests)
+	for bytes := 0; keep > 0 && bytes < 2*ordinaryBytes; keep-- {
+		bytes += requests[keep-1].Bytes()
+	}
+	return sort.Search(keep, func(i int) bool { return now-requests[i].Arrived <= queueDelay })
 }
 
 // CheckEpoch turns away an attempt that was made for another epoch. Its sender may have been told

@@ -25,6 +25,9 @@ const (
 	// may use the reserve of a channel that others have drained.
 	ordinaryLoad = 32
 	reserve      = 1.0 / 8
+	// A refusal cannot settle a send in doubt, and only makes it late. So strain excuses up to
+	// doubtBurst of them, which is about all that a peer has in flight, and then lightLoad a second.
+	doubtBurst = 1024
 
 	// Past queueDelay a queue is standing, and the rate at which it is saved is all that the disks can do.
 	queueDelay = 400 * time.Millisecond
@@ -82,6 +85,8 @@ func (b *bucket) wait(cost, burst float64, rate int) time.Duration {
 type account struct {
 	at              time.Duration
 	messages, bytes bucket
+	// doubts is the load of the attempts in doubt that a user has had excused.
+	doubts bucket
 	// largest is the load of a user's largest post, or of a channel's busiest user.
 	load, largest float64
 }
@@ -113,17 +118,23 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 		return wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 	}
 	g.ceiling.adjust(now, strain)
-	if strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2) || strain.Bytes > maxQueueBytes {
-		return overloaded("the channel's shard is saving all that it can", g.spread(strain)).WithPause()
-	}
 	limits, size := g.Limits, float64(len(send.Payload))
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
+	load, share, bursts := 1+size/unitBytes, 1-reserve, 1.0
+	excused := send.InDoubt && user.doubts.spent+load <= doubtBurst
+	swamped := strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2)
+	if swamped && !excused || strain.Bytes > maxQueueBytes {
+		return overloaded("the channel's shard is saving all that it can", g.spread(strain)).WithPause()
+	}
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
-	load, share := 1+size/unitBytes, 1-reserve
 	if user.load+load-max(user.largest, load) < channel.modest(ordinaryLoad) {
 		share = 1
 	}
-	if wait := user.messages.wait(1, float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
+	if excused {
+		// It goes before others in a drained channel, and may borrow a burst from the user's next posts.
+		share, bursts = max(share, 1-reserve/2), 2
+	}
+	if wait := user.messages.wait(1, bursts*float64(limits.UserMessageBurst), limits.UserMessageRate); wait > 0 {
 		return overloaded("the user is over the limit of messages a second", wait)
 	}
 	if wait := channel.messages.wait(1, share*float64(limits.ChannelMessageBurst), limits.ChannelMessageRate); wait > 0 {
@@ -132,17 +143,23 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
-	if g.ceiling.refusesUser(now, user.load, load, strain) {
+	if !excused && g.ceiling.refusesUser(now, user.load, load, strain) {
 		return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()
 	}
-	if g.ceiling.refusesChannel(now, user.load, channel) {
+	if !excused && g.ceiling.refusesChannel(now, user.load, channel) {
 		return overloaded("the shard is behind, and this channel is among its busiest", g.spread(strain))
+	}
+	if excused {
+		// It does not count against the channel, whose other users would be refused for it.
+		user.doubts.spent += load
+	} else {
+		channel.load += load
 	}
 	user.messages.spent++
 	channel.messages.spent++
 	channel.bytes.spent += size
 	user.load, user.largest = user.load+load, max(user.largest, load)
-	channel.load, channel.largest = channel.load+load, max(channel.largest, user.load)
+	channel.largest = max(channel.largest, user.load)
 	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
 }
@@ -156,6 +173,7 @@ func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Dur
 	seconds := (now - a.at).Seconds()
 	a.messages.refill(seconds * float64(messageRate))
 	a.bytes.refill(seconds * float64(byteRate))
+	a.doubts.refill(seconds * lightLoad)
 	decay := math.Exp(-seconds)
 	a.at, a.load, a.largest = now, a.load*decay, a.largest*decay
 	return a

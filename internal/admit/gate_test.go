@@ -31,6 +31,51 @@ func TestOrdinaryUseIsNeverRefused(t *testing.T) {
 	}
 }
 
+func doubted(user, channel string) *wire.Send {
+	send := post(user, channel)
+	send.InDoubt = true
+	return send
+}
+
+func TestStrainExcusesSendsInDoubt(t *testing.T) {
+	g, strain := NewGate(netmap.DefaultLimits()), Strain{Delay: 3 * time.Second, Bytes: 8 << 20}
+	for i := range 500 {
+		now := time.Duration(i) * time.Millisecond
+		if g.Admit(now, post("ada", "club"), strain) == nil {
+			t.Fatal("the shard is not swamped")
+		}
+		if problem := g.Admit(now, doubted("ada", "club"), strain); problem != nil {
+			t.Fatalf("send %d in doubt: %v", i, problem)
+		}
+	}
+	for _, strain := range []Strain{{Bytes: maxQueueBytes + 1}, {DiskFull: true}} {
+		if g.Admit(time.Second, doubted("bob", "club"), strain) == nil {
+			t.Errorf("a send in doubt passed %+v", strain)
+		}
+	}
+}
+
+func TestClaimingDoubtGainsAFloodLittle(t *testing.T) {
+	liar := func(int) *wire.Send { return doubted("mallory", "square") }
+	if rate := flood(t, NewGate(netmap.DefaultLimits()), Strain{}, liar); rate > 201 {
+		t.Errorf("%.0f a second passed a limit of 200", rate)
+	}
+	if rate := flood(t, NewGate(netmap.DefaultLimits()), Strain{Backlog: 2 * time.Second}, liar); rate > 20 {
+		t.Errorf("%.0f a second passed under strain", rate)
+	}
+	limits := netmap.DefaultLimits()
+	limits.UserMessageRate, limits.UserMessageBurst = 1, 10
+	g, admitted := NewGate(limits), 0
+	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
+		if g.Admit(now, liar(0), Strain{}) == nil {
+			admitted++
+		}
+	}
+	if admitted > 60+2*10 {
+		t.Errorf("%d passed in a minute, at 1 a second in bursts of 10", admitted)
+	}
+}
+
 func TestWhoeverFollowsAHintGetsIn(t *testing.T) {
 	limits := netmap.DefaultLimits()
 	limits.ChannelMessageRate, limits.ChannelMessageBurst = 100, 10

@@ -3,76 +3,40 @@ package bridge
 import (
 	"cmp"
 	"math/rand/v2"
-	"sort"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// A link's sends are refused once they have waited this long, or their queue is this large.
+// A link's sends are refused once they have waited this long, or their queue is full.
 // Without a queue they would wait unseen in the socket until they had expired.
 const (
 	sendQueueTime = 700 * time.Millisecond
 	// ordinaryChecks is more than a burst and its hedge. A send that waited for fewer of other links'
 	// was held up by its own link's, or by a pause of the bridge, and neither is an overload.
 	ordinaryChecks = 2500
-	sendQueueBytes = 8 << 20
-	// A link's turn at the check is a millisecond or so.
-	turnSends = 64
-	turnBytes = 256 << 10
 )
-
-// sendQueue holds a link's sends until their signatures are checked. Links take turns at that, so
-// one that floods waits, and is refused, before the others.
-type sendQueue struct {
-	waiting []queuedSend
-	bytes   int
-	checked atomic.Uint64
-}
-
-// turn returns how many sends are checked together.
-func (q *sendQueue) turn() (sends int) {
-	for bytes := 0; sends < min(len(q.waiting), turnSends) && bytes < turnBytes; sends++ {
-		bytes += q.waiting[sends].HeldBytes()
-	}
-	return sends
-}
-
-type queuedSend struct {
-	*wire.Send
-	hedge   bool
-	arrived time.Time
-	// others is othersChecked when the send arrived.
-	others uint64
-}
 
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked()}
 	s.mu.Lock()
 	q := &s.sends
-	full := q.bytes > sendQueueBytes
-	if !full {
-		q.waiting = append(q.waiting, queued)
-		if q.bytes += queued.HeldBytes(); len(q.waiting) == 1 {
-			go s.workSends(id)
-		}
+	full := q.full()
+	if !full && q.put(queued) {
+		go s.workSends(id)
 	}
 	s.mu.Unlock()
 	if full {
-		s.refuseSends(id, queued)
+		s.hub.LockBehind()
+		defer s.hub.Unlock()
+		s.refuseSend(id, queued)
 	}
 }
 
-// refuseSends takes one turn at the lock for them all, since that turn may be what is slow.
-func (s *session) refuseSends(id wire.LinkID, sends ...queuedSend) {
-	s.hub.LockBehind()
-	defer s.hub.Unlock()
-	for _, send := range sends {
-		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
-		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second))})
-	}
+func (s *session) refuseSend(id wire.LinkID, send queuedSend) {
+	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second)).WithPause()})
 }
 
 func (s *session) othersChecked() uint64 {
@@ -85,24 +49,27 @@ func (s *session) overdue(send queuedSend) bool {
 	return time.Since(send.arrived) > sendQueueTime && s.othersChecked() > send.others+ordinaryChecks
 }
 
-// workSends empties the queue. Sends stay in it while they are dealt with, so only one goroutine runs.
+// workSends empties the queue. It picks a turn's sends only when the turn has come, so that none
+// is checked that has grown overdue meanwhile.
 func (s *session) workSends(id wire.LinkID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for q := &s.sends; len(q.waiting) > 0; {
-		overdue := sort.Search(len(q.waiting), func(i int) bool { return !s.overdue(q.waiting[i]) })
-		turn := q.waiting[:cmp.Or(overdue, q.turn())]
-		s.mu.Unlock()
-		if overdue > 0 {
-			s.refuseSends(id, turn...)
-		} else {
-			s.takeSends(id, turn)
-		}
+	for q, busy := &s.sends, true; busy; {
+		s.checkers <- struct{}{}
 		s.mu.Lock()
-		for i, send := range turn {
-			q.waiting[i], q.bytes = queuedSend{}, q.bytes-send.HeldBytes()
+		overdue, turn := q.takeOverdue(s.overdue), q.takeTurn()
+		s.mu.Unlock()
+		signed := signedBy(s.link.Remote, s.notary.Network, turn)
+		<-s.checkers
+		s.checked.Add(uint64(len(turn)))
+		q.checked.Add(uint64(len(turn)))
+		now := s.hub.LockBehind()
+		for _, send := range overdue {
+			s.refuseSend(id, send)
 		}
-		q.waiting = q.waiting[len(turn):]
+		s.passSends(now, id, turn, signed)
+		s.hub.Unlock()
+		s.mu.Lock()
+		busy = q.done(overdue, turn)
+		s.mu.Unlock()
 	}
 }
 
@@ -124,15 +91,8 @@ func checkSend(send *wire.Send, signed bool) *wire.Problem {
 	return nil
 }
 
-// takeSends checks attempts, and passes them on with one turn at the lock and one write to each bridge.
-func (s *session) takeSends(id wire.LinkID, sends []queuedSend) {
-	s.checkers <- struct{}{}
-	signed := signedBy(s.link.Remote, s.notary.Network, sends)
-	<-s.checkers
-	s.checked.Add(uint64(len(sends)))
-	s.sends.checked.Add(uint64(len(sends)))
-	now := s.hub.LockBehind()
-	defer s.hub.Unlock()
+// passSends forwards the attempts that pass the checks. It needs the lock.
+func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSend, signed []bool) {
 	rights, attached := s.roster.Rights(id)
 	if !attached {
 		return
@@ -163,7 +123,7 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	}
 	s.hub.Send(via, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, Term: send.Term,
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),
 	})
 	return nil

@@ -10,7 +10,10 @@ import (
 // signedBy reports which sends a key has signed. Checked together, they cost a third as much each
 // as with the standard library, which has no such call.
 func signedBy(sender, network identity.Key, sends []queuedSend) []bool {
-	if len(sends) == 1 {
+	switch len(sends) {
+	case 0:
+		return nil
+	case 1:
 		return []bool{sender.Verify(chain.SendStatement(network, sends[0].Send), sends[0].Signature)}
 	}
 	key, err := ed25519.NewExpandedPublicKey(sender[:])

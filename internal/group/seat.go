@@ -317,7 +317,7 @@ func (s *seat) finish() {
 // makeRoom counts a request as waiting, unless too much waits already.
 func (s *seat) makeRoom(request admit.Request) bool {
 	limit, bytes := int64(maxWaitingBytes), int64(request.Bytes())
-	if request.Arrived-time.Duration(s.waitingSince.Load()) > maxWaitingTime {
+	if !request.Send.InDoubt && request.Arrived-time.Duration(s.waitingSince.Load()) > maxWaitingTime {
 		limit = fewWaitingBytes
 	}
 	if s.waitingBytes.Add(bytes) > limit {

@@ -11,8 +11,6 @@ import (
 const (
 	// hedgeAfter is how long a lane may make no progress before both links are tried.
 	hedgeAfter = 300 * time.Millisecond
-	// hedgeGap spaces the repeated hedges of many lanes, which would bury the answer that they wait for.
-	hedgeGap = 5 * time.Millisecond
 	// ackRoundTrips lead to the bridge, the leader and its quorum.
 	ackRoundTrips = 3
 	// setbackWait is the pause after an answer such as "no leader".
@@ -50,6 +48,8 @@ type lane struct {
 	failed bool
 	// rounds counts those since the last progress.
 	rounds int
+	// heldFor is the attempt that the home must reach before the next round, or 0.
+	heldFor uint64
 	// stall is the last answer, if that was that the home cannot save.
 	stall *wire.Problem
 
@@ -60,6 +60,9 @@ type lane struct {
 	turn       *list.Element
 	waitsSince time.Duration
 }
+
+// latest returns the last attempt of the first send, in a round that has begun.
+func (l *lane) latest() uint64 { return slices.Max(l.queue[0].attempts) }
 
 func (l *lane) giveUpAt() time.Duration { return l.queue[0].addedAt + Patience }
 
@@ -76,42 +79,35 @@ func (o *Outbox) deadline(l *lane) time.Duration {
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
 
 func (o *Outbox) hedgeTime(now time.Duration, l *lane) time.Duration {
-	patience := o.patience(now)
-	if l.rounds > 0 {
-		patience = max(patience, min(time.Duration(o.lanes.Len())*hedgeGap, congestedTime))
-	}
-	return (patience + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
+	return (o.patience(now) + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
 }
 
 func (l *lane) progress(now, hedge time.Duration) {
-	l.rounds, l.window, l.stall = 0, min(l.window+1, fullWindow), nil
+	l.rounds, l.window, l.stall, l.heldFor = 0, min(l.window+1, fullWindow), nil, 0
 	if !l.failed {
 		l.retryAt = now + hedge
 	}
 }
 
-func (l *lane) setback(now time.Duration, problem *wire.Problem) {
+func (l *lane) setback(now time.Duration, problem *wire.Problem, hint time.Duration) {
 	if problem.Code == wire.Code_CODE_UNAVAILABLE {
 		l.stall = problem
 	}
 	if !l.failed {
-		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(), min(problem.Retry(), time.Second))
+		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(), min(hint, time.Second))
 	}
 }
 
-// retry starts a round on both links. Taking them in turn would spend every other round on the
-// one that is broken.
-func (o *Outbox) retry(l *lane) {
-	primary, _ := o.uplink.Links()
-	l.rounds, l.window, l.hedging = l.rounds+1, hedgeWindow, true
-	o.restart(l, primary)
+func (o *Outbox) retry(l *lane, link wire.LinkID, bothLinks bool) {
+	l.rounds, l.window, l.hedging = l.rounds+1, hedgeWindow, bothLinks
+	o.restart(l, link)
 }
 
 func (o *Outbox) restart(l *lane, link wire.LinkID) {
 	for _, send := range l.queue[:l.sent] {
 		o.land(send)
 	}
-	l.link, l.sent, l.failed, l.firstAttempt = link, 0, false, o.lastAttempt+1
+	l.link, l.sent, l.failed, l.firstAttempt, l.heldFor = link, 0, false, o.lastAttempt+1, 0
 }
 
 func (o *Outbox) land(send *Send) {
@@ -167,7 +163,11 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	o.lastAttempt++
 	frame := &wire.Send{
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
-		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch, Term: o.terms[l.Home],
+		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch, Term: o.newsOf(l).term,
+		InDoubt: o.inDoubt(now, send),
+	}
+	if frame.InDoubt && !send.doubted {
+		send.doubted, o.doubted = true, o.doubted+send.bytes()
 	}
 	if !o.onlyAsks(now, send) {
 		frame.ExpiresMs = o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs
@@ -178,7 +178,7 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 	} else if now < l.forgetAt {
 		frame.Behind = l.ghost
 	}
-	o.attempts[frame.Attempt] = attempt{send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.Epoch, term: frame.Term}
+	o.attempts[frame.Attempt] = attempt{number: frame.Attempt, send: send, link: link, at: now, expiresMs: frame.ExpiresMs, epoch: l.Epoch, term: frame.Term, inDoubt: frame.InDoubt}
 	send.attempts = append(send.attempts, frame.Attempt)
 	if frame.ExpiresMs != 0 {
 		send.open = append(send.open, o.attempts[frame.Attempt])
@@ -240,6 +240,9 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 		delete(o.attempts, attempt)
 	}
 	o.land(send)
+	if send.doubted {
+		o.doubted -= send.bytes()
+	}
 	o.sends--
 	o.bytes -= send.bytes()
 	send.Done(ack)

@@ -33,9 +33,6 @@ type Uplink interface {
 	RTT() time.Duration
 }
 
-// Home is where a channel is saved.
-type Home struct{ Shard, Epoch uint32 }
-
 // Send is one message on its way.
 type Send struct {
 	// Frame has the channel, key, salt, payload and signature.
@@ -53,6 +50,8 @@ type Send struct {
 	open      []attempt
 	expiresMs int64
 	flying    bool
+	// doubted is set from its first attempt in doubt.
+	doubted bool
 	// unvouched is set once the home has been asked about the open attempts, and could not tell.
 	unvouched bool
 }
@@ -70,12 +69,14 @@ func (s *Send) noteAnswer(to attempt, problem *wire.Problem) {
 }
 
 type attempt struct {
+	number    uint64
 	send      *Send
 	link      wire.LinkID
 	at        time.Duration
 	expiresMs int64
 	epoch     uint32
 	term      uint64
+	inDoubt   bool
 	answered  bool
 }
 
@@ -89,14 +90,13 @@ type Outbox struct {
 	schedule    schedule
 	attempts    map[uint64]attempt
 	lastAttempt uint64
-	// sends and bytes count what is unsettled.
-	sends, bytes int
+	// sends and bytes count what is unsettled, and doubted the bytes of it that are in doubt.
+	sends, bytes, doubted int
 	pace
 	// pauses are the homes that have lately refused this user, by shard.
 	pauses map[uint32]pause
-	// terms are those of the leaders that last answered.
-	terms map[Home]uint64
-	seen  linkState
+	homes  map[Home]*homeNews
+	seen   linkState
 }
 
 type linkState struct {
@@ -108,7 +108,7 @@ type linkState struct {
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
-		attempts: map[uint64]attempt{}, terms: map[Home]uint64{}, pace: pace{limit: flightBytes},
+		attempts: map[uint64]attempt{}, homes: map[Home]*homeNews{}, pace: pace{limit: flightBytes},
 	}
 }
 
@@ -158,9 +158,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		// Were this to settle the send, a new attempt could still save it, behind later sends.
 		return
 	}
-	if ack.Term != 0 {
-		o.terms[l.Home] = ack.Term
-	}
+	o.hear(now, l, made.link, ack)
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil {
@@ -186,11 +184,11 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		l.link, l.hedging = made.link, false
 	}
 	switch {
-	case problem == nil || problem.Permanent() && (len(send.open) == 0 || o.anyBridgeWouldSay(problem, l)):
+	case problem == nil || problem.Permanent() && (len(send.open) == 0 || o.befallsAll(problem, send)):
 		o.settle(send, ack)
 		l.progress(now, o.hedgeTime(now, l))
-	case problem.Permanent() && send == l.queue[0]:
-		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
+	case problem.Permanent() && send == l.queue[0] && (problem.Code != wire.Code_CODE_KEY_REUSED || o.inDoubt(now, send)):
+		// An earlier attempt may yet be saved, and no new one can tell.
 		o.giveUp(now, l)
 	case send.refusal != nil && len(send.open) == 0:
 		o.refuseFrom(send, send.refusal)
@@ -198,7 +196,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
 			l.skewMs = ack.TimeMs - o.uplink.NetworkMs(now)
 		}
-		l.setback(now, problem)
+		l.setback(now, problem, o.hint(now, made, problem))
 	}
 	// The room that the lane has freed goes first to those that were starved.
 	o.endTurn(l)
@@ -206,9 +204,16 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	o.advance(now, l)
 }
 
-// anyBridgeWouldSay reports whether a permanent problem must also befall the attempts still open.
-func (o *Outbox) anyBridgeWouldSay(problem *wire.Problem, l *lane) bool {
-	return problem.Code != wire.Code_CODE_DENIED || !o.uplink.MayHavePosted(l.channel)
+// befallsAll reports whether a permanent problem must also befall the attempts still open.
+func (o *Outbox) befallsAll(problem *wire.Problem, send *Send) bool {
+	switch problem.Code {
+	case wire.Code_CODE_DENIED:
+		return !o.uplink.MayHavePosted(send.lane.channel)
+	case wire.Code_CODE_KEY_REUSED:
+		// A copy of an earlier leader's log may hold such an attempt, and not the key's other message.
+		return !slices.ContainsFunc(send.open, func(a attempt) bool { return !o.homeCanVouch(send.lane, a) })
+	}
+	return true
 }
 
 // CheckLinks starts again the rounds that were on a link that is gone.
@@ -233,14 +238,15 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 // Tick hedges the lanes that have stalled, and gives up the sends that are out of time.
 func (o *Outbox) Tick(now time.Duration) {
 	for now >= o.schedule.next() {
-		switch l := o.schedule[0]; {
+		l := o.schedule[0]
+		switch {
 		case now < o.deadline(l) || len(l.queue) == 0:
 		case now >= l.giveUpAt():
 			o.giveUp(now, l)
 		default:
-			o.retry(l)
+			o.retryOrHold(now, l)
 		}
-		o.advance(now, o.schedule[0])
+		o.advance(now, l)
 	}
 	o.feed(now)
 }

@@ -14,7 +14,6 @@ const (
 	congestedTime = 1300 * time.Millisecond
 	// lastingTime of slow answers is a queue. After a stall they come all at once.
 	lastingTime = 500 * time.Millisecond
-	maxAckTime  = 2 * time.Second
 	// slowTime is how long a slow answer is remembered.
 	slowTime = 3 * time.Second
 )
@@ -60,7 +59,7 @@ func (p *pace) perSecond(now time.Duration) int {
 
 // answered takes how long an attempt of some size waited, besides the round trips.
 func (p *pace) answered(now, waited time.Duration, bytes int, slow bool) {
-	if ackTime := min(2*waited, maxAckTime); ackTime > p.patience(now)*3/4 {
+	if ackTime := min(2*waited, holdTime); ackTime > p.patience(now)*3/4 {
 		p.ackTime, p.slowUntil = max(ackTime, hedgeAfter), now+slowTime
 	}
 	if now >= p.behindUntil {

@@ -62,6 +62,10 @@ func (o *Outbox) advance(now time.Duration, l *lane) {
 		heap.Remove(&o.schedule, l.slot)
 		return
 	}
+	o.file(l)
+}
+
+func (o *Outbox) file(l *lane) {
 	l.due = o.deadline(l)
 	heap.Fix(&o.schedule, l.slot)
 }

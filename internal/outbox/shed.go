@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/wire"
@@ -9,12 +10,9 @@ import (
 const (
 	// shedAge is how old a send may be, under congestion, and still have time for an attempt and its delivery.
 	shedAge = time.Second
-	// lostTime is when an attempt on a live link is taken for lost under congestion. Repeating it
-	// as soon as it expired would feed the queue that it expired in.
-	lostTime = 2 * lifetime
-	// refusalTime is long enough for a refusal to come over the other link too, and short enough
-	// for a new attempt to be on time.
-	refusalTime = 1500 * time.Millisecond
+	// holdTime is long enough for an answer to come through the queues, and short enough for a new
+	// attempt to be on time.
+	holdTime = 1500 * time.Millisecond
 	// lateAge is how old a send in doubt may be, under congestion, and still be attempted again.
 	lateAge = 2 * time.Second
 	maxHint = 10 * time.Second
@@ -31,6 +29,9 @@ func (o *Outbox) Refusal(now time.Duration, frame *wire.Send) *wire.Problem {
 	case paused != nil:
 		return (&wire.Problem{Code: paused.Code, Detail: paused.Detail}).WithRetry(max(paused.Retry(), o.book(now, bytes)))
 	case now < o.congestedUntil && o.bytes-o.flying > max(o.perSecond(now), o.limit):
+		return tooSlow(o.book(now, bytes))
+	case o.doubted > o.perSecond(now)/4 && o.congested(now, o.homeOf(frame.Channel)):
+		// Sends in doubt are on time only if they go before new ones, which can still be refused.
 		return tooSlow(o.book(now, bytes))
 	case o.sends >= maxSends || o.bytes+bytes > maxBytes:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)
@@ -65,24 +66,18 @@ func (o *Outbox) paused(now time.Duration, channel string) *wire.Problem {
 	return nil
 }
 
-// congested reports whether all answers are slow, or a lane's own home has lately been strained.
+// congested reports whether all answers are slow, or one home has lately been strained.
 // Quick answers from the other homes would hide that.
-func (o *Outbox) congested(now time.Duration, l *lane) bool {
-	p, paused := o.pauses[l.Shard]
+func (o *Outbox) congested(now time.Duration, home Home) bool {
+	p, paused := o.pauses[home.Shard]
 	return now < o.congestedUntil || paused && now < p.until+slowTime
 }
 
 // onlyAsks reports whether a send is too late for an attempt, and so should learn what became of
 // its earlier ones.
 func (o *Outbox) onlyAsks(now time.Duration, send *Send) bool {
-	return o.congested(now, send.lane) && now-send.addedAt > lateAge+ackRoundTrips*o.uplink.RTT() &&
+	return o.congested(now, send.lane.Home) && now-send.addedAt > lateAge+ackRoundTrips*o.uplink.RTT() &&
 		!send.unvouched && len(send.open) > 0 && o.homeCanVouch(send.lane, send.open[0])
-}
-
-// homeCanVouch reports whether the leader that last answered can speak for an attempt. Another
-// epoch may have saved it, and an earlier leader's log may live on in a backup.
-func (o *Outbox) homeCanVouch(l *lane, a attempt) bool {
-	return a.epoch == l.Epoch && a.term >= o.terms[l.Home]
 }
 
 // book returns a hint that queues behind the earlier ones, so that a backlog comes back little
@@ -98,7 +93,7 @@ func (o *Outbox) book(now time.Duration, bytes int) time.Duration {
 
 // shed refuses the first send that is too old to be on time and has no attempt open.
 func (o *Outbox) shed(now time.Duration, l *lane) {
-	if !o.congested(now, l) {
+	if !o.congested(now, l.Home) {
 		return
 	}
 	oldest := now - shedAge - ackRoundTrips*o.uplink.RTT()
@@ -123,12 +118,33 @@ func (o *Outbox) refuseFrom(first *Send, problem *wire.Problem) {
 // attempts are queued, not lost, and while new ones keep following it can never be refused.
 func (o *Outbox) holdUntil(send *Send) (until time.Duration) {
 	for _, a := range send.open {
-		if a.answered || a.epoch != send.lane.Epoch || a.link != o.seen.primary && a.link != o.seen.standby {
+		if o.lost(send.lane, a) {
 			continue
 		}
-		if until = min(a.at+lostTime, o.congestedUntil); send.refusal != nil {
-			until = max(until, a.at+refusalTime)
+		if until = a.at + holdTime; send.refusal == nil {
+			until = min(until, o.congestedUntil)
 		}
 	}
 	return until
+}
+
+// inDoubt reports whether a refusal of a new attempt would leave an earlier one open.
+func (o *Outbox) inDoubt(now time.Duration, send *Send) bool {
+	return slices.ContainsFunc(send.open, func(a attempt) bool { return now >= a.at+shedAge || o.lost(send.lane, a) })
+}
+
+// hint returns how long to heed a setback. A refusal says nothing of a lane's next attempt if that
+// will be the first to be excused, or follows a question that the home could not answer.
+func (o *Outbox) hint(now time.Duration, made attempt, problem *wire.Problem) time.Duration {
+	unlikeNext := !made.inDoubt || made.expiresMs == 0 && !o.onlyAsks(now, made.send)
+	if problem.Code == wire.Code_CODE_OVERLOADED && made.send == made.send.lane.queue[0] && unlikeNext {
+		return 0
+	}
+	return problem.Retry()
+}
+
+// lost reports whether an open attempt is unlikely to get an answer that closes it.
+func (o *Outbox) lost(l *lane, a attempt) bool {
+	return a.answered || a.epoch != l.Epoch || a.number < o.newsOf(l).electedBy ||
+		a.link != o.seen.primary && a.link != o.seen.standby
 }

@@ -136,14 +136,21 @@ func TestStarvedLanesTakeTurns(t *testing.T) {
 	}
 }
 
-func TestManyStalledLanesRepeatTheirHedgesSlowly(t *testing.T) {
-	const lanes = 300
-	r := newRig(0, true)
-	for lane := range lanes {
-		r.post(strconv.Itoa(lane))
+func TestSendsInDoubtGoBeforeNewOnes(t *testing.T) {
+	r := strainedRig(func(r *rig) {
+		for range 10 {
+			r.post("a")
+		}
+	})
+	r.pass(holdTime)
+	if refusal := (*r.post("a-new")).GetProblem(); refusal.Retry() == 0 || *r.post("b") != nil {
+		t.Errorf("with ten in doubt a new send came to %v, or another home's was refused", refusal)
 	}
-	if r.pass(1500 * time.Millisecond); len(r.sent) != 3*lanes {
-		t.Errorf("%d sends had %d attempts, not the first and one hedge on both links", lanes, len(r.sent))
+	for _, a := range r.sent[:10] {
+		r.Ack(r.now, &wire.Ack{Attempt: a.Attempt})
+	}
+	if outcome := *r.post("a-later"); outcome != nil {
+		t.Errorf("with none in doubt a send came to %v", outcome)
 	}
 }
 

@@ -2363,6 +2363,8 @@ type Send struct {
 	Epoch uint32 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The term of the last Ack from this home and epoch, or 0. A leader of an earlier term answers CODE_UNAVAILABLE.
 	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	// An earlier attempt is lost and may be saved, so a refusal would settle nothing. Within bounds, overload lets this one pass.
+	InDoubt bool `protobuf:"varint,15,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
 	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
 	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -2471,6 +2473,13 @@ func (x *Send) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Send) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 func (x *Send) GetUser() string {
@@ -3815,7 +3824,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x121\n" +
 	"\bcontacts\x18\x02 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xe3\x02\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xfe\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -3827,7 +3836,8 @@ const file_wire_wire_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12,\n" +
 	"\x06behind\x18\b \x01(\v2\x14.shardline.v1.BehindR\x06behind\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x12\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x19\n" +
+	"\bin_doubt\x18\x0f \x01(\bR\ainDoubt\x12\x12\n" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +
