@@ -38,6 +38,10 @@ Two backups started without a force passed the roll call, and gave new messages 
 nothing stopped it. A bridge cannot tell an old disk, but `backup` knows that it is making one. So it leaves a mark, and the seats of a
 marked folder start as newcomers. Clearing the copy's own records at once would need a second Pebble, whose failed write never returns.
 
+The audit then showed what this leaves: the same backups restored a second time, without a second force. Disks and map are then just as
+they were at the first, rightful restore, so no bridge can tell. It would take a further map, signed once the epoch has begun, and an
+offline restore has no moment at which to sign it.
+
 ## Evidence
 A run of 30,000 seeds found one more stall (2 runs): a caller that had missed a map ignored a restarted seat's answers for
 ever. It now calls again. After that, 50,000 runs passed, with 11 million entries and 272,000 snapshots.
