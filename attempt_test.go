@@ -21,9 +21,9 @@ import (
 )
 
 // bareLink is a peer's link without the peer, so that a test can write its own attempts.
-func bareLink(t *testing.T, network *testnet.Network, key ed25519.PrivateKey) (l *link.Link) {
+func bareLink(t *testing.T, network *testnet.Network, key ed25519.PrivateKey, user string) (l *link.Link) {
 	t.Helper()
-	grant := must(network.Grant("ada", access.Everything(), time.Hour)(t.Context(), identity.Of(key).String()))(t)
+	grant := must(network.Grant(user, access.Everything(), time.Hour)(t.Context(), identity.Of(key).String()))(t)
 	endpoint, bridge := must(link.NewEndpoint(key, nil))(t), network.Map.Bridges[0]
 	testnet.Eventually(t, "the bridge welcomes the link", func() bool {
 		l = must(endpoint.Dial(t.Context(), bridge.Address, bridge.Key))(t)
@@ -40,7 +40,7 @@ func bareLink(t *testing.T, network *testnet.Network, key ed25519.PrivateKey) (l
 func TestABridgeRefusesASendWithABadSignature(t *testing.T) {
 	t.Parallel()
 	network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
-	l := bareLink(t, network, key)
+	l := bareLink(t, network, key, "ada")
 	spoilers := []func(*wire.Send){
 		func(s *wire.Send) { s.Signature = nil },
 		func(s *wire.Send) { s.Signature = s.Signature[:63] },

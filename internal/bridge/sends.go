@@ -121,9 +121,14 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	if via == 0 {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}
+	// Only known fields go on. With unknown ones, a send could outgrow the frames that carry the log.
+	behind := send.Behind
+	if behind != nil {
+		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
+	}
 	s.hub.Send(via, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
+		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),
 	})
 	return nil

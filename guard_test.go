@@ -1,0 +1,59 @@
+package shardline_test
+
+import (
+	"crypto/ed25519"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// pad gives a part of a message an unknown field, so that the message just fills a frame.
+func pad(whole wire.Message, part proto.Message) {
+	fill := func(bytes int) {
+		part.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, bytes)))
+	}
+	const some = 1 << 20
+	fill(some)
+	fill(some + wire.MaxFrameBytes - wire.Wrap(whole).SizeVT())
+}
+
+// answer returns the next frame of a kind.
+func answer[T any](t *testing.T, l *link.Link, get func(*wire.Frame) *T) *T {
+	t.Helper()
+	for {
+		if found := get(must(l.ReadWithin(testnet.Patience))(t)); found != nil {
+			return found
+		}
+	}
+}
+
+func TestPaddingInASendGoesNoFurtherThanItsBridge(t *testing.T) {
+	t.Parallel()
+	for _, user := range []string{"ada", strings.Repeat("a", chain.MaxNameBytes)} {
+		network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
+		peer := network.Peer(t)
+		post(t, peer, "lobby", 1, 1)
+		l := bareLink(t, network, key, user)
+		send := &wire.Send{
+			Channel: "club", Key: "second", Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(25 * time.Second).UnixMilli(),
+			Behind: &wire.Behind{Key: "first", Salt: make([]byte, chain.SaltBytes), LapsesMs: 1},
+		}
+		send.Signature = ed25519.Sign(key, chain.SendStatement(network.Map.Network, send))
+		pad(send, send.Behind)
+		l.Send(send)
+		post(t, peer, "lobby", 2, 2)
+		if ack := answer(t, l, (*wire.Frame).GetAck); ack.Problem != nil {
+			t.Errorf("the padded send got %v", ack.Problem)
+		}
+		post(t, peer, "lobby", 3, 3)
+	}
+}
