@@ -57,3 +57,19 @@ func TestPaddingInASendGoesNoFurtherThanItsBridge(t *testing.T) {
 		post(t, peer, "lobby", 3, 3)
 	}
 }
+
+func TestAnOversizedQueryGoesNoFurtherThanItsBridge(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	l := bareLink(t, network, identity.Generate(), "ada")
+	query := &wire.Query{Channel: "club"}
+	for network.Map.HasSeat(network.Map.Bridges[0].Name, network.Map.Home(query.Channel)) {
+		query.Channel += "s"
+	}
+	read := &wire.Read{Queries: []*wire.Query{query}}
+	pad(read, query)
+	l.Send(read)
+	if end := answer(t, l, (*wire.Frame).GetReadEnd); end.Problem.GetCode() != wire.Code_CODE_INVALID {
+		t.Errorf("the query was passed on to its home, and ended with %v", end.Problem)
+	}
+}

@@ -2,11 +2,15 @@ package bridge
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/history"
 	"github.com/shardline/shardline/internal/wire"
 )
+
+// maxQueryBytes is more than any valid query has. A read's queries go on to their homes in one frame.
+const maxQueryBytes = 256
 
 type reading struct {
 	credit *history.Credit
@@ -48,6 +52,8 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 	switch {
 	case taken || len(read.Queries) > wire.MaxChannels:
 		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own, and at most %d queries", wire.MaxChannels)
+	case slices.ContainsFunc(read.Queries, func(q *wire.Query) bool { return q.SizeVT() > maxQueryBytes }):
+		return wire.Problemf(wire.Code_CODE_INVALID, "a query can have %d bytes", maxQueryBytes)
 	case len(s.reads) >= wire.MaxReads:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case s.reads == nil:
