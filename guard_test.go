@@ -2,6 +2,8 @@ package shardline_test
 
 import (
 	"crypto/ed25519"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,5 +73,24 @@ func TestAnOversizedQueryGoesNoFurtherThanItsBridge(t *testing.T) {
 	l.Send(read)
 	if end := answer(t, l, (*wire.Frame).GetReadEnd); end.Problem.GetCode() != wire.Code_CODE_INVALID {
 		t.Errorf("the query was passed on to its home, and ended with %v", end.Problem)
+	}
+}
+
+// It counts the process's goroutines, so it runs alone.
+func TestCancelledReadsDoNotPileUp(t *testing.T) {
+	const reads = 1000
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	l := bareLink(t, network, identity.Generate(), "ada")
+	queries, idle := slices.Repeat([]*wire.Query{{Channel: "club"}}, 500), runtime.NumGoroutine()
+	for id := range uint64(reads) {
+		l.Queue(&wire.Read{Id: id, Queries: queries})
+		l.Queue(&wire.ReadEnd{Id: id})
+	}
+	l.Flush()
+	for range reads {
+		answer(t, l, (*wire.Frame).GetReadEnd)
+		if added := runtime.NumGoroutine() - idle; added > 10*wire.MaxReads {
+			t.Fatalf("one link's reads have %d goroutines", added)
+		}
 	}
 }

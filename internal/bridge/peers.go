@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/history"
@@ -22,6 +23,8 @@ type session struct {
 	// standby is whether sends on this link are hedges.
 	standby bool
 	strange strangeGrants
+	// running counts the reads that have not stopped.
+	running atomic.Int32
 
 	mu    sync.Mutex
 	reads map[uint64]reading

@@ -12,6 +12,9 @@ import (
 // maxQueryBytes is more than any valid query has. A read's queries go on to their homes in one frame.
 const maxQueryBytes = 256
 
+// maxRunning bounds a link's reads together with those that are cancelled and have yet to stop.
+const maxRunning = 2 * wire.MaxReads
+
 type reading struct {
 	credit *history.Credit
 	cancel context.CancelFunc
@@ -38,8 +41,10 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.roster.Reading(id, channel)
 		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
 	}}
+	s.running.Add(1)
 	go func() {
 		problem := s.history.Serve(ctx, request)
+		s.running.Add(-1)
 		s.endRead(read.Id)
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 	}()
@@ -54,7 +59,7 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_INVALID, "a read needs an id of its own, and at most %d queries", wire.MaxChannels)
 	case slices.ContainsFunc(read.Queries, func(q *wire.Query) bool { return q.SizeVT() > maxQueryBytes }):
 		return wire.Problemf(wire.Code_CODE_INVALID, "a query can have %d bytes", maxQueryBytes)
-	case len(s.reads) >= wire.MaxReads:
+	case len(s.reads) >= wire.MaxReads || s.running.Load() >= maxRunning:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case s.reads == nil:
 		s.reads, s.share = map[uint64]reading{}, history.NewShare()
