@@ -94,3 +94,26 @@ func TestCancelledReadsDoNotPileUp(t *testing.T) {
 		}
 	}
 }
+
+// It measures the process's memory, so it runs alone.
+func TestALinksSendsAreBoundedWhateverFillsThem(t *testing.T) {
+	network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
+	l := bareLink(t, network, key, "ada")
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	send := &wire.Send{Channel: strings.Repeat("\x01", 2_000_000), Signature: ed25519.Sign(key, nil)}
+	idle := heap()
+	for range 200 {
+		l.Send(send)
+		if err := l.Drained(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if added := heap() - idle; added > 80<<20 {
+		t.Errorf("one link's sends hold %d MiB", added>>20)
+	}
+}

@@ -39,7 +39,11 @@ type queuedSend struct {
 	arrived time.Time
 	// others is othersChecked when the send arrived.
 	others uint64
+	// frameBytes stay in memory with the send, whatever they are filled with.
+	frameBytes int
 }
+
+func (s queuedSend) bytes() int { return max(s.HeldBytes(), s.frameBytes) }
 
 func (q *sendQueue) full() bool { return q.bytes > sendQueueBytes }
 
@@ -50,12 +54,12 @@ func (q *sendQueue) put(send queuedSend) (idle bool) {
 	} else {
 		q.fresh = append(q.fresh, send)
 	}
-	idle, q.bytes = q.bytes == 0, q.bytes+send.HeldBytes()
+	idle, q.bytes = q.bytes == 0, q.bytes+send.bytes()
 	return idle
 }
 
 func (q *sendQueue) believe(send queuedSend) bool {
-	owed := max(q.doubtsPaidAt.Sub(send.arrived), 0) + time.Duration(send.HeldBytes())*time.Second/doubtBytesPerSecond
+	owed := max(q.doubtsPaidAt.Sub(send.arrived), 0) + time.Duration(send.bytes())*time.Second/doubtBytesPerSecond
 	if owed > doubtBytes/doubtBytesPerSecond*time.Second {
 		return false
 	}
@@ -75,7 +79,7 @@ func (q *sendQueue) takeTurn() []queuedSend {
 		line, turns = &q.doubted, doubtTurns
 	}
 	for bytes := 0; sends < min(len(*line), turns*turnSends) && bytes < turns*turnBytes; sends++ {
-		bytes += (*line)[sends].HeldBytes()
+		bytes += (*line)[sends].bytes()
 	}
 	return cut(line, sends)
 }
@@ -84,7 +88,7 @@ func (q *sendQueue) takeTurn() []queuedSend {
 func (q *sendQueue) done(taken ...[]queuedSend) (more bool) {
 	for _, sends := range taken {
 		for _, send := range sends {
-			q.bytes -= send.HeldBytes()
+			q.bytes -= send.bytes()
 		}
 	}
 	return q.bytes > 0

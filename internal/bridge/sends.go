@@ -19,7 +19,7 @@ const (
 )
 
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
-	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked()}
+	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked(), s.link.FrameBytes()}
 	s.mu.Lock()
 	q := &s.sends
 	full := q.full()
@@ -98,7 +98,10 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSen
 		return
 	}
 	for i, send := range sends {
-		problem := cmp.Or(checkSend(send.Send, signed[i]), rights.CheckPost(send.Channel, s.feeds.NetworkMs(now)))
+		problem := checkSend(send.Send, signed[i])
+		if problem == nil {
+			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
+		}
 		if problem == nil {
 			problem = s.forward(now, id, send, rights.User)
 		}

@@ -163,6 +163,9 @@ func (l *Link) Read() (*wire.Frame, error) {
 	return frame, nil
 }
 
+// FrameBytes returns the size of the frame that was read last. It is for the goroutine that reads.
+func (l *Link) FrameBytes() int { return int(binary.BigEndian.Uint32(l.header[:])) }
+
 // ReadWithin is Read with a time limit, after which the link is of no further use.
 func (l *Link) ReadWithin(limit time.Duration) (*wire.Frame, error) {
 	timer := time.AfterFunc(limit, func() { l.socket.fail(fmt.Errorf("no frame came in %v", limit)) })
