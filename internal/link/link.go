@@ -160,6 +160,9 @@ func (l *Link) Read() (*wire.Frame, error) {
 	if err := frame.UnmarshalVTUnsafe(body); err != nil {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "garbled frame: %v", err)
 	}
+	if count := frame.Channels(); count > wire.MaxChannels {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame names %d channels, over the limit of %d", count, wire.MaxChannels)
+	}
 	return frame, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,4 +87,21 @@ func FuzzRead(f *testing.F) {
 			t.Fatalf("got frame %v and error %v", frame, err)
 		}
 	})
+}
+
+func TestAFrameNamesNoMoreChannelsThanAPeerCanJoin(t *testing.T) {
+	for _, count := range []int{wire.MaxChannels, wire.MaxChannels + 1} {
+		heads := slices.Repeat([]*wire.Head{{}}, count)
+		for _, message := range []wire.Message{
+			&wire.Join{Wants: slices.Repeat([]*wire.Want{{}}, count)}, &wire.Leave{Channels: make([]string, count)},
+			&wire.Pull{After: heads}, &wire.Have{Heads: heads},
+		} {
+			sender, receiver, _ := pair(t, nil)
+			sender.Send(message)
+			_, err := receiver.Read()
+			if _, refused := errors.AsType[*wire.Problem](err); refused != (count > wire.MaxChannels) {
+				t.Errorf("%T with %d channels: got %v", message, count, err)
+			}
+		}
+	}
 }

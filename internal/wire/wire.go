@@ -62,6 +62,11 @@ func (f *Frame) AnswerTo() uint64 {
 	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId()
 }
 
+// Channels returns how many channels a Join, Leave, Pull or Have names. Each is worked on under a lock.
+func (f *Frame) Channels() int {
+	return len(f.GetJoin().GetWants()) + len(f.GetLeave().GetChannels()) + len(f.GetPull().GetAfter()) + len(f.GetHave().GetHeads())
+}
+
 // HeldBytes is roughly the memory that a waiting send takes. Every queue of sends counts by it.
 func (s *Send) HeldBytes() int {
 	const besidePayload = 512
