@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 )
@@ -95,5 +97,17 @@ func TestOnlyAddressesInRangeMayBeDialled(t *testing.T) {
 		if m.MayDial(address) != want {
 			t.Errorf("MayDial(%q) is %v", address, !want)
 		}
+	}
+}
+
+func TestAStrangersMapIsTurnedAwayUnchecked(t *testing.T) {
+	key := identity.Generate()
+	claims := jwt.MapClaims{"iss": identity.Of(key).String(), "map": netmap.Map{}}
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := netmap.Parse(signed, identity.Key{9}); err == nil || !strings.Contains(err.Error(), "belongs to network") {
+		t.Errorf("got %v", err)
 	}
 }

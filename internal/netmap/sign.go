@@ -31,16 +31,14 @@ func Sign(draft Map, network ed25519.PrivateKey) (*Map, error) {
 
 // Parse reads a map that must belong to the given network.
 func Parse(signed string, network identity.Key) (*Map, error) {
-	m, err := ParseSelfSigned(signed)
-	if err == nil && m.Network != network {
-		return nil, fmt.Errorf("the map belongs to network %s, not %s", m.Network, network)
-	}
-	return m, err
+	return parse(signed, &network)
 }
 
 // ParseSelfSigned reads a map of whichever network signed it. It is for a map that an operator
 // supplies, never for one from a link.
-func ParseSelfSigned(signed string) (*Map, error) {
+func ParseSelfSigned(signed string) (*Map, error) { return parse(signed, nil) }
+
+func parse(signed string, want *identity.Key) (*Map, error) {
 	signed = strings.Clone(strings.Trim(signed, "\ufeff \t\r\n"))
 	var claims document
 	var network identity.Key
@@ -53,6 +51,10 @@ func ParseSelfSigned(signed string) (*Map, error) {
 	}
 	if claims.Map == nil {
 		return nil, errors.New("not a signed network map: it has no map claim")
+	}
+	// This comes first because anyone can sign a map that takes a second to check.
+	if want != nil && network != *want {
+		return nil, fmt.Errorf("the map belongs to network %s, not %s", network, *want)
 	}
 	if err := claims.Map.check(); err != nil {
 		return nil, fmt.Errorf("invalid network map: %w", err)
