@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// creditTime is how long a read may hold its place without asking for more.
+// creditTime is how long a read may hold its place without taking a page.
 const creditTime = 30 * time.Second
 
 // Credit is what a reader has allowed to be sent to it.
@@ -34,10 +34,10 @@ func (c *Credit) Add(bytes uint32) {
 }
 
 func (c *Credit) await(ctx context.Context) *wire.Problem {
-	for c.bytes.Load() <= 0 {
+	for deadline := time.Now().Add(creditTime); c.bytes.Load() <= 0; {
 		select {
 		case <-c.added:
-		case <-time.After(creditTime):
+		case <-time.After(time.Until(deadline)):
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the reader gave no credit for %v", creditTime)
 		case <-ctx.Done():
 			return errCancelled

@@ -139,8 +139,10 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	case <-ctx.Done():
 		return errCancelled
 	}
-	if request.To.Drained(ctx) != nil {
-		return errCancelled
+	draining, cancel := context.WithTimeout(ctx, creditTime)
+	defer cancel()
+	if err := request.To.Drained(draining); err != nil {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link has not taken the last page: %v", err)
 	}
 	request.Credit.bytes.Add(-int64(run.Bytes()))
 	return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)}, priority)

@@ -92,3 +92,35 @@ func TestEndlessReadsStarveNobody(t *testing.T) {
 		}
 	})
 }
+
+// stuck is a link whose other end takes nothing.
+type stuck struct{ tape }
+
+func (*stuck) Drained(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAReadThatTakesNothingLosesItsPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		to     Reader
+		window uint32
+	}{"empty credits": {new(tape), 1}, "a link that is not read": {new(stuck), math.MaxUint32}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			s, credit := NewServer(evenHome{}), NewCredit(c.window)
+			request := &wire.Read{Window: c.window, Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(10_000))}}}
+			go func() {
+				_ = s.Serve(ctx, Request{Read: request, To: c.to, Share: NewShare(), Credit: credit, Allowed: func(string) *wire.Problem { return nil }})
+			}()
+			for range 4 {
+				time.Sleep(creditTime / 2)
+				credit.Add(0)
+			}
+			if places, _ := s.Load(); places != 0 {
+				t.Errorf("with %s, a read keeps its place", name)
+			}
+		})
+	}
+}
