@@ -60,3 +60,30 @@ func TestEdgesOutliveAFailoverButNotAnExile(t *testing.T) {
 		}
 	}
 }
+
+// trusting passes every seal and ticket.
+type trusting struct{}
+
+func (trusting) Seal(*netmap.Map, string, chain.Run, *wire.Seal) bool                { return true }
+func (trusting) Ticket(*netmap.Map, string, uint32, identity.Key, *wire.Ticket) bool { return true }
+
+func TestAParentsPaddingIsNotKeptToBePassedOn(t *testing.T) {
+	r := newRig()
+	r.Checker = trusting{}
+	run, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 1)}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The signature does not cover a seal's unknown fields.
+	seal := &wire.Seal{}
+	seal.ProtoReflect().SetUnknown(make([]byte, 1<<20))
+	r.FromNeighbour(0, parent, wire.Wrap(run.Frame("club", seal)))
+	window, _ := r.Window("club")
+	kept := window.Since(0)
+	if len(kept) != 1 {
+		t.Fatalf("%d runs were kept", len(kept))
+	}
+	if bytes := kept[0].Seal.SizeVT(); bytes > 100 {
+		t.Errorf("each child would be sent a seal of %d bytes", bytes)
+	}
+}

@@ -33,7 +33,9 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		return
 	}
 	n.count(ch, from, run.Len(), run.Since(ch.window.Head.Seq).Len())
-	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: frame.Seal})
+	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
+	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature()}
+	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {
 		n.relay(ch, e)
