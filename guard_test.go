@@ -2,6 +2,7 @@ package shardline_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -115,5 +116,27 @@ func TestALinksSendsAreBoundedWhateverFillsThem(t *testing.T) {
 	}
 	if added := heap() - idle; added > 80<<20 {
 		t.Errorf("one link's sends hold %d MiB", added>>20)
+	}
+}
+
+func TestALinkCannotStartFeedsAsFastAsItLikes(t *testing.T) {
+	t.Parallel()
+	l := bareLink(t, testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate(), "ada")
+	join, leave := &wire.Join{}, &wire.Leave{}
+	for i := range wire.MaxChannels {
+		join.Wants, leave.Channels = append(join.Wants, &wire.Want{Channel: fmt.Sprint(i)}), append(leave.Channels, fmt.Sprint(i))
+	}
+	began := time.Now()
+	l.Send(&wire.Promote{})
+	for range 4 {
+		l.Send(join)
+		l.Send(leave)
+	}
+	l.Send(&wire.Ping{Stamp: 1})
+	for answer(t, l, (*wire.Frame).GetBeat).Echo == 0 {
+		continue
+	}
+	if took := time.Since(began); took < 1900*time.Millisecond {
+		t.Errorf("8,000 joins took only %v", took)
 	}
 }

@@ -7,13 +7,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shardline/shardline/internal/history"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/roster"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-const startingWait = 200 * time.Millisecond
+const (
+	startingWait = 200 * time.Millisecond
+	// Each channel that a link joins can start a feed, whose first run goes ahead of everyone's messages.
+	joinsPerSecond = wire.MaxChannels
+	joinBurst      = 2 * wire.MaxChannels
+)
 
 // session is a peer's link.
 type session struct {
@@ -25,6 +32,7 @@ type session struct {
 	strange strangeGrants
 	// running counts the reads that have not stopped.
 	running atomic.Int32
+	joins   *rate.Limiter
 
 	mu    sync.Mutex
 	reads map[uint64]reading
@@ -33,7 +41,7 @@ type session struct {
 }
 
 func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
-	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY}
+	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY, joins: rate.NewLimiter(joinsPerSecond, joinBurst)}
 	arrival, problem := s.checkArrival(hello)
 	if problem != nil {
 		l.Refuse(problem)
@@ -83,6 +91,11 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Grant:
 		s.takeGrant(id, kind.Grant)
 	default:
+		if join := frame.GetJoin(); join != nil {
+			if err := s.joins.WaitN(s.ctx, len(join.Wants)); err != nil {
+				return err
+			}
+		}
 		s.standby = s.standby && frame.GetPromote() == nil
 		now := s.hub.LockBehind()
 		defer s.hub.Unlock()
