@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/testnet"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -138,5 +139,23 @@ func TestALinkCannotStartFeedsAsFastAsItLikes(t *testing.T) {
 	}
 	if took := time.Since(began); took < 1900*time.Millisecond {
 		t.Errorf("8,000 joins took only %v", took)
+	}
+}
+
+func TestADroppedIssuersGrantsEndOnOpenLinks(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	l, draft := bareLink(t, network, identity.Generate(), "thief"), *network.Map
+	draft.Version, draft.Issuers = draft.Version+1, []identity.Key{identity.Of(identity.Generate())}
+	l.Send(wire.SignedMap(must(netmap.Sign(draft, network.Key))(t).Signed))
+	l.Send(&wire.Read{Queries: []*wire.Query{{Channel: "club"}}})
+	for {
+		frame := must(l.ReadWithin(testnet.Patience))(t)
+		if spans := frame.GetSpans().GetSpans(); len(spans) > 0 && spans[0].Problem == nil {
+			t.Fatal("the link still reads by the old issuer's grant")
+		}
+		if frame.GetGoodbye().GetCode() == wire.Code_CODE_DENIED {
+			return
+		}
 	}
 }

@@ -43,6 +43,9 @@ type Grant struct {
 	Post     Scope        `json:"post,omitzero"`
 	// Operator lets the holder inspect bridges.
 	Operator bool `json:"operator,omitempty"`
+
+	// signer is the issuer that ParseGrant found.
+	signer identity.Key
 }
 
 // Issue signs a grant for a user, valid from now for the given time.
@@ -56,14 +59,14 @@ func Issue(issuer ed25519.PrivateKey, user string, grant Grant, now time.Time, l
 
 // ParseGrant checks that one of the map's issuers signed a grant for holder, and that it is current.
 func ParseGrant(token string, m *netmap.Map, holder identity.Key, now time.Time) (*Grant, error) {
-	var issuers jwt.VerificationKeySet
-	for _, key := range m.Issuers {
-		issuers.Keys = append(issuers.Keys, key.Public())
-	}
 	var grant Grant
-	_, err := jwt.ParseWithClaims(strings.TrimSpace(token), &grant, func(*jwt.Token) (any, error) { return issuers, nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired(),
-		jwt.WithTimeFunc(func() time.Time { return now }))
+	err := jwt.ErrTokenSignatureInvalid
+	for i := 0; i < len(m.Issuers) && errors.Is(err, jwt.ErrTokenSignatureInvalid); i++ {
+		grant = Grant{signer: m.Issuers[i]}
+		_, err = jwt.ParseWithClaims(strings.TrimSpace(token), &grant, func(*jwt.Token) (any, error) { return grant.signer.Public(), nil },
+			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired(),
+			jwt.WithTimeFunc(func() time.Time { return now }))
+	}
 	switch {
 	case err != nil:
 	case grant.IssuedAt == nil:

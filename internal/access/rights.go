@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -23,6 +24,12 @@ func (r Rights) With(grant *Grant, nowMs int64) (Rights, error) {
 	}
 	kept := slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.ExpiresAt.UnixMilli() <= nowMs })
 	return Rights{User: grant.Subject, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}, nil
+}
+
+// Without returns the rights less the grants that an issuer signed.
+func (r Rights) Without(issuer identity.Key) Rights {
+	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.signer == issuer })
+	return r
 }
 
 func (r Rights) until(allows func(*Grant) bool) (expiresMs int64) {

@@ -6,6 +6,7 @@ package roster
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/access"
@@ -108,6 +109,11 @@ func New(config Config, m *netmap.Map) *Roster {
 // SetMap passes a newer map on, sends away the peers of shards that the bridge has left, and
 // starts channels afresh where the home has a new epoch.
 func (r *Roster) SetMap(m *netmap.Map) {
+	for _, issuer := range r.netmap.Issuers {
+		if !slices.Contains(m.Issuers, issuer) {
+			r.voidGrants(issuer)
+		}
+	}
 	r.netmap = m
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
@@ -120,6 +126,16 @@ func (r *Roster) SetMap(m *netmap.Map) {
 	for t := range r.topics.All {
 		if epoch := m.EpochOf(t.name); epoch != t.epoch {
 			r.restart(t, epoch)
+		}
+	}
+}
+
+// voidGrants ends an issuer's grants. The next beats end the channels and links that rested on them.
+func (r *Roster) voidGrants(issuer identity.Key) {
+	for _, peer := range r.members {
+		peer.Rights = peer.Rights.Without(issuer)
+		for m := range peer.joined.All {
+			m.untilMs = 0
 		}
 	}
 }
