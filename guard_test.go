@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
@@ -157,5 +158,33 @@ func TestADroppedIssuersGrantsEndOnOpenLinks(t *testing.T) {
 		if frame.GetGoodbye().GetCode() == wire.Code_CODE_DENIED {
 			return
 		}
+	}
+}
+
+func TestAPeerGetsAMapThatCameWhileItWasBeingAdmitted(t *testing.T) {
+	t.Parallel()
+	network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
+	operator, draft := bareLink(t, network, identity.Generate(), "operator"), *network.Map
+	publish := func() {
+		draft.Version++
+		operator.Send(wire.SignedMap(must(netmap.Sign(draft, network.Key))(t).Signed))
+		testnet.Eventually(t, "the bridge has the map", func() bool { return network.Bridges[0].Status("").MapVersion == draft.Version })
+	}
+	// Many issuers and grants make the admission slow.
+	for range 100 {
+		draft.Issuers = slices.Insert(slices.Clone(draft.Issuers), 0, identity.Of(identity.Generate()))
+	}
+	publish()
+	grant := must(network.Grant("ada", access.Everything(), time.Hour)(t.Context(), identity.Of(key).String()))(t)
+	l := must(must(link.NewEndpoint(key, nil))(t).Dial(t.Context(), draft.Bridges[0].Address, draft.Bridges[0].Key))(t)
+	t.Cleanup(l.Close)
+	l.Send(&wire.Hello{
+		Version: wire.Version, Network: draft.Network[:], Role: wire.Role_ROLE_STANDBY,
+		MapVersion: draft.Version, Grants: slices.Repeat([]string{grant}, access.MaxGrants),
+	})
+	time.Sleep(50 * time.Millisecond)
+	publish()
+	for must(l.ReadWithin(testnet.Patience))(t).GetMap() == "" {
+		continue
 	}
 }

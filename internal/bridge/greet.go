@@ -39,7 +39,7 @@ func (b *Bridge) greet(l *link.Link) {
 	}
 	switch role := hello.Role; {
 	case role == wire.Role_ROLE_PRIMARY || role == wire.Role_ROLE_STANDBY:
-		b.servePeer(l, hello)
+		b.servePeer(l, hello, m)
 	case isBridge && (role == wire.Role_ROLE_FEED || role == wire.Role_ROLE_PAGES):
 		b.serveAsker(l)
 	default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/history"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/roster"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -40,7 +41,8 @@ type session struct {
 	sends sendQueue
 }
 
-func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
+// servePeer needs the map that the link was greeted by.
+func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map) {
 	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY, joins: rate.NewLimiter(joinsPerSecond, joinBurst)}
 	arrival, problem := s.checkArrival(hello)
 	if problem != nil {
@@ -52,6 +54,9 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello) {
 	s.ctx = ctx
 	now := b.hub.LockBehind()
 	id := b.hub.Add(l)
+	if m := b.netmap.Load(); m != greeted {
+		b.hub.Send(id, wire.SignedMap(m.Signed))
+	}
 	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
 	b.hub.Unlock()
 	b.hub.Serve(id, l, s.receive)
