@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -186,5 +187,17 @@ func TestAPeerGetsAMapThatCameWhileItWasBeingAdmitted(t *testing.T) {
 	publish()
 	for must(l.ReadWithin(testnet.Patience))(t).GetMap() == "" {
 		continue
+	}
+}
+
+func TestABridgeThatCannotStoreAMapDoesNotBlameThePeer(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, SaveMap: func(*netmap.Map) error { return syscall.ENOSPC }})
+	draft := *network.Map
+	draft.Version++
+	l := bareLink(t, network, identity.Generate(), "ada")
+	l.Send(wire.SignedMap(must(netmap.Sign(draft, network.Key))(t).Signed))
+	if problem := answer(t, l, (*wire.Frame).GetGoodbye); problem.Permanent() {
+		t.Errorf("the bridge said %v", problem)
 	}
 }

@@ -14,11 +14,11 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string)
 		return nil
 	}
 	m, err := netmap.Parse(signed, b.notary.Network)
-	if err == nil {
-		err = b.adopt(m)
-	}
 	if err != nil {
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if err := b.adopt(m); err != nil {
+		return err
 	}
 	if current := b.netmap.Load(); current.Version > m.Version {
 		from.Send(wire.SignedMap(current.Signed))
@@ -34,11 +34,12 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 		return nil
 	}
 	if err := current.CheckSuccessor(m); err != nil {
-		return err
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 	}
 	if b.config.SaveMap != nil {
 		if err := b.config.SaveMap(m); err != nil {
-			return fmt.Errorf("%s cannot store the map: %w", b.name, err)
+			// The fault is this bridge's, and must not make a peer give up on the network.
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot store the map: %v", b.name, err)
 		}
 	}
 	b.config.Logger.Info("adopted a map", "version", m.Version)

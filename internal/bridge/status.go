@@ -10,7 +10,7 @@ import (
 type Status struct {
 	Name       string `json:"name"`
 	MapVersion uint64 `json:"map_version"`
-	// Ready is whether it is cleared in all its shards, and takes peers.
+	// Ready is whether it is cleared in all its shards.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
 	// Feeds has an entry for every shard of the network.

@@ -38,6 +38,8 @@ type Config struct {
 	Limits func(*netmap.Limits)
 	// Ahead is how far the clocks of the bridges and the issuer are ahead of the peers'.
 	Ahead time.Duration
+	// SaveMap, if set, stores each bridge's newer maps.
+	SaveMap func(*netmap.Map) error
 }
 
 // Network is a running network, which ends with its test.
@@ -82,7 +84,7 @@ func Start(t T, config Config) *Network {
 		name, key, listener := fmt.Sprint("bridge-", i), identity.Generate(), Listen(t)
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: name, Key: identity.Of(key), Address: listener.Addr().String()})
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
-		n.configs = append(n.configs, bridge.Config{Key: key, Dir: t.TempDir(), Listener: listener, Logger: logger, Clock: n.clock})
+		n.configs = append(n.configs, bridge.Config{Key: key, Dir: t.TempDir(), Listener: listener, Logger: logger, Clock: n.clock, SaveMap: config.SaveMap})
 	}
 	var err error
 	draft.Shards, err = netmap.Layout(draft.Bridges, config.Shards)
