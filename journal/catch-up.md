@@ -133,9 +133,14 @@ and a new subscription got nothing for the 30 s that the test waited (`sdk/js/te
 | slowest read | before | after |
 | --- | --- | --- |
 | Go | 5.6 s | 1.9 s |
+| Go, over 300 ms round trips | 8.4 s | 4.5 s |
 | TypeScript, with the mended bridge in both | over 30 s | 1.9 s |
 
 **Wrong guess.** The first thought was that reads lacked the hedge that sends have. A hedge was not built: every read in a
-storm is slow, so it would double the storm, first window and all. A ping is one small frame, and a wait costs two unless the
+storm is slow, so it would double the storm, first window and all. A ping is one small frame, and a wait costs three unless the
 bridge says that it is stale. A Go peer whose standby has been put off for a crowd sends none. The 1.5 s keep an election from
 moving readers: in 30 faults, 2 of 543 peers of the other bridges moved.
+
+**A fault of the first mend.** It pinged the standby only once the primary had answered. Over 300 ms round trips the next
+ping of the primary then came first and voided the comparison, so a read took 9.5 s where it had taken 5.5. Both are now
+pinged together, and no read pings a stale primary while the standby's answer is due.

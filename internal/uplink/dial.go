@@ -157,7 +157,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
 	default:
-		u.compareForReads(now)
+		u.fetchStandby(now)
 	}
 }
 

@@ -38,8 +38,12 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
 		}
 	}
-	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.inCrowd(now) {
-		u.ping(now, &u.primary)
+	// The standby's answer counts only against an earlier ping of the primary, so a new one would void it.
+	comparing := u.primary.stale > 0 && u.standby.awaited
+	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !comparing && !u.inCrowd(now) {
+		if u.ping(now, &u.primary); waited >= lateRead {
+			u.ping(now, &u.standby)
+		}
 	}
 	w.checkAt = max(now+probeEvery, w.since+lateRead)
 	return w.checkAt
@@ -50,14 +54,14 @@ func (u *Uplink) inCrowd(now time.Duration) bool {
 	return !u.standby.welcomed && u.standby.failures == 0 && u.standby.dialAt > now+standbySpread
 }
 
-// compareForReads asks the standby whether it reaches the homes that the primary does not.
-func (u *Uplink) compareForReads(now time.Duration) {
+// fetchStandby hurries a standby that is still to come, if the primary has lost a late read's home.
+func (u *Uplink) fetchStandby(now time.Duration) {
 	switch {
-	case !u.primary.staleForReads:
-	case !u.standby.welcomed && u.standby.failures == 0 && !u.inCrowd(now):
-		u.hastenStandby(now)
-	case !u.standby.answered || u.standby.pinged < u.primary.pinged:
+	case !u.primary.staleForReads || u.standby.answered:
+	case u.standby.welcomed:
 		u.ping(now, &u.standby)
+	case u.standby.failures == 0 && !u.inCrowd(now):
+		u.hastenStandby(now)
 	}
 }
 

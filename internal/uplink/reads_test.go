@@ -9,7 +9,11 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-const step = 10 * time.Millisecond
+const (
+	step = 10 * time.Millisecond
+	// noticed is when a bridge that is cut off calls a home stale.
+	noticed = 900 * time.Millisecond
+)
 
 // bridgeState says how the bridge on a link behaves, at a time since the read began.
 type bridgeState func(link wire.LinkID, at time.Duration) (deaf, stale bool)
@@ -17,19 +21,25 @@ type bridgeState func(link wire.LinkID, at time.Duration) (deaf, stale bool)
 // pinger holds the pings that are on their way.
 type pinger struct {
 	dialler
-	waiting []wire.LinkID
+	now     time.Duration
+	waiting []ping
+}
+
+type ping struct {
+	link wire.LinkID
+	at   time.Duration
 }
 
 func (p *pinger) Follows(uint32) bool { return false }
 
 func (p *pinger) Send(link wire.LinkID, message wire.Message) {
 	if _, ok := message.(*wire.Ping); ok {
-		p.waiting = append(p.waiting, link)
+		p.waiting = append(p.waiting, ping{link, p.now})
 	}
 }
 
-// waitOut has a peer on link 1, with its standby on link 2, wait 3 s for a read.
-func waitOut(t *testing.T, state bridgeState) (movedAt time.Duration, pings int) {
+// waitOut has a peer on link 1, with its standby on link 2, wait 5 s for reads that begin 130 ms apart.
+func waitOut(t *testing.T, reads int, rtt time.Duration, state bridgeState) (movedAt time.Duration, pings int) {
 	const began = 3 * time.Second
 	p := &pinger{}
 	u := New(Config{Effects: p, Rand: rand.New(rand.NewPCG(1, 0))})
@@ -48,11 +58,13 @@ func waitOut(t *testing.T, state bridgeState) (movedAt time.Duration, pings int)
 			u.Receive(now, link, wire.Wrap(frame))
 		}
 	}
-	var wait ReadWait
-	for now := step; now < began+3*time.Second; now += step {
+	waits := make([]ReadWait, reads)
+	for now := step; now < began+5*time.Second; now += step {
+		p.now = now
 		dialled := p.last
 		if u.Tick(now); p.last > dialled {
 			u.Receive(now, p.last, wire.Wrap(&wire.Welcome{}))
+			u.rtt = rtt
 		}
 		if primary, _ := u.Links(); primary != 1 {
 			return now - began, pings
@@ -60,12 +72,14 @@ func waitOut(t *testing.T, state bridgeState) (movedAt time.Duration, pings int)
 		if now%wire.BeatEvery == 0 {
 			beat(now, 1, 0)
 		}
-		if now >= began {
-			u.Await(now, &wait, []*wire.Query{{Channel: "club"}})
+		for i := range waits {
+			if now >= began+time.Duration(i)*130*time.Millisecond {
+				u.Await(now, &waits[i], []*wire.Query{{Channel: "club"}})
+			}
 		}
-		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+		for ; len(p.waiting) > 0 && now >= p.waiting[0].at+rtt; p.waiting = p.waiting[1:] {
 			pings++
-			beat(now, p.waiting[0], 1)
+			beat(now, p.waiting[0].link, 1)
 		}
 		if u.State(now) == Stale {
 			t.Fatal("a read made the peer stale, though it has joined nothing")
@@ -75,25 +89,33 @@ func waitOut(t *testing.T, state bridgeState) (movedAt time.Duration, pings int)
 }
 
 func TestAWaitingReadMovesThePeerOnlyToABetterBridge(t *testing.T) {
-	const noticed = 900 * time.Millisecond
 	for name, c := range map[string]struct {
 		state    bridgeState
 		moves    bool
 		maxPings int
 	}{
-		"busy":    {func(wire.LinkID, time.Duration) (bool, bool) { return false, false }, false, 2},
+		"busy":    {func(wire.LinkID, time.Duration) (bool, bool) { return false, false }, false, 3},
 		"deaf":    {func(link wire.LinkID, _ time.Duration) (bool, bool) { return link == 1, false }, true, 2},
 		"cut off": {func(link wire.LinkID, at time.Duration) (bool, bool) { return false, link == 1 && at > noticed }, true, 3},
 		"an election that the primary feels for longer": {
 			func(link wire.LinkID, at time.Duration) (bool, bool) {
 				return false, link == 1 && at > noticed && at < 1400*time.Millisecond
-			}, false, 2,
+			}, false, 3,
 		},
-		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 7},
+		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 11},
 	} {
-		movedAt, pings := waitOut(t, c.state)
+		movedAt, pings := waitOut(t, 1, 0, c.state)
 		if c.moves && movedAt > 1600*time.Millisecond || !c.moves && movedAt != wire.Never || pings > c.maxPings {
 			t.Errorf("%s: moved after %v, with %d pings", name, movedAt, pings)
+		}
+	}
+}
+
+func TestManyReadsDoNotPutOffTheMoveOverALongRoundTrip(t *testing.T) {
+	cutOff := func(link wire.LinkID, at time.Duration) (bool, bool) { return false, link == 1 && at > noticed }
+	for _, reads := range []int{1, 2, 20} {
+		if movedAt, _ := waitOut(t, reads, 300*time.Millisecond, cutOff); movedAt > 2800*time.Millisecond {
+			t.Errorf("with %d reads, the peer moved after %v", reads, movedAt)
 		}
 	}
 }

@@ -127,7 +127,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		if c == &u.standby && now >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
 		} else if c == &u.primary {
-			u.compareForReads(now)
+			u.fetchStandby(now)
 		}
 	case c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery:
 		u.ping(now, &u.primary)
