@@ -206,13 +206,7 @@ func TestDamagedDataIsSetAsideAndRefilled(t *testing.T) {
 		// Opening turns the write-ahead log into tables.
 		c.start(victim)
 		c.stop(victim)
-		for _, name := range must(victim.fs.List(victim.dir + "/db")) {
-			if strings.Contains(name, damage.suffix) && !strings.HasPrefix(name, "marker") {
-				file := must(victim.fs.OpenReadWrite(victim.dir+"/db/"+name, ""))
-				must(file.WriteAt([]byte("garbage!"), damage.at(must(file.Stat()).Size())))
-				file.Close()
-			}
-		}
+		victim.garble(damage.suffix, damage.at)
 		c.start(victim)
 		c.await("the damage to be found", func() bool {
 			for seq := range uint64(len(ids)) {

@@ -35,6 +35,8 @@ type Saved struct {
 	Hard     *savepb.Hard
 	Entries  []*raftpb.Entry
 	Progress *savepb.Progress
+	// SetAside is set while damaged data lies beside it.
+	SetAside bool
 }
 
 // Output is the work that a Replica asks for.
@@ -95,7 +97,8 @@ type Replica struct {
 	layout     Layout
 	assignment uint64
 	// dormant is set while the disk knows of a later assignment than the map does.
-	dormant bool
+	dormant  bool
+	setAside bool
 
 	// hard and tail run ahead of the disk; log and progress follow it.
 	hard     *savepb.Hard
@@ -123,7 +126,7 @@ type Replica struct {
 
 // New starts a seat, which is suspect until its roll call clears it.
 func New(config Config, layout Layout, saved Saved) *Replica {
-	r := &Replica{config: config, hard: saved.Hard, progress: saved.Progress, handed: saved.Progress.Index}
+	r := &Replica{config: config, hard: saved.Hard, progress: saved.Progress, handed: saved.Progress.Index, setAside: saved.SetAside}
 	r.log = &log{base: Position{r.hard.BaseTerm, r.hard.BaseIndex}}
 	r.log.append(saved.Entries)
 	r.tail = r.log.last()

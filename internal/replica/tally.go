@@ -58,6 +58,8 @@ func (r *Replica) obstacle(t tally) string {
 		return "the survivor to begin the epoch"
 	case unfounded && r.tail.Index == 0 && t.outdated:
 		return "another survivor: this one holds nothing, and another seat does"
+	case unfounded && r.tail.Index == 0 && r.setAside:
+		return "an operator: the survivor's data was damaged, so restore another copy, or delete damaged-N and restart it to begin empty"
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return "an operator: two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	}

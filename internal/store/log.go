@@ -36,7 +36,7 @@ type Shard struct {
 // Load opens a shard's part, and returns what its Replica starts from.
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard := &Shard{store: s, number: number, grown: map[string]channel{}}
-	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)}
+	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.holdsDamaged()}
 	err := errors.Join(shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
 	if err != nil {
 		return nil, saved, err

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +23,10 @@ import (
 // Format is the version of the layout in keys.go.
 const Format = 1
 
-const databaseName = "db"
+const (
+	databaseName = "db"
+	asidePrefix  = "damaged-"
+)
 
 // ErrDamaged marks data that fails its checks. The cure is SetAside and a refill from the other seats.
 var ErrDamaged = errors.New("the data is damaged")
@@ -79,11 +83,16 @@ func (f *Folder) Close() error { return f.lock.Close() }
 // SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
 func (f *Folder) SetAside() (string, error) {
 	for n := 1; ; n++ {
-		aside := f.fs.PathJoin(f.dir, fmt.Sprint("damaged-", n))
+		aside := f.fs.PathJoin(f.dir, fmt.Sprint(asidePrefix, n))
 		if _, err := f.fs.Stat(aside); err != nil {
 			return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
 		}
 	}
+}
+
+func (f *Folder) holdsDamaged() bool {
+	names, _ := f.fs.List(f.dir)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
 }
 
 // Space says how full the folder's disk is. The marks leave room for flushes and compactions.
