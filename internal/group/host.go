@@ -297,5 +297,10 @@ func (h *Host) Backup(dir string) error {
 	if h.store == nil || h.ctx.Err() != nil {
 		return errors.New("the store is closed")
 	}
+	for _, seat := range h.Status() {
+		if !seat.Cleared {
+			return fmt.Errorf("the copy could lack any message of shard %d, whose seat here waits for %s", seat.Shard, seat.Waiting)
+		}
+	}
 	return h.store.Backup(dir)
 }

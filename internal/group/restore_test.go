@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/netmap"
 )
 
@@ -60,5 +61,23 @@ func TestADamagedSurvivorDoesNotBeginAnEmptyEpoch(t *testing.T) {
 			c.awaitCleared(c.nodes...)
 			c.wantHistory("club", ids, c.nodes...)
 		})
+	}
+}
+
+func TestASeatThatHasYetToRefillIsNotBackedUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	ids, emptied := []chain.ID{c.save("club", "a", nil)}, c.nodes[2]
+	c.stop(emptied)
+	emptied.dir = "/new-disk"
+	emptied.cut.Store(true)
+	c.start(emptied)
+	if err := emptied.host.Load().Backup("/backup"); err == nil || !strings.Contains(err.Error(), "shard 0") {
+		t.Fatalf("a backup that holds nothing: %v", err)
+	}
+	emptied.cut.Store(false)
+	c.wantHistory("club", ids, emptied)
+	if err := emptied.host.Load().Backup("/backup"); err != nil {
+		t.Error(err)
 	}
 }
