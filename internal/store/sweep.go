@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
+	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/replica/savepb"
 )
 
 // sweepSteps bounds the channels and records that one Sweep visits, since Apply waits behind it.
@@ -76,3 +79,31 @@ func (s *Shard) forgetName(batch *pebble.Batch, key []byte) error {
 }
 
 func (s *Shard) expired(id chain.ID) bool { return id.Stamp() < chain.Stamp(s.progress.Cutoff) }
+
+// Reclaim frees the room of swept messages, for as long as the disk is low. Pebble does that by
+// itself only as new writes come in, and low disks refuse them. It goes a table at a time, since a
+// compaction holds on to its input until it ends.
+func (s *Shard) Reclaim(ctx context.Context) error {
+	from, upper := s.bounds(kindRecord)
+	levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(from, upper))
+	if err != nil {
+		return err
+	}
+	ends := [][]byte{upper}
+	for _, table := range slices.Concat(levels...) {
+		if end := table.Largest.UserKey; bytes.Compare(end, from) > 0 && bytes.Compare(end, upper) < 0 {
+			ends = append(ends, end)
+		}
+	}
+	slices.SortFunc(ends, bytes.Compare)
+	for _, end := range slices.CompactFunc(ends, bytes.Equal) {
+		if s.store.folder.Space() != savepb.Space_SPACE_LOW {
+			return nil
+		}
+		if err := s.store.db.Compact(ctx, from, end, false); err != nil {
+			return s.store.events.check(err)
+		}
+		from = end
+	}
+	return nil
+}
