@@ -20,6 +20,10 @@ func (s *Store) Backup(dir string) error {
 	if names, _ := files.List(dir); len(names) > 0 {
 		return fmt.Errorf("backup folder %s is not empty", dir)
 	}
+	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
 	if err := makeDurableDir(files, dir); err != nil {
 		return err
 	}

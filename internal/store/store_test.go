@@ -323,7 +323,6 @@ func TestFormat1StillOpens(t *testing.T) {
 		s.found(1)
 		s.save("club", "b", []byte("again"))
 		ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, s.last+1, "club", "c", []byte("only in the log"))}, Sync: true}}))
-		ok(s.store.db.Flush())
 		ok(s.store.Backup(fixture))
 	}
 	dir := t.TempDir()
