@@ -34,19 +34,25 @@ func (s *Store) Backup(dir string) error {
 	if err := errors.Join(mark.Close(), syncDir(files, dir)); err != nil {
 		return err
 	}
-	return s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL())
+	if err := s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL()); err != nil {
+		return errors.Join(err, files.Remove(files.PathJoin(dir, backupMark)))
+	}
+	return nil
+}
+
+// isBackup reports whether the folder is a backup that no bridge has opened yet.
+func (f *Folder) isBackup() (bool, error) {
+	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, backupMark))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // distrustBackup makes the seats of a restored backup newcomers, as empty ones are. Two of them
 // then wait to be forced, where they would have reused the numbers of all that was saved since.
 func (s *Store) distrustBackup() error {
 	files, dir := s.folder.fs, s.folder.dir
-	mark := files.PathJoin(dir, backupMark)
-	if _, err := files.Stat(mark); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	err := s.scan(s.db, []byte{kindHard}, []byte{kindHard + 1}, func(key, value []byte) (bool, error) {
@@ -63,5 +69,5 @@ func (s *Store) distrustBackup() error {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	return errors.Join(files.Remove(mark), syncDir(files, dir))
+	return errors.Join(files.Remove(files.PathJoin(dir, backupMark)), syncDir(files, dir))
 }

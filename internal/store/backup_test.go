@@ -2,9 +2,11 @@ package store
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // Pebble misses a table, but takes a missing or shortened write-ahead log for a crash.
@@ -20,5 +22,31 @@ func TestABackupCopiedWithoutItsLogFilesKeepsItsMessages(t *testing.T) {
 	}
 	if head := must(open(t, files, "/backup").Head("club")); head.ID != id {
 		t.Errorf("the restored channel ends at seq %d", head.ID.Seq())
+	}
+}
+
+func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
+	memory, failing := vfs.NewCrashableMem(), true
+	var killed *vfs.MemFS
+	s := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/backup/db/") && failing {
+			return syscall.ENOSPC
+		}
+		if op.Kind == errorfs.OpMkdirAll && op.Path == "/backup/db" {
+			killed = memory.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return nil
+	})), "/data")
+	if err := s.store.Backup("/backup"); err == nil {
+		t.Fatal("a backup to a full disk succeeded")
+	}
+	folder := must(Lock(killed, "/backup"))
+	defer folder.Close()
+	if _, err := folder.Open(network, quiet); err == nil || !strings.Contains(err.Error(), "unfinished backup") {
+		t.Errorf("restoring what a killed bridge left: %v", err)
+	}
+	failing = false
+	if err := s.store.Backup("/backup"); err != nil {
+		t.Errorf("the repeat: %v", err)
 	}
 }

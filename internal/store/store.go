@@ -122,6 +122,13 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	prepareMalloc()
 	path := f.fs.PathJoin(f.dir, databaseName)
 	names, _ := f.fs.List(path)
+	restored, err := f.isBackup()
+	if err == nil && restored && len(names) == 0 && !f.holdsDamaged() {
+		err = errors.New("it is an unfinished backup, or its db folder cannot be read")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
+	}
 	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{})}
 	options := tuned(f.fs, events)
 	// Without its manifest, Pebble would start afresh and delete the tables.
@@ -133,7 +140,6 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 		db, err = pebble.Open(path, options)
 		opened <- err
 	}()
-	var err error
 	select {
 	case err = <-opened:
 	case <-events.dead:
@@ -145,7 +151,7 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 		return nil, damaged("%w", err)
 	}
 	s := &Store{f, db, events}
-	if err = s.claim(network); err == nil {
+	if err = s.claim(network); err == nil && restored {
 		err = s.distrustBackup()
 	}
 	if err != nil {
