@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,11 @@ func sendCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
 	asJSON := cmd.Flags().Bool("json", false, "print the acknowledgment as JSON")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) (err error) {
+		if cmd.Flags().Changed("key") {
+			if err := checkKey(*key); err != nil {
+				return err
+			}
+		}
 		payload := []byte(strings.Join(args[1:], " "))
 		if len(args) == 1 {
 			if payload, err = readInput(ctx); err != nil {
@@ -47,6 +53,14 @@ func sendCommand() *cobra.Command {
 		fmt.Println(Printable(fmt.Sprintf("saved %s #%d as %s on %s", ack.Channel, ack.Seq, ack.ID, strings.Join(ack.SavedBy, ", "))))
 		return nil
 	})
+}
+
+// checkKey refuses a key that would not reach the peer as it is, in an HTTP header.
+func checkKey(key string) error {
+	if key != strings.Trim(key, " ") || strings.ContainsFunc(key, unicode.IsControl) {
+		return fmt.Errorf("--key %.200q has a control character, or a space at either end", key)
+	}
+	return chain.CheckName("send key", key)
 }
 
 // readInput gives up at Ctrl-C, which a read from a terminal would otherwise outlast.
