@@ -231,3 +231,27 @@ func TestStatusAndAlertsDescribeARunningNetwork(t *testing.T) {
 	c.Bridges[2].Kill()
 	wantText(t, c.Operate("status"), "bridge-2 does not answer")
 }
+
+func TestMistypedAddressesDoNotCutRunningBridgesOff(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	hosts, text := filepath.Join(t.TempDir(), "hosts.txt"), ""
+	for _, bridge := range c.Map().Bridges[1:] {
+		text += fmt.Sprintln(bridge.Name, cluster.FreeAddress(t), bridge.Key)
+	}
+	cluster.WriteFile(hosts, text)
+	result := cluster.Try(t, "", "network", "add", hosts, "--dir", c.Dir)
+	if _, err := c.Peers[0].Client.Send(patient(t), "talk", "", nil); err != nil {
+		t.Fatalf("after %q a send ends with %v", result.Stdout, err)
+	}
+	wantFailure(t, result, "not at the new address")
+
+	moved := c.Bridges[1]
+	moved.Kill()
+	cluster.WriteFile(hosts, strings.SplitAfter(text, "\n")[0])
+	c.Operate("network", "add", hosts)
+	if address := c.Map().Named(moved.Name).Address; address == moved.Address {
+		t.Errorf("a stopped bridge is still at %s", address)
+	}
+	ledger.Post(c.Peers[0], "talk")
+}

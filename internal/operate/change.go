@@ -31,6 +31,9 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	if err := checkMoves(n.Map, survey, moves); err != nil {
 		return err
 	}
+	if err := n.checkAddresses(ctx, survey, draft); err != nil {
+		return err
+	}
 	holders, err := n.Impose(ctx, edit, say)
 	if err != nil {
 		return err
@@ -63,6 +66,21 @@ func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) (hold
 		say(fmt.Sprintf("the others get it from those that do, or start them with a copy of %s", MapFile))
 	}
 	return holders, nil
+}
+
+// checkAddresses keeps a mistyped address from cutting a running bridge off.
+func (n *Network) checkAddresses(ctx context.Context, survey Survey, draft *netmap.Map) error {
+	readdressed := slices.DeleteFunc(slices.Clone(draft.Bridges), func(b netmap.Bridge) bool {
+		return survey.Of(b.Name).Status == nil || n.Map.Named(b.Name).Address == b.Address
+	})
+	reports, err := n.visitAll(ctx, readdressed, visit{})
+	for _, report := range reports {
+		if err == nil && report.Status == nil {
+			err = fmt.Errorf("nothing was changed: %s is running, and not at the new address (stop it first if it is to move): %s",
+				report.Name, report.Error)
+		}
+	}
+	return err
 }
 
 func movesBetween(old, next *netmap.Map) (moves []Move) {
