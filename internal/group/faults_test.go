@@ -310,6 +310,9 @@ func TestFullDisks(t *testing.T) {
 	if now := c.nodes[0].host.Load().Status()[0].Applied; now != applied {
 		t.Errorf("a full seat went on from entry %d to %d", applied, now)
 	}
+	if !c.nodes[0].host.Load().Status()[0].DiskLow || c.nodes[1].host.Load().Status()[0].DiskLow {
+		t.Error("the seats' status does not say which is full")
+	}
 	setFree(c.nodes[1], 700<<20)
 	var problem *wire.Problem
 	c.await("a refusal", func() bool {

@@ -254,7 +254,7 @@ func (s *seat) show() {
 	core := s.core.Status()
 	status := Status{
 		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: core.Waiting,
-		Applied: s.core.Progress().Index, leads: core.Leader == s.index,
+		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: core.Leader == s.index,
 	}
 	if core.Leader != replica.Nobody {
 		status.Leader = s.netmap.Shards[s.shard].Seats[core.Leader]

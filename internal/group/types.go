@@ -58,6 +58,8 @@ type Status struct {
 	Applied uint64 `json:"applied"`
 	// Waiting says what keeps the seat from being cleared.
 	Waiting string `json:"waiting,omitempty"`
+	// DiskLow is set while free disk is below its first mark.
+	DiskLow bool `json:"disk_low,omitempty"`
 
 	leads bool
 }

@@ -55,10 +55,16 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 			faults = append(faults, absent)
 			continue
 		}
+		diskLow := false
 		for _, shard := range m.ShardsOf(bridge.Name) {
 			if reason := s.Uncleared(m, bridge.Name, shard); reason != "" {
 				faults = append(faults, reason)
 			}
+			seat := s.Of(bridge.Name).Seat(shard)
+			diskLow = diskLow || seat != nil && seat.DiskLow
+		}
+		if diskLow {
+			faults = append(faults, bridge.Name+" is short of disk")
 		}
 	}
 	for shard := range uint32(len(m.Shards)) {

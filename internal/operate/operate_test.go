@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/group"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/replica"
@@ -182,5 +183,18 @@ func TestOnlyTheBridgesKeyOrdersABackup(t *testing.T) {
 	}
 	if err := RequestBackup(t.Context(), server.URL, key, destination); err == nil || !strings.Contains(err.Error(), "exists") {
 		t.Errorf("want the bridge's own error, got %v", err)
+	}
+}
+
+// Such a seat stays cleared though it may take no entries, so restarting another would stall the shard.
+func TestABridgeShortOfDiskIsNotAtFullStrength(t *testing.T) {
+	m := draftOf(3, 3, 1)
+	var survey Survey
+	for _, b := range m.Bridges {
+		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", DiskLow: b.Name == "b1"}}
+		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Shards: []bridge.ShardStatus{seat}}})
+	}
+	if faults := survey.Faults(&m); !slices.Equal(faults, []string{"b1 is short of disk"}) {
+		t.Errorf("the faults are %q", faults)
 	}
 }
