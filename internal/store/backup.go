@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,24 @@ func (f *Folder) isBackup() (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// checkNew keeps a restore that went wrong from passing for an empty folder, from which a forced
+// shard would begin without its messages.
+func (f *Folder) checkNew(restored bool) error {
+	if restored {
+		return errors.New("it is an unfinished backup, or its db folder cannot be read")
+	}
+	names, _ := f.fs.List(f.dir)
+	for _, name := range names {
+		if _, err := f.fs.Stat(f.fs.PathJoin(f.dir, name, backupMark)); err == nil {
+			return fmt.Errorf("it has no database, and a backup lies one level down, in %s: move that up or away", name)
+		}
+		if strings.HasPrefix(name, "MANIFEST-") {
+			return fmt.Errorf("it has a database's files, which belong one level down, in %s", databaseName)
+		}
+	}
+	return nil
 }
 
 // distrustBackup makes the seats of a restored backup newcomers, as empty ones are. Two of them

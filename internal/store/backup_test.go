@@ -50,3 +50,16 @@ func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
 		t.Errorf("the repeat: %v", err)
 	}
 }
+
+// `cp -r` puts a backup inside a data folder that exists, as a mount point does even after `rm -r`.
+func TestABackupAtTheWrongDepthIsNotTakenForAnEmptyFolder(t *testing.T) {
+	files := vfs.NewMem()
+	ok(open(t, files, "/old").store.Backup("/data/monday"))
+	for _, dir := range []string{"/data", "/data/monday/db"} {
+		folder := must(Lock(files, dir))
+		if _, err := folder.Open(network, quiet); err == nil || !strings.Contains(err.Error(), "one level") {
+			t.Errorf("%s: %v", dir, err)
+		}
+		ok(folder.Close())
+	}
+}

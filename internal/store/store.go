@@ -123,8 +123,8 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	path := f.fs.PathJoin(f.dir, databaseName)
 	names, _ := f.fs.List(path)
 	restored, err := f.isBackup()
-	if err == nil && restored && len(names) == 0 && !f.holdsDamaged() {
-		err = errors.New("it is an unfinished backup, or its db folder cannot be read")
+	if err == nil && len(names) == 0 && !f.holdsDamaged() {
+		err = f.checkNew(restored)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
