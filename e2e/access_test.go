@@ -220,3 +220,15 @@ func TestNoNodeDialsOutsideTheMapsRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestTailFailsWhenItsGrantExpires(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer := c.Peers[0]
+	peer.Kill()
+	regrant(t, c, peer, "--read", "talk", "--read", "news", "--lifetime", "8s")
+	peer.Start()
+	result := cluster.Try(t, "", "tail", "--peer", peer.Dir, "talk", "news")
+	wantFailure(t, result, "no channel is left")
+	wantText(t, result.Stderr, "talk has ended", "news has ended")
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -22,6 +23,8 @@ const (
 	redrawTime    = 100 * time.Millisecond
 )
 
+var errAllEnded = errors.New("no channel is left to follow")
+
 func tailCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tail CHANNEL...",
@@ -35,7 +38,7 @@ func tailCommand() *cobra.Command {
 	asJSON := flags.Bool("json", false, "print JSON Lines")
 	cmd.MarkFlagsMutuallyExclusive("after", "last")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
-		t := &tail{query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
+		t := &tail{query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON), ended: map[string]bool{}}
 		t.query["channel"] = channels
 		return UnlessSignalled(cmd, t.run(ctx, peer, cmd.Flag("peer").Value.String()))
 	})
@@ -44,6 +47,7 @@ func tailCommand() *cobra.Command {
 type tail struct {
 	query url.Values
 	out   printer
+	ended map[string]bool
 	// place is the id of the last event that had one.
 	place    string
 	bar      *progressbar.ProgressBar
@@ -54,7 +58,7 @@ type tail struct {
 func (t *tail) run(ctx context.Context, peer apiclient.Client, peerDir string) error {
 	for {
 		err := apiclient.Retry(ctx, func() error { return t.follow(ctx, peer) })
-		if _, final := errors.AsType[*httpapi.Problem](err); final || t.place == "" || ctx.Err() != nil {
+		if _, final := errors.AsType[*httpapi.Problem](err); final || errors.Is(err, errAllEnded) || t.place == "" || ctx.Err() != nil {
 			return err
 		}
 		if errors.Is(err, apiclient.ErrCutShort) {
@@ -74,6 +78,7 @@ func (t *tail) follow(ctx context.Context, peer apiclient.Client) error {
 		return err
 	}
 	defer events.Close()
+	clear(t.ended)
 	defer t.out.Flush()
 	// Output goes out whenever the input runs dry: at once when live, in bulk when catching up.
 	events.OnIdle = func() { cobra.CheckErr(t.out.Flush()) }
@@ -115,6 +120,10 @@ func (t *tail) show(event apiclient.Event) error {
 		t.note("retention has removed %s up to #%d", notice.Channel, notice.Cursor.Seq)
 	case httpapi.EventDenied:
 		t.note("%s has ended: %s", notice.Channel, notice.Detail)
+		t.ended[notice.Channel] = true
+		if !slices.ContainsFunc(t.query["channel"], func(channel string) bool { return !t.ended[channel] }) {
+			return errAllEnded
+		}
 	}
 	return nil
 }
