@@ -25,7 +25,7 @@ groups:
       - alert: ShardlineDiskLow
         expr: shardline_group_disk_space > 0
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is short of disk. Add space, move a seat or set a retention." }
+        annotations: { summary: "{{ $labels.instance }} is short of disk. Add space or set a retention." }
       - alert: ShardlineSendsRefused
         expr: >
           sum(rate(shardline_attempts_total{outcome=~"overloaded|disk_full"}[5m]))
