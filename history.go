@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -96,6 +97,8 @@ func (h *History) read(yield func(Message, error) bool) error {
 		return invalid(errors.New("the limit is negative"))
 	}
 	var first *wire.Span
+	// Retention may overtake a descending read, and remove messages that it has yielded too.
+	unread := uint64(math.MaxUint64)
 	return h.node.Fetch(h.ctx, peer.Download{
 		Queries: []*wire.Query{h.query.frame()}, Descending: h.query.Descending, Patience: readPatience,
 		Span: func(_ int, span *wire.Span) error {
@@ -110,10 +113,13 @@ func (h *History) read(yield func(Message, error) bool) error {
 			case span.ExpiredThrough != 0 && !h.query.Descending:
 				return fmt.Errorf("%w: retention overtook the read", ErrUnavailable)
 			}
-			h.end.ExpiredThrough = max(h.end.ExpiredThrough, span.ExpiredThrough)
+			h.end.ExpiredThrough = max(h.end.ExpiredThrough, min(span.ExpiredThrough, unread))
 			return nil
 		},
 		Run: func(_ int, run chain.Run) error {
+			if h.query.Descending {
+				unread = run.After()
+			}
 			for i := range uint64(run.Len()) {
 				seq := run.After() + 1 + i
 				if h.query.Descending {

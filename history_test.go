@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/testnet"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -182,4 +183,28 @@ func TestSlowReadersLeaveRoomForAnotherRead(t *testing.T) {
 		<-begun
 	}
 	must(peer.Heads(t.Context(), []string{"photos"}))(t)
+}
+
+func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
+	t.Parallel()
+	const count, keep = 48, 6 * time.Second
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: func(l *netmap.Limits) { l.RetentionSeconds = int64(keep.Seconds()) }})
+	peer := network.Peer(t)
+	for range count {
+		must(peer.Send(t.Context(), "club", make([]byte, shardline.MaxPayloadBytes)))(t)
+	}
+	history, oldest := peer.History(t.Context(), shardline.Query{Channel: "club", Descending: true}), uint64(0)
+	for message, err := range history.Messages() {
+		if oldest = must(message, err)(t).Seq; oldest < count {
+			continue
+		}
+		// The pause also outlasts the read's place, so that it has to ask again.
+		time.Sleep(keep)
+		testnet.Eventually(t, "retention to remove every message", func() bool {
+			return len(seqs(t, peer.History(t.Context(), shardline.Query{Channel: "club", Limit: 1}))) == 0
+		})
+	}
+	if expired := history.End().ExpiredThrough; expired == 0 || expired+1 != oldest {
+		t.Errorf("the answer goes back to #%d, and says that up to #%d has expired", oldest, expired)
+	}
 }
