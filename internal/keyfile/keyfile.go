@@ -12,8 +12,8 @@ import (
 	"os"
 
 	"github.com/golang-jwt/jwt/v5"
-	"github.com/google/renameio/v2"
 
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/identity"
 )
 
@@ -38,7 +38,7 @@ func Write(path string, private ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
 // ReadOrCreate loads a private key, first making one if the file does not exist.

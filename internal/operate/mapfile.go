@@ -3,10 +3,8 @@ package operate
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/netmap"
 )
 
@@ -25,18 +23,5 @@ func ReadMap(path string) (*netmap.Map, error) {
 
 // WriteMap stores a signed map durably.
 func WriteMap(path string, m *netmap.Map) error {
-	if err := renameio.WriteFile(path, []byte(m.Signed+"\n"), 0o644); err != nil {
-		return err
-	}
-	return syncFolderOf(path)
-}
-
-// syncFolderOf makes a rename survive a power cut.
-func syncFolderOf(path string) error {
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
+	return durable.WriteFile(path, []byte(m.Signed+"\n"), 0o644)
 }

@@ -12,8 +12,8 @@ import (
 
 // Reasons why Page has no answer.
 var (
-	ErrNotApplied = errors.New("this bridge does not have those messages yet")
-	ErrExpired    = errors.New("retention has removed those messages")
+	errNotApplied = errors.New("this bridge does not have those messages yet")
+	errExpired    = errors.New("retention has removed those messages")
 )
 
 // Page returns a channel's records from after+1 to through, cut once they reach chain.RunBytes.
@@ -29,9 +29,9 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 	case err != nil:
 		return chain.Run{}, err
 	case max(after, through) > c.head.ID.Seq():
-		return chain.Run{}, ErrNotApplied
+		return chain.Run{}, errNotApplied
 	case after < c.gone.ID.Seq():
-		return chain.Run{}, ErrExpired
+		return chain.Run{}, errExpired
 	case after == c.head.ID.Seq():
 		return chain.NewRun(after, c.head.Hash, nil)
 	}

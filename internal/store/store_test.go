@@ -139,7 +139,7 @@ func TestPagesAreCutAndChecked(t *testing.T) {
 	if first.Through() != 4 || second.Through() != 7 || second.HashAt(4) != first.Hash() || must(s.Page("club", 4, 4)).Hash() != first.Hash() {
 		t.Errorf("the pages end at %d and %d, or do not join", first.Through(), second.Through())
 	}
-	if _, err := s.Page("club", 7, 9); !errors.Is(err, ErrNotApplied) {
+	if _, err := s.Page("club", 7, 9); !errors.Is(err, errNotApplied) {
 		t.Errorf("past the head: %v", err)
 	}
 	altered := must(s.store.get(s.store.db, s.recordKey("club", 2)))
@@ -202,7 +202,7 @@ func TestSweepDeletesRecordsAndTheirKeys(t *testing.T) {
 	if run := must(s.Page("0", kept.Seq()-1, kept.Seq())); run.Record(kept.Seq()).ID() != kept {
 		t.Error("the kept message is gone")
 	}
-	if _, err := s.Page("0", kept.Seq()-2, kept.Seq()); !errors.Is(err, ErrExpired) {
+	if _, err := s.Page("0", kept.Seq()-2, kept.Seq()); !errors.Is(err, errExpired) {
 		t.Errorf("an expired page: %v", err)
 	}
 }

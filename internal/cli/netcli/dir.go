@@ -1,0 +1,28 @@
+package netcli
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/cli"
+	"github.com/shardline/shardline/internal/operate"
+)
+
+// dirFlag adds --dir to a command that works on a network's folder.
+func dirFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("dir", cmp.Or(os.Getenv("SHARDLINE_DIR"), cli.DefaultDir), "the network's folder; $SHARDLINE_DIR sets the default")
+}
+
+func withNetwork(cmd *cobra.Command, run func(network *operate.Network, args []string) error) *cobra.Command {
+	dir := dirFlag(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		network, err := operate.Open(*dir)
+		if err != nil {
+			return err
+		}
+		return run(network, args)
+	}
+	return cmd
+}
