@@ -163,3 +163,11 @@ lets the others elect before it returns.
 Two more findings have no scenario. The TypeScript client reported a post denied before its removal was synced, so a power cut
 and a wider grant saved it. And a backup that is restored a second time without a force founds the map's epoch again, which no bridge
 can tell from the first time: `one-message` broke 1,639 times.
+
+At bd7998f `doubts` and `rival-keys` held with seed 22. These did not:
+
+| Finding | Scenario |
+| --- | --- |
+| With saturated disks and one bridge killed, a shard had no leader for 4 to 13 s, also at 7a14f4d. A seat's own pre-vote waits for its writes, and when it came last, the seat stood without starting its election timer and gave up a tick later. The first guess was a timer that was too short; five times as long changed nothing. | `overload-faults`, seeds 24 and 25 |
+| A phone's post that may have been saved under a reused key held its channel's next posts for 15 s. | `phones`, seed 25 |
+| Under one fault a reused key can end unknown, which `available` does not allow. | `far` and `phones`, seed 25 |
