@@ -144,3 +144,11 @@ moving readers: in 30 faults, 2 of 543 peers of the other bridges moved.
 **A fault of the first mend.** It pinged the standby only once the primary had answered. Over 300 ms round trips the next
 ping of the primary then came first and voided the comparison, so a read took 9.5 s where it had taken 5.5. Both are now
 pinged together, and no read pings a stale primary while the standby's answer is due.
+
+**In a storm.** `fetch-storm` with 2,000 packed peers ran on three or four cores of a busy machine, in nine alternating pairs.
+All had caught up in 4.4–8.4 s before and 4.1–8.7 s after, 5.9 s on average in both. Three pairs also counted, over the whole run:
+
+| | pings | dials of bridges | moves to the standby |
+| --- | --- | --- | --- |
+| Before | 646–784 | 6,300–8,061 | 40–81 |
+| After | 1,016–1,650 | 6,541–7,895 | 5–86 |
