@@ -40,6 +40,16 @@ long for a calm run and too short for a storm. Watching a bridge's member count 
 be the home of a channel that others are fetching. So machines post "settled" and "finished" in the network under test,
 and go on alone if the others stay silent.
 
+## A post that falls due behind a refused one
+
+| option | what decided it |
+| --- | --- |
+| Hold it, and count it as refused if the post ahead has been | Built first. While the lane was still collecting answers the post ahead had no refusal yet, so the clock ran through every hint ahead. That is the likely cause of acks of 58 and 177 s. It also counted refusals that nobody made. |
+| Restart the clock of every held post (a9fa14b) | Looser, as the audit found. Taken back. |
+| Hand it over at once, with `Behind` | Chosen. Only the product's refusal moves a clock, and any other answer fails the run. |
+
+A post behind one that ended unknown still waits in the lab, with its clock running.
+
 ## Wrong guesses
 - One loopback address for each node, all on one port that the kernel picked. Of about 15 runs, 3 failed to bind:
   nodes dial from their own addresses, so an earlier run's closed connection can hold any ephemeral port there. The port

@@ -24,8 +24,8 @@ in one run, so the leader's refusal now names committed group time. The leader's
 would vouch for a send that its successor had saved.
 
 How long to hold back a hedge took several tries. At 3 s, hedges piled up behind slow answers, and the crowd test saved
-nothing. At 6 s, a lost attempt and a refusal made a post take 6.0 s, in the audit's `floods`. It is now 6 s under
-congestion, 1.5 s after a refusal, and nothing for an attempt whose link is gone.
+nothing. At 6 s, a lost attempt and a refusal made a post take 6.0 s, in the audit's `floods`. It is now 1.5 s,
+which became safe with the scouts below, and nothing for an attempt that is lost.
 
 ## The bridge's queue
 
@@ -84,8 +84,8 @@ open again. Hints now wrap round to 5 s, and a window stays narrow while refused
 An ack of 177 s in the first run was the lab's mistake: it timed a post that it had itself held back behind refused ones.
 a9fa14b restarted such a post's clock, and with it 60,000 posts a second on 8 cores gave slowest acks of 2.8, 2.8 and 3.7 s and 20,000
 saved a second. The audit judged that clock looser than the old one, so it was taken back; the table below was measured with it. On the old
-clock, three runs at 4525f26 gave 8.7, 10 and 58 s, and 8,200 to 11,700 a second. Three that shared one disk gave 35 to 57 s. The clock
-cannot explain the lower rate, and why it differs is not known. Not yet tried: the lab hands such a post to the product, to be refused there.
+clock, three runs at 4525f26 gave 8.7, 10 and 58 s, and 8,200 to 11,700 a second. Three that shared one disk gave 35 to 57 s. The lab now
+hands such a post to the product: see [lab](lab.md).
 
 Three alternating runs of `saving --rate 30000 --duration 10s --unlimited --peers-per-process 10`, the bridges pinned to three cores
 and the peers to five, on a machine that others used too. The rate is over the whole run, until the last refused post is saved.
@@ -98,8 +98,45 @@ and the peers to five, on a machine that others used too. The rate is over the w
 With 60,000 a second and all on the same eight cores, which save about 27,000, the slowest acks were 2.8, 2.8 and 3.7 s, at 19,600 to 20,000
 saved a second.
 
+## Sends in doubt
+
+Tracing at 60,000 a second, with 200 peer processes and four bridges on eight cores, gave these causes. Peers took 5.2 of the cores. Every slow
+post that I sampled had spent its time inside the product. The lab's holds of up to 58 s did not recur, nor did rates under 13,900 a second.
+The same binary gave 14,000 to 21,600 as the machine's load changed, which is my best guess for the 8,200.
+
+| seen | mended by |
+| --- | --- |
+| Nearly every post had a lane of its own, and all hedged on both links in the first second | Four scouts for each home. The rest wait for an answer to a later attempt, and then use the link that brought it. |
+| A send that was saved waited 5.4 s for its ack, since full queues refused the question | An attempt says that it is in doubt, and passes them, within a ration |
+| After a leader's death, its lost attempts were taken for queued, for up to 6 s | An answer with a new term marks the earlier attempts as lost |
+| Up to 2.4 s before admission, looking up keys of sends that were then refused | The stale front of a long queue is refused unseen |
+| With a bridge dead, peers offered 60,000 to 100,000 attempts a second to the others' signature queues | That refusal asks for a pause too, and a peer with much in doubt refuses new sends |
+
+What failed:
+
+- Holding a link's turn at the check until it had the bridge's lock, to measure that wait too. With a bridge killed, one run gave 10.2 s. I took
+  it back along with other changes, so its share is not known.
+- Taking every attempt that named an older term for lost. It copied sends that were already queued for the new leader: 56,000 in one second.
+- Counting excused attempts in a channel's load. A sender that always claimed doubt got its quiet neighbours refused.
+
+Alternating runs on seeds 81 to 83, which I had not tuned to (load 50 to 320, much of it the run's own). The kills are at 2, 5 and 8 s. The
+old commit has the lab's old hold. No run had an unknown.
+
+| | slowest ack | p99 | saved a second |
+| --- | --- | --- | --- |
+| 3ce8e05 | 3.0, 5.8, 4.5 s | 2.1, 2.2, 2.1 s | 17,500, 14,500, 16,700 |
+| bd7998f | 3.0, 3.0, 3.2 s | 1.9, 1.9, 2.2 s | 15,900, 16,900, 17,400 |
+| 3ce8e05, a bridge killed | 9.3, 8.9, 10.6 s | 4.1, 6.6, 6.8 s | 18,200, 16,400, 17,600 |
+| bd7998f, a bridge killed | 5.7, 5.2, 4.8 s | 2.4, 2.5, 2.4 s | 17,400, 17,900, 15,600 |
+
+Ordinary saving on those cores is as fast as before: 46,600 to 48,100 a second flat out against 45,700 to 47,900, and at 3,000 a second
+a p99 of 6.3 to 7.3 ms against 4.9 to 7.1.
+
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
-- A leader cannot vouch for attempts that were lost in an earlier term. Such a send is attempted again, and may be late.
+- With a bridge killed at twice what the cores can save, a few acks still take over 5 s. A peer learns of the new leader only from an answer,
+  2 to 3 s after the lost attempt. Not tried: its bridge tells it.
+- A send in doubt across an election cannot be refused, and the map's rates still bind it. Under limits far below its sender's backlog it is
+  saved late, or ends unknown.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.
