@@ -58,6 +58,11 @@ Every log of the named term is a prefix of this leader's, and every later leader
 can save the attempt, whatever the clocks say. Any term is safe to name, so the sender simply repeats the last that it heard. The price is
 that a peer's first attempt at a home, and one in doubt across an election, cannot be refused.
 
+The audit found the same for `key_reused`: a restore undoes the key's message, and saves the rival that a deposed leader had logged. I had
+both clients call such a send unknown (c5e44b0, bd7998f). Then one fault was enough for an unknown, and a phone's next posts waited 15 s
+behind it. It also gained nothing: the repeat that settles an unknown gets `key_reused`, and the restore still saves the first attempt.
+So I took it back. `key_reused` is true for as long as the other message is, and the promises say so.
+
 The group simulator now keeps every disk as it was after each write, and checks what a force from it would save.
 
 **Signatures in batches.** With 4,096 posts in flight on eight cores, checks were 22% of the bridges' CPU, and each send took its own turn

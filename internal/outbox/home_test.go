@@ -81,16 +81,18 @@ func TestOnlyASendWithAnAttemptOpenClaimsDoubt(t *testing.T) {
 	}
 }
 
-// A restore can undo the other message, and save the attempt from an earlier leader's log.
-func TestAReusedKeySettlesOnlyWhatTheLeaderCanVouchFor(t *testing.T) {
-	for term, want := range map[uint64]wire.Code{1: wire.Code_CODE_KEY_REUSED, 2: wire.Code_CODE_UNKNOWN} {
+func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
+	for _, term := range []uint64{1, 2} {
 		r := newRig(1, true)
 		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1})
 		outcome := r.post("rival")
 		r.pass(hedgeAfter + time.Millisecond)
 		r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: term, Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
-		if got := (*outcome).GetProblem().GetCode(); got != want {
-			t.Errorf("in term %d, with an attempt of term 1 open: %v, want %v", term, got, want)
+		if got := (*outcome).GetProblem().GetCode(); got != wire.Code_CODE_KEY_REUSED {
+			t.Errorf("in term %d, with an attempt of term 1 open: %v", term, got)
+		}
+		if r.post("rival"); r.last().Behind != nil {
+			t.Errorf("in term %d, the next send waits behind %v", term, r.last().Behind)
 		}
 	}
 }

@@ -184,11 +184,11 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		l.link, l.hedging = made.link, false
 	}
 	switch {
-	case problem == nil || problem.Permanent() && (len(send.open) == 0 || o.befallsAll(problem, send)):
+	case problem == nil || problem.Permanent() && (len(send.open) == 0 || o.befallsAll(problem, l)):
 		o.settle(send, ack)
 		l.progress(now, o.hedgeTime(now, l))
-	case problem.Permanent() && send == l.queue[0] && (problem.Code != wire.Code_CODE_KEY_REUSED || o.inDoubt(now, send)):
-		// An earlier attempt may yet be saved, and no new one can tell.
+	case problem.Permanent() && send == l.queue[0]:
+		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
 		o.giveUp(now, l)
 	case send.refusal != nil && len(send.open) == 0:
 		o.refuseFrom(send, send.refusal)
@@ -205,15 +205,8 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 }
 
 // befallsAll reports whether a permanent problem must also befall the attempts still open.
-func (o *Outbox) befallsAll(problem *wire.Problem, send *Send) bool {
-	switch problem.Code {
-	case wire.Code_CODE_DENIED:
-		return !o.uplink.MayHavePosted(send.lane.channel)
-	case wire.Code_CODE_KEY_REUSED:
-		// A copy of an earlier leader's log may hold such an attempt, and not the key's other message.
-		return !slices.ContainsFunc(send.open, func(a attempt) bool { return !o.homeCanVouch(send.lane, a) })
-	}
-	return true
+func (o *Outbox) befallsAll(problem *wire.Problem, l *lane) bool {
+	return problem.Code != wire.Code_CODE_DENIED || !o.uplink.MayHavePosted(l.channel)
 }
 
 // CheckLinks starts again the rounds that were on a link that is gone.

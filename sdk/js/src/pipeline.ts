@@ -225,8 +225,8 @@ export class Pipeline<T extends Draft> {
   }
 
   private popFailed(slot: Slot<T>, error: ShardlineError, now: number): void {
-    // Even a reused key proves nothing, since a restore can undo its message and save this one.
-    const maybeSaved = slot.uncertain || slot.open.size > 0;
+    // While its key names another payload, no attempt can save this one.
+    const maybeSaved = error.code !== "key_reused" && (slot.uncertain || slot.open.size > 0);
     if (maybeSaved) {
       const { key, salt } = slot.post;
       this.barrier = { key, salt, lapsesMs: BigInt(slot.expiresMs) };
