@@ -171,3 +171,13 @@ At bd7998f `doubts` and `rival-keys` held with seed 22. These did not:
 | With saturated disks and one bridge killed, a shard had no leader for 4 to 13 s, also at 7a14f4d. A seat's own pre-vote waits for its writes, and when it came last, the seat stood without starting its election timer and gave up a tick later. The first guess was a timer that was too short; five times as long changed nothing. | `overload-faults`, seeds 24 and 25 |
 | A phone's post that may have been saved under a reused key held its channel's next posts for 15 s. | `phones`, seed 25 |
 | Under one fault a reused key can end unknown, which `available` does not allow. | `far` and `phones`, seed 25 |
+
+## A reused key after a restore
+
+`rival-keys` demanded that a post which ended `key_reused` is never saved. That demand was wrong. Only a refusal promises
+"saved nothing and never will". `key_reused` says that the key names another message, and a restore that undoes that message
+undoes the answer too, as it does an ack. Calling the send unknown only passed the check: the same post was saved all the same.
+
+Now such a post may be seen only in a forced epoch that lacks its rival, not before the outage of that force, and by a reader
+that held the rival only after its reset. It is due 5 s after the restore. Nine doctored records must fail. With seed 26 at
+4247820 the old check failed 4 posts, and the same record holds under the new one.

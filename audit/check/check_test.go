@@ -117,6 +117,21 @@ func (s *story) restoreInDoubt(outcome record.Outcome, seconds float64) {
 	s.window(record.Stall, 50, 51)
 }
 
+// restoreRival has a post of second 3.6 fail, and its key go to the fourth. A restore at second 30 saves it as seq.
+func (s *story) restoreRival(outcome record.Outcome, seq uint64) {
+	s.window(record.Stall, 3.5, 3.9)
+	s.window(record.Forced, 3.5, 30)
+	s.window(record.Stall, 29, 30)
+	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(31), Channel: "c", Seq: seq - 1})
+	m := message(seq, 1, 3.6, "k4")
+	m.Digest = "other"
+	s.save(m)
+	s.events[6].At = at(32)
+	rival := s.Posts[4]
+	rival.Digest, rival.Want, rival.Lane = m.Digest, record.KeyReused, "other"
+	rival.Attempts = []record.Attempt{{Call: record.Call{Peer: "q", Began: at(3.6), Ended: at(5), Outcome: outcome, Hint: time.Second}}}
+}
+
 // stray saves the fourth post again in a new epoch, after its sender's next.
 func (s *story) stray() {
 	s.fork(3)
@@ -295,6 +310,32 @@ var tales = []tale{
 	{"late after the restore that saved it", check.OnTime, func(s *story) { s.restoreInDoubt(record.Unknown, 35.1) }},
 	{"an acknowledged post that comes only with a restore", check.OnTime, func(s *story) { s.restoreInDoubt(record.OK, 31) }},
 	{"a refused post that a restore saves", check.NeverSaved, func(s *story) { s.restoreInDoubt(record.Refused, 31) }},
+	{"a reused key's post in the place of the undone message", "", func(s *story) { s.restoreRival(record.KeyReused, 4) }},
+	{"a refused post in that place", check.NeverSaved, func(s *story) { s.restoreRival(record.Refused, 4) }},
+	{"a denied post in that place", check.NeverSaved, func(s *story) { s.restoreRival(record.Denied, 4) }},
+	{"a reused key's post beside the message that survived", check.OneMessage, func(s *story) { s.restoreRival(record.KeyReused, 5) }},
+	{"a reused key's post that had no rival", check.NeverSaved, func(s *story) { s.restoreInDoubt(record.KeyReused, 31) }},
+	{"a reused key's post delivered before the restore", check.NeverSaved, func(s *story) {
+		s.restoreRival(record.KeyReused, 4)
+		s.events[5].At, s.events[6].At = at(27), at(28)
+	}},
+	{"a reused key's post read before the restore", check.NeverSaved, func(s *story) {
+		s.restoreRival(record.KeyReused, 4)
+		s.ask(record.Query{}, 1, 2, 3, 5)
+		s.Queries[1].Call = call(28, record.OK)
+	}},
+	{"a reused key's post in an epoch that nobody forced", check.NeverSaved, func(s *story) {
+		s.restoreRival(record.KeyReused, 4)
+		s.Windows = slices.Delete(s.Windows, 1, 2)
+	}},
+	{"a reused key's post delivered ahead of its reset", check.Reset, func(s *story) {
+		s.restoreRival(record.KeyReused, 4)
+		s.events = slices.Insert(s.events, 5, s.events[6])
+	}},
+	{"a reused key's post late after the restore", check.OnTime, func(s *story) {
+		s.restoreRival(record.KeyReused, 4)
+		s.events[6].At = at(35.1)
+	}},
 	{"a stray attempt saved after a later post", check.SenderOrder, func(s *story) { s.stray() }},
 	{"a post in a new epoch, after a later one in the old", check.SenderOrder, func(s *story) {
 		s.fork(3)

@@ -113,6 +113,8 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		c.breach(Position, "%s got %s #%d at %v, before ready or unasked", r.Name, m.Channel, m.Seq, e.At)
 	case m.Seq != r.place[m.Channel]+1:
 		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)
+	case m.acked == never && m.epoch > 0 && slices.ContainsFunc(r.held[m.Channel], m.rivals):
+		c.breach(Reset, "%s got %s #%d at %v, and no reset had taken back the other message of its key", r.Name, m.Channel, m.Seq, e.At)
 	}
 	r.place[m.Channel], r.held[m.Channel] = m.Seq, append(r.held[m.Channel], m)
 	if c.lapsed(r.via, m.Time, e.At) {

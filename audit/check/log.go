@@ -21,6 +21,13 @@ type saved struct {
 	acked record.Time
 	// read is when the last query began that returned it, so it was still kept then.
 	read record.Time
+	// seen is when a reader first had it, or never.
+	seen record.Time
+}
+
+// rivals reports whether another message has this one's key and a different payload.
+func (m *saved) rivals(other *saved) bool {
+	return other.User == m.User && other.Key == m.Key && other.Digest != m.Digest
 }
 
 const never = record.Time(math.MaxInt64)
@@ -113,7 +120,7 @@ func (c *checker) see(m record.Message) *saved {
 		if err != nil {
 			c.breach(Genuine, "%s #%d has the ID %q", m.Channel, m.Seq, m.ID)
 		}
-		known = &saved{Message: m, epoch: id.Epoch(), acked: never}
+		known = &saved{Message: m, epoch: id.Epoch(), acked: never, seen: never}
 		ch.byID[m.ID] = known
 	} else if known.Message != m {
 		c.breach(OneMessage, "one ID stands for both %+v and %+v", known.Message, m)
@@ -140,13 +147,14 @@ func (c *checker) gather() {
 	for _, query := range c.Queries {
 		for _, m := range query.Messages {
 			known := c.see(m)
-			known.read = max(known.read, query.Began)
+			known.read, known.seen = max(known.read, query.Began), min(known.seen, query.Ended)
 		}
 	}
 	for _, events := range c.Events {
 		for _, event := range events {
 			if event.Message != nil {
-				c.see(*event.Message)
+				known := c.see(*event.Message)
+				known.seen = min(known.seen, event.At)
 			}
 		}
 	}

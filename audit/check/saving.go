@@ -78,7 +78,8 @@ func (c *checker) checkOrigin(m *saved) {
 		c.breach(Genuine, "nobody sent %+v", m.Message)
 		return
 	}
-	first := slices.IndexFunc(m.post.Attempts, record.Attempt.MayHaveSaved)
+	mayHaveSaved := func(a record.Attempt) bool { return a.MayHaveSaved() || c.tookRivalsPlace(m, a) }
+	first := slices.IndexFunc(m.post.Attempts, mayHaveSaved)
 	switch margin := clockError + c.slack; {
 	case m.post.Want == record.Denied:
 		c.breach(Access, "%s has no grant, and posted %s #%d", m.User, m.Channel, m.Seq)
@@ -86,12 +87,27 @@ func (c *checker) checkOrigin(m *saved) {
 		c.breach(OneMessage, "the key %s took a second payload as %s #%d", m.Key, m.Channel, m.Seq)
 	case first < 0:
 		c.breach(NeverSaved, "%s was %s at %v, and is %s #%d", m.Key, m.post.Attempts[0].Outcome, m.post.Attempts[0].Ended, m.Channel, m.Seq)
-	case !slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.MayHaveSaved() && !c.lapsed(a.Peer, a.Began, m.Time.Add(margin)) }):
+	case !slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return mayHaveSaved(a) && !c.lapsed(a.Peer, a.Began, m.Time.Add(margin)) }):
 		c.breach(Access, "%s was saved as %s #%d at %v, after its sender's grant had expired", m.Key, m.Channel, m.Seq, m.Time)
 	case m.Time.Add(margin) < m.post.Attempts[first].Began || m.Time.Add(-margin) > m.acked:
 		c.breach(IDOrder, "%s #%d has the time %v, and was sent at %v and acknowledged at %v",
 			m.Channel, m.Seq, m.Time.Time(), m.post.Attempts[first].Began, m.acked)
 	}
+}
+
+// tookRivalsPlace reports whether an attempt failed for a key whose message a force then undid, and nobody saw
+// its post until the outage of that force.
+func (c *checker) tookRivalsPlace(m *saved, a record.Attempt) bool {
+	if a.Outcome != record.KeyReused {
+		return false
+	}
+	ch := c.channel(m.Channel)
+	i := slices.IndexFunc(ch.logs, func(l *log) bool { return l.epoch == m.epoch })
+	l := ch.logs[i]
+	outages := slices.DeleteFunc(c.windows(record.Stall, m.Channel), func(w *record.Window) bool { return !ch.savedByForce(m, w) })
+	undone := slices.ContainsFunc(ch.logs[:i], func(old *log) bool { return slices.ContainsFunc(old.messages, m.rivals) })
+	return undone && !slices.ContainsFunc(l.messages, m.rivals) && len(outages) > 0 &&
+		!slices.ContainsFunc(outages, func(w *record.Window) bool { return m.seen.Add(c.slack) < w.From })
 }
 
 // keyMayBeFree reports whether every other message under a post's key may have expired, or been undone.
