@@ -69,7 +69,61 @@ The test was six copies at once of `go test -race -short -parallel 32 ./internal
 | And doubled timeouts | 4 of 60 |
 | And no tick put off | 2 of 36, neither after a follower's timeout |
 
-I did not trace the last two. A leader also gives up its seat when its own write is slow, or when it hears nobody.
+## A starved machine
+Each seat now logs why it lost a leader. Counting every change of leader in the eight tests that have no fault, and not only
+failed tests, the same load gave 45 false failovers in 720 groups (90 runs). I had guessed at one or two causes:
+
+| cause | cases |
+| --- | --- |
+| The leader resigned for hearing nobody. Or Raft's own quorum check deposed it, which the doubling never reached | 14 |
+| A write was taken for slow. The 1 s rule for a stuck write was not doubled either | 13 |
+| Both followers timed out, or one did and the other's link closed | 4 |
+| A later term, with no timeout: rivals in a group's first election, and probably handovers that landed after Raft had given them up | 14 |
+
+Traces of ticks, reads and writes showed why doubling was not enough. Ticks kept coming on time while a link's reader or the log's
+writer waited for over a second. Go runs a goroutine that a timer wakes next, and puts one that the network wakes, or that was
+preempted, at the back of its global queue. So lateness of ticks is a poor sign. A probe now goes to the back of that queue once a
+tick. Under this load it waits 115 ms at the median, 367 ms at p99 and 1.1 s at most.
+
+Doubling each timeout in its own place had already missed two. Now a starved seat skips ticks, up to seven in eight, so every
+timer slows alike, Raft's too. A leader sends pulses for the ticks that it skips. Reluctance and backlog reports last by the clock.
+
+| | false failovers | groups |
+| --- | --- | --- |
+| Before | 45 | 720 |
+| Ticks skipped | 5 | 288 |
+| A seat that has just voted backs no equal rival | 1 | 864 |
+| Three more rules for rivals, below | 0 | 1,296 |
+| The same, with eight more copies of one test in each run | 1 | 1,728 |
+| A better probe, and longer for writes | 0 | 1,296 |
+| The same, under that heavier load | 0 | 1,728 |
+
+The one under the heavier load was a slow write. Traces of near misses showed two faults. The probe timed only the queue, and could
+itself sleep 0.8 s too long unnoticed. And a large write waits once for each time slice, so it outgrows a stretch that suits
+messages. The probe now counts from when it was due, and a write gets the full 8 times once the wait reaches 80 ms.
+
+Rivals came from slow starts, and a simulated one finds them. Each rule was taken out alone, over 100,000 seeds:
+
+| rule | without it |
+| --- | --- |
+| For 1 s after its vote, a seat backs no rival with an equal log | Seed 49163 fails |
+| Nor does it refuse a stale pre-vote, which would tell the asker of the term | Seed 4237 |
+| A seat that learns of a later term in its roll call waits 1 s before it stands | Seed 9212 |
+| Backing for an earlier term is dropped; Raft counts it toward the next | Seed 29256 |
+
+`TestCommittedTimeMovesOnlyWhenAskedFor` failed in two ways. An idle shard gained an entry, each time after a false failover. Or a query's wait for
+fresh committed time ran out after 2 s, and it answered with older time. I suspected the follower's estimate of group time, but
+that was never more than 17 ms behind. Waits of reads now follow the seat's pace, within the caller's own deadline.
+
+The price is paid only by a fault on top of starvation (`go test ./internal/groupsim -run TimesWhileStarved -v`, the longest stretch):
+
+| the leader is | starved | a new leader after |
+| --- | --- | --- |
+| killed | all | 12 ms |
+| frozen | it and one follower | 839 ms, since the other follower's pre-vote ends the longer wait |
+| frozen | all | 6.2 s |
+
+A starved leader also takes up to 4.8 s to leave a stuck disk, and 8 s to notice that it is deaf.
 
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the

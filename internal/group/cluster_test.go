@@ -33,6 +33,8 @@ type cluster struct {
 	network ed25519.PrivateKey
 	netmap  *netmap.Map
 	nodes   []*node
+	// lag, if set before the start, stands in for the measured wait for a processor.
+	lag func() time.Duration
 }
 
 type node struct {
@@ -192,7 +194,7 @@ func (c *cluster) publish(change func(*netmap.Map)) {
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint,
+		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint, Lag: c.lag,
 		Clock:  func() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) },
 		Logger: slog.New(slog.NewTextHandler(c.logOutput(), nil)).With("bridge", n.name),
 		Applied: func(_, _ uint32, runs []ChannelRun) {

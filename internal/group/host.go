@@ -65,6 +65,9 @@ func Open(config Config) (*Host, error) {
 		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if config.Lag == nil {
+		h.config.Lag = startLagProbe(h.ctx.Done()).lag
+	}
 	h.netmap.Store(config.Map)
 	h.seats.Store(&map[uint32]*seat{})
 	h.links, h.metrics = newLinks(h), newMetrics(h)

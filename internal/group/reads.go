@@ -19,24 +19,27 @@ const (
 
 // waiter waits for a confirmed read, or else for committed group time to reach timeMs.
 type waiter struct {
-	request  uint64
-	timeMs   int64
-	deadline time.Duration
-	done     func(Confirmation, *wire.Problem)
+	request uint64
+	timeMs  int64
+	// The wait ends limit after began, or later on a starved machine.
+	began, limit time.Duration
+	done         func(Confirmation, *wire.Problem)
 }
 
 // Confirm calls done once this seat has applied all that its group had saved when Confirm was
-// called, or with a problem within about a second. It never blocks, and writes nothing.
+// called, or with a problem within about a second, unless the machine is starved. It never blocks,
+// and writes nothing.
 func (h *Host) Confirm(shard uint32, done func(Confirmation, *wire.Problem)) {
 	s := h.seat(shard)
 	if s == nil {
 		done(Confirmation{}, notSeated(shard))
 		return
 	}
-	s.wait(waiter{deadline: time.Since(h.started) + confirmTime, done: done})
+	s.wait(waiter{limit: confirmTime, done: done})
 }
 
 func (s *seat) wait(w waiter) {
+	w.began = time.Since(s.host.started)
 	queued := s.do(func() {
 		if w.timeMs == 0 {
 			w.request = s.core.Confirm()
@@ -76,7 +79,7 @@ func (s *seat) release(now time.Duration) {
 		case !status.Cleared:
 			problem = unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, status.Waiting)
 		case w.request <= confirmed && w.timeMs <= committedMs:
-		case now < w.deadline:
+		case now < w.began+s.core.Stretch(w.limit):
 			return false
 		default:
 			problem = unavailable("shard %d has no quorum within reach of this bridge", s.shard)
@@ -93,7 +96,7 @@ func (s *seat) await(ctx context.Context, timeMs int64, limit time.Duration) (Co
 		problem      *wire.Problem
 	}
 	results := make(chan result, 1)
-	s.wait(waiter{timeMs: timeMs, deadline: time.Since(s.host.started) + limit, done: func(c Confirmation, p *wire.Problem) {
+	s.wait(waiter{timeMs: timeMs, limit: limit, done: func(c Confirmation, p *wire.Problem) {
 		results <- result{c, p}
 	}})
 	select {
@@ -118,6 +121,12 @@ func (h *Host) Locate(ctx context.Context, shard uint32, queries []*wire.Query) 
 	needMs, wantMs := timeWanted(queries, confirmation.TimeMs, chain.Stamp(s.committed.Load()))
 	if wantMs != 0 {
 		// An open-ended answer is right with any committed time, so only a bounded one can fail here.
+		// The other leaves its caller time to take the answer.
+		if deadline, ok := ctx.Deadline(); ok && needMs == 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
+			defer cancel()
+		}
 		_, problem = s.await(ctx, wantMs, nearFuture+confirmTime)
 		if problem != nil && chain.Stamp(s.committed.Load()).UnixMilli() < needMs {
 			return nil, problem

@@ -169,6 +169,7 @@ func (s *seat) loop() {
 			event()
 		}
 		if ticked {
+			s.core.SetLag(s.host.config.Lag())
 			s.core.Tick()
 			s.repeatWishes()
 			s.armPulses()
@@ -238,6 +239,9 @@ func (s *seat) perform(out replica.Output) {
 		l.Flush()
 	}
 	s.unflushed = s.unflushed[:0]
+	for _, loss := range out.Losses {
+		s.logger.Info("lost the leader", "leader", s.status().Leader, "term", loss.Term, "reason", loss.Reason)
+	}
 	for _, offer := range out.Snapshots {
 		if _, ok := s.enter(); ok {
 			go s.sendSnapshot(s.netmap.Seated(s.shard)[offer.To], s.layout.Epoch, offer)

@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/netmap"
 )
 
-// Config is what a Host needs. Only FS, Clock, Logger and Registry may be nil.
+// Config is what a Host needs. Only FS, Clock, Lag, Logger and Registry may be nil.
 type Config struct {
 	Key ed25519.PrivateKey
 	Map *netmap.Map
@@ -23,7 +23,9 @@ type Config struct {
 	// FS is the disk when nil.
 	FS vfs.FS
 	// Clock is the wall clock, time.Now when nil.
-	Clock    func() time.Time
+	Clock func() time.Time
+	// Lag is how long work that is ready waits for a processor. It is measured when nil.
+	Lag      func() time.Duration
 	Endpoint *link.Endpoint
 	Logger   *slog.Logger
 	Registry prometheus.Registerer

@@ -32,6 +32,7 @@ type bridge struct {
 	// slowness is added to each sync.
 	slowness time.Duration
 	process  *process
+	losses   []replica.Loss
 
 	// suspect is set from damage or seating until the bridge confirms a read under that map or a later one.
 	suspect      bool
@@ -170,6 +171,7 @@ func (b *bridge) do(p *process, event func()) {
 	p.waiting = p.waiting[taken:]
 	out := p.core.Take()
 	b.checkLeader(b)
+	b.losses = append(b.losses, out.Losses...)
 	for _, m := range out.Messages {
 		b.transmit(b, b.withKey(b.layout.Keys[m.To]), m.Envelope)
 	}

@@ -75,7 +75,8 @@ type storm struct {
 	undo func()
 }
 
-func randomRun(seed uint64) (*world, string) {
+// randomRun plays a seed. Each of extras adds to its storm.
+func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 	w := newWorld(seed, fair)
 	w.weather = weather{
 		delay: pick(w, ms, ms, 20*ms, 150*ms), jitter: pick(w, ms, 10*ms, 100*ms), sync: pick(w, ms, 20*ms, 200*ms),
@@ -96,6 +97,9 @@ func randomRun(seed uint64) (*world, string) {
 		s.every(pick(w, 30*ms, 300*ms), s.post)
 		s.every(100*ms, func() { pick(w, w.bridges[:]...).read(func() {}); pick(w, w.seated()...).read(func() {}) })
 		s.every(pick(w, 500*ms, 2*time.Second), func() { pick(w, faults...)() })
+		for _, extra := range extras {
+			extra(s)
+		}
 		w.run(40 * time.Second)
 		if s.over = true; s.undo != nil {
 			s.undo()

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -23,6 +25,7 @@ type Write struct {
 	Sync    bool
 
 	issuedAt int
+	began    time.Duration
 	then     []func()
 }
 
@@ -36,7 +39,7 @@ type Rebuild struct {
 }
 
 func (r *Replica) write(w *Write) {
-	w.Hard, w.issuedAt = proto.CloneOf(w.Hard), r.ticks
+	w.Hard, w.issuedAt, w.began = proto.CloneOf(w.Hard), r.ticks, r.clock.elapsed
 	r.writing, r.out.Writes = append(r.writing, w), append(r.out.Writes, w)
 }
 
@@ -79,6 +82,7 @@ func (r *Replica) drain() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
 		r.noteReads(ready.ReadStates)
+		r.watchLeader()
 		if ready.SoftState != nil {
 			r.leaderChanged()
 		}

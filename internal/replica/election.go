@@ -24,33 +24,32 @@ const (
 	// the sends that a failover held up have got through.
 	steadyTicks = 50
 	retryTicks  = 40
-	// A tick that comes lateTicks after the last shows a busy machine, for the next busyTicks.
-	lateTicks = 2
-	busyTicks = 20
 
 	// A write this slow makes a seat reluctant to lead. A leader waits longer, so that when all
 	// three disks stall, it has heard that before it would hand over.
 	slowFollowerTicks = 4
 	slowLeaderTicks   = 6
-	reluctantTicks    = 300
+	reluctantTime     = 30 * time.Second
 	// With a write stuck for stuckTicks, a leader hands over even to a reluctant seat, if that has
-	// had no slow write for recoveredTicks. When every disk is overloaded, none has.
-	stuckTicks     = 10
-	recoveredTicks = 20
+	// had no slow write for recoveredTime. When every disk is overloaded, none has.
+	stuckTicks    = 10
+	recoveredTime = 2 * time.Second
 )
 
 // election has the timers that Raft would otherwise draw from a global generator. Only a leader
 // ticks Raft. Both followers stand at once, and the rule in mayStep picks between them.
 type election struct {
 	// leaderAt is the last tick at which a leader was heard, or this seat led.
-	leaderAt   int
-	quietUntil int
-	slowUntil  int
-	draining   bool
-	tickedAt   time.Duration
-	busyUntil  int
+	leaderAt int
+	// silentFor counts every tick since word from the leader, whatever the pace.
+	silentFor int
+	// Having voted, a seat backs no equal rival before countingUntil, and does not stand before quietUntil.
+	countingUntil, quietUntil int
+	slowUntil                 time.Duration
+	draining                  bool
 	// committed is the leader's commit index a tick ago.
 	committed uint64
+	reign     reign
 }
 
 // Drain makes the seat hand the lead over, and take it again only if no other can.
@@ -62,9 +61,11 @@ func (r *Replica) Drain() {
 }
 
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
-func (r *Replica) Disconnected(seat int) {
+func (r *Replica) Disconnected(seat int) { r.endLease(seat, LinkClosed) }
+
+func (r *Replica) endLease(seat int, reason Reason) {
 	if r.leader() == seat {
-		r.loseLeader()
+		r.loseLeader(reason)
 		r.campaignIfDue()
 	}
 }
@@ -82,20 +83,22 @@ func (r *Replica) Pulses() (pulses []Message) {
 
 func (r *Replica) takePulse(from int, term uint64) {
 	if r.leader() == from && r.node.BasicStatus().GetTerm() == term {
-		r.vote.leaderAt = r.ticks
+		r.renewLease()
 	}
 }
 
-func (r *Replica) loseLeader() {
+func (r *Replica) loseLeader(reason Reason) {
+	r.noteLoss(reason)
 	_ = r.node.ForgetLeader()
-	r.vote.leaderAt, r.vote.quietUntil = r.ticks, 0
+	r.vote.leaderAt = r.ticks
+	r.vote.settle()
 }
 
 func (r *Replica) fitness() savepb.Fitness {
 	switch {
 	case !r.roll.cleared || r.vote.draining || r.space == savepb.Space_SPACE_EXHAUSTED:
 		return savepb.Fitness_FITNESS_UNFIT
-	case r.ticks < r.vote.slowUntil || r.space != savepb.Space_SPACE_AMPLE:
+	case r.clock.elapsed < r.vote.slowUntil || r.space != savepb.Space_SPACE_AMPLE:
 		return savepb.Fitness_FITNESS_RELUCTANT
 	}
 	return savepb.Fitness_FITNESS_WILLING
@@ -103,7 +106,7 @@ func (r *Replica) fitness() savepb.Fitness {
 
 func (r *Replica) recovered() bool {
 	return r.fitness() == savepb.Fitness_FITNESS_RELUCTANT && r.space == savepb.Space_SPACE_AMPLE &&
-		r.ticks >= r.vote.slowUntil-reluctantTicks+recoveredTicks
+		r.clock.elapsed >= r.vote.slowUntil-reluctantTime+recoveredTime
 }
 
 func (r *Replica) inTouch(seat int) bool {
@@ -111,50 +114,47 @@ func (r *Replica) inTouch(seat int) bool {
 }
 
 func (r *Replica) writeTakes(ticks int) bool {
-	return len(r.writing) > 0 && r.ticks-r.writing[0].issuedAt >= ticks
-}
-
-// allow doubles a timeout on a busy machine, where word may have come and not yet been read.
-func (r *Replica) allow(ticks int) int {
-	if r.ticks < r.vote.busyUntil {
-		return 2 * ticks
+	if len(r.writing) == 0 {
+		return false
 	}
-	return ticks
+	w := r.writing[0]
+	return r.ticks-w.issuedAt >= ticks && !r.pace.excusesWrite(ticks, r.clock.elapsed-w.began)
 }
 
 func (r *Replica) tickElection() {
-	if r.vote.tickedAt != 0 && r.clock.elapsed-r.vote.tickedAt > lateTicks*TickInterval {
-		r.vote.busyUntil = r.ticks + busyTicks
-	}
-	r.vote.tickedAt = r.clock.elapsed
 	slow := slowFollowerTicks
 	if r.Leads() {
 		slow = slowLeaderTicks
 	}
-	if r.writeTakes(r.allow(slow)) {
-		r.vote.slowUntil = r.ticks + reluctantTicks
+	if r.writeTakes(slow) {
+		r.vote.slowUntil = r.clock.elapsed + reluctantTime
 	}
 	switch {
 	case r.Leads():
 		r.tickLeader()
-	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > r.allow(silenceTicks):
-		r.loseLeader()
+	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > silenceTicks:
+		r.loseLeader(Silent)
 	}
 	r.campaignIfDue()
 }
 
 func (r *Replica) tickLeader() {
 	r.vote.leaderAt = r.ticks
-	heardAt := 0
+	heardAt, handing := 0, false
 	for _, seat := range r.others() {
 		p := &r.peers[seat]
 		heardAt = max(heardAt, p.heardAt)
 		if p.steady++; !r.inTouch(seat) || p.last.Fitness != savepb.Fitness_FITNESS_WILLING {
 			p.steady = min(p.steady, 0)
 		}
+		handing = handing || p.steady < 0
 	}
-	if r.ticks-heardAt >= r.allow(quorumTicks) {
-		r.resign()
+	// An heir may still stand for a while after Raft has given the handover up.
+	if !handing {
+		r.vote.reign.Reason = LaterTerm
+	}
+	if r.ticks-heardAt >= quorumTicks {
+		r.resign(NoQuorum)
 		return
 	}
 	r.handOver()
@@ -184,19 +184,25 @@ func (r *Replica) handOver() {
 	if heir != Nobody {
 		// Sends wait during a handover, so one that fails is not tried again soon.
 		r.peers[heir].steady = -retryTicks
+		r.watchLeader()
+		r.vote.reign.Reason = r.whyHandOver()
 		r.node.TransferLeader(raftID(heir))
 	}
 }
 
 // resign ends this leadership by moving to the next term, as word of that term would.
-func (r *Replica) resign() {
+func (r *Replica) resign(reason Reason) {
+	r.noteLoss(reason)
 	term := r.node.BasicStatus().GetTerm() + 1
 	_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(r.others()[0])), Term: &term})
-	r.vote.quietUntil = 0
+	r.vote.settle()
 	r.campaign()
 }
 
 func (r *Replica) leaderChanged() {
+	if r.Leads() {
+		r.vote.settle()
+	}
 	r.reads.asked = r.reads.answered
 	for seat := range r.peers {
 		r.peers[seat].steady = 0
@@ -204,7 +210,17 @@ func (r *Replica) leaderChanged() {
 }
 
 func (r *Replica) awaitElection() {
-	r.vote.quietUntil = r.ticks + electionTicks + r.config.Rand.IntN(electionTicks)
+	r.vote.countingUntil = r.ticks + electionTicks
+	r.vote.quietUntil = r.vote.countingUntil + r.config.Rand.IntN(electionTicks)
+}
+
+// settle ends the wait for an election.
+func (e *election) settle() { e.countingUntil, e.quietUntil = 0, 0 }
+
+// renewLease takes word from the leader.
+func (r *Replica) renewLease() {
+	r.vote.leaderAt, r.vote.silentFor = r.ticks, 0
+	r.vote.settle()
 }
 
 // eager reports whether the seat has left fitter ones enough time to stand.
@@ -233,22 +249,36 @@ func (r *Replica) mayStep(from int, m *raftpb.Message) bool {
 	if kind == raftpb.MsgTimeoutNow {
 		return r.roll.cleared
 	}
+	if kind == raftpb.MsgPreVoteResp && !m.GetReject() {
+		// Raft would count backing for an earlier term toward the next.
+		return m.GetTerm() > r.node.BasicStatus().GetTerm()
+	}
 	if kind != raftpb.MsgPreVote && kind != raftpb.MsgVote {
 		return true
 	}
 	term := r.node.BasicStatus().GetTerm()
-	if from == r.leader() && m.GetTerm() > term {
-		r.loseLeader()
+	if leader := r.leader(); leader != Nobody && !r.Leads() && m.GetTerm() > term {
+		if from == leader {
+			r.loseLeader(Resigned)
+		} else if r.vote.silentFor > silenceTicks {
+			// The other follower misses the leader too, so a starved seat need not wait its longer time.
+			r.loseLeader(Silent)
+		}
 	}
 	if !r.roll.cleared {
 		return theirs.compare(r.roll.floor) >= 0
 	}
-	if kind == raftpb.MsgVote || r.leader() != Nobody || m.GetTerm() <= term {
+	if kind == raftpb.MsgVote || r.leader() != Nobody {
 		return true
+	}
+	counting := r.ticks < r.vote.countingUntil
+	if m.GetTerm() <= term {
+		// A refusal would tell it of this term, and it would stand for the next before this one is won.
+		return !counting
 	}
 	r.drain()
 	order := r.tail.compare(theirs)
-	if order > 0 || r.eager() && cmp.Or(order, from-r.config.Seat) > 0 {
+	if order > 0 || order == 0 && counting || r.eager() && cmp.Or(order, from-r.config.Seat) > 0 {
 		r.campaign()
 		return false
 	}

@@ -63,9 +63,9 @@ func (r *Replica) SetLayout(layout Layout) {
 		r.peers[seat] = peer{nonce: r.nonce()}
 		// A leader counts on what the old holder acknowledged, and the new one has none of it.
 		if r.Leads() {
-			r.resign()
+			r.resign(Reseated)
 		}
-		r.Disconnected(seat)
+		r.endLease(seat, Reseated)
 	}
 }
 

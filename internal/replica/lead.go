@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// backlogTicks is how long a report of backlog counts.
-const backlogTicks = 15
+// backlogTime is how long a report of backlog counts.
+const backlogTime = 1500 * time.Millisecond
 
 // Now returns group time: exact on the leader, an estimate elsewhere.
 func (r *Replica) Now() chain.Stamp {
@@ -115,12 +115,12 @@ func (r *Replica) Full() bool {
 // ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.
 func (r *Replica) ReportBacklog(backlog time.Duration) {
 	if backlog >= r.ownBacklog() {
-		r.backlog, r.backlogAt = backlog, r.ticks
+		r.backlog, r.backlogAt = backlog, r.clock.elapsed
 	}
 }
 
 func (r *Replica) ownBacklog() time.Duration {
-	if r.ticks-r.backlogAt > backlogTicks {
+	if r.clock.elapsed-r.backlogAt > backlogTime {
 		return 0
 	}
 	return r.backlog

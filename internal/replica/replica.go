@@ -48,6 +48,8 @@ type Output struct {
 	Applies []Apply
 	// Snapshots are offers to be streamed, each reported by SnapshotEnded.
 	Snapshots []Message
+	// Losses are for the operator's log.
+	Losses []Loss
 }
 
 // Message is an envelope for another seat. It may be lost, delayed or reordered.
@@ -117,11 +119,12 @@ type Replica struct {
 	vote  election
 	reads reads
 	clock clock
+	pace  pace
 
 	ticks     int
 	space     savepb.Space
 	backlog   time.Duration
-	backlogAt int
+	backlogAt time.Duration
 	out       Output
 }
 
@@ -143,6 +146,12 @@ func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 
 // Tick marks the passing of TickInterval.
 func (r *Replica) Tick() {
+	r.vote.silentFor++
+	if !r.pace.counts(r.clock.elapsed) {
+		// The followers' machines may keep full pace.
+		r.out.Messages = append(r.out.Messages, r.Pulses()...)
+		return
+	}
 	r.ticks++
 	r.tickRollCall()
 	if r.node != nil {

@@ -41,12 +41,15 @@ type rollCall struct {
 	// version is the older of the maps under which the two answered.
 	version uint64
 	floor   Position
-	reached bool
-	cleared bool
+	// laterTerm is set if the answers told of a term that this seat did not know.
+	laterTerm bool
+	reached   bool
+	cleared   bool
 }
 
 func (r *Replica) beginRollCall() {
 	r.drain()
+	r.noteLoss(RollCall)
 	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: WaitingForAnswers}
 	r.reads.forget()
 	for seat := range r.peers {
@@ -108,9 +111,9 @@ func (r *Replica) answerCall(from int, boot uint64, call *savepb.Call) {
 		}
 		*p = peer{boot: boot, called: true, nonce: r.nonce(), heardAt: r.ticks, snapshotting: p.snapshotting}
 		if r.Leads() && r.countsOnMore(from, call) {
-			r.resign()
+			r.resign(FollowerLost)
 		}
-		r.Disconnected(from)
+		r.endLease(from, Restarted)
 	}
 	if call.Claim && r.noteActive(from) {
 		r.write(&Write{Hard: r.hard, Sync: true})
@@ -165,6 +168,7 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	}
 	r.roll.calling, r.roll.version, r.roll.floor = false, tally.version, tally.floor
 	r.roll.waiting = "its log to catch up with the other seats'"
+	r.roll.laterTerm = tally.term > r.hard.Term
 	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
 	rebuild := r.enterEpoch(tally)
 	r.reachFloor(r.tail)
@@ -184,7 +188,11 @@ func (r *Replica) startRaft() {
 		panic(err) // The settings are constants.
 	}
 	r.node = node
-	r.vote.leaderAt, r.vote.quietUntil = r.ticks, 0
+	r.vote.leaderAt = r.ticks
+	if r.vote.settle(); r.roll.laterTerm {
+		// The other two may be in the middle of that term's election.
+		r.vote.quietUntil = r.ticks + electionTicks
+	}
 	if r.roll.reached {
 		r.clear()
 	}

@@ -121,7 +121,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	_ = r.node.Step(m)
 	after := r.node.BasicStatus()
 	if seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
-		r.vote.leaderAt, r.vote.quietUntil = r.ticks, 0
+		r.renewLease()
 		r.clock.now = chain.Stamp(e.Stamp)
 	}
 	if after.GetVote() != raft.None && (after.GetTerm() != before.GetTerm() || after.GetVote() != before.GetVote()) {
