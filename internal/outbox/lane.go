@@ -78,8 +78,13 @@ func (o *Outbox) deadline(l *lane) time.Duration {
 
 func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
 
+// hedgeTime waits for an ack's round trips only once. A bridge passes attempts to a silent leader
+// until it hears of the next, so a far peer that waited for each would miss that moment by as long.
 func (o *Outbox) hedgeTime(now time.Duration, l *lane) time.Duration {
-	return (o.patience(now) + ackRoundTrips*o.uplink.RTT()) * l.slowdown()
+	if l.rounds == 0 {
+		return o.patience(now) + ackRoundTrips*o.uplink.RTT()
+	}
+	return o.patience(now) * l.slowdown()
 }
 
 func (l *lane) progress(now, hedge time.Duration) {

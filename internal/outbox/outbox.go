@@ -219,7 +219,8 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 	o.seen = state
 	for l := range o.lanes.All {
 		if l.link == 0 || l.link != primary && l.link != standby {
-			l.rounds = 0
+			// A stalled lane goes back to full pace, and stays stalled.
+			l.rounds = min(l.rounds, 1)
 			o.restart(l, primary)
 		}
 	}

@@ -54,7 +54,16 @@ func TestASeedReplays(t *testing.T) {
 
 // In these runs relays with subtrees take deeper parents as a cut heals.
 func TestTreesStayShallowThroughACut(t *testing.T) {
-	for scenario, seed := range map[string]int64{"mesh-split": 12000, "partition": 12037} {
+	runFar(t, map[string]int64{"mesh-split": 12000, "partition": 12037})
+}
+
+// In these runs a sender's hedge reaches its bridge just before that hears of the new leader.
+func TestAFarSenderFindsTheNewLeaderInTime(t *testing.T) {
+	runFar(t, map[string]int64{"bridge-power-cut": 30087, "bridge-frozen": 30039})
+}
+
+func runFar(t *testing.T, seeds map[string]int64) {
+	for scenario, seed := range seeds {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			report := run(t, sim.Config{
