@@ -104,3 +104,22 @@ func TestOneWrongClockDoesNotMoveGroupTime(t *testing.T) {
 		}
 	})
 }
+
+// A vote counts only once it is synced, so an election that is given up sooner is never won.
+func TestSlowDisksStillElectALeader(t *testing.T) {
+	for _, slow := range [][2]time.Duration{{600 * ms, 600 * ms}, {3 * time.Second, 3 * time.Second}, {0, 3 * time.Second}, {3 * time.Second, 0}} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			b.slowness, c.slowness = slow[0], slow[1]
+			w.attempt(a, w.newSend(0, nil))
+			w.run(100 * ms)
+			term, began := a.status().Term, w.now
+			a.kill()
+			w.must(time.Minute, "a new leader", func() bool { return w.leader() != nil })
+			// It takes the write under way, a vote and the leader's first entry.
+			if took := w.now - began; took > 3*max(slow[0], slow[1])+500*ms || w.leader().status().Term > term+1 {
+				broken("with syncs of %v, term %d was followed by term %d after %v", slow, term, w.leader().status().Term, took)
+			}
+			b.slowness, c.slowness = 0, 0
+		})
+	}
+}

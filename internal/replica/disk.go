@@ -93,7 +93,7 @@ func (r *Replica) drain() {
 			case raft.LocalApplyThread:
 				r.handed = m.Entries[len(m.Entries)-1].GetIndex()
 				r.out.Applies = append(r.out.Applies, Apply{Epoch: r.hard.Epoch, Entries: m.Entries})
-				r.applying = append(r.applying, r.responder(m))
+				r.applying = append(r.applying, r.responder(m.Responses))
 			default:
 				r.sendRaft(m)
 			}
@@ -118,19 +118,29 @@ func (r *Replica) store(m *raftpb.Message) {
 	if w.Hard != nil || len(w.Entries) > 0 {
 		r.write(w)
 	}
-	r.afterWrites(r.responder(m))
+	// A pre-vote binds nobody, so its answer need not wait behind a queue of writes as a vote does.
+	var preVotes, rest []*raftpb.Message
+	for _, response := range m.Responses {
+		if response.GetType() == raftpb.MsgPreVoteResp {
+			preVotes = append(preVotes, response)
+		} else {
+			rest = append(rest, response)
+		}
+	}
+	r.afterWrites(r.responder(rest))
+	r.responder(preVotes)()
 }
 
 // responder delivers what waited for some disk work, unless Raft has been restarted since.
-func (r *Replica) responder(m *raftpb.Message) func() {
+func (r *Replica) responder(responses []*raftpb.Message) func() {
 	node := r.node
 	return func() {
 		if node != r.node {
 			return
 		}
-		for _, response := range m.Responses {
+		for _, response := range responses {
 			if response.GetTo() == raftID(r.config.Seat) {
-				_ = node.Step(response)
+				r.stepRaft(response)
 			} else {
 				r.sendRaft(response)
 			}

@@ -18,6 +18,8 @@ const (
 	quorumTicks = 10
 	// electionTicks, and up to as many again, are left to an election under way.
 	electionTicks = 10
+	// A vote that is still being synced adds to that, up to syncingTicks.
+	syncingTicks = 80
 	// touchTicks is how recent the last word from a seat must be for it to count as reachable.
 	touchTicks = 3
 	// steadyTicks is how long the first seat must be willing before it is handed the lead. By then
@@ -45,6 +47,7 @@ type election struct {
 	silentFor int
 	// Having voted, a seat backs no equal rival before countingUntil, and does not stand before quietUntil.
 	countingUntil, quietUntil int
+	votedAt                   int
 	slowUntil                 time.Duration
 	draining                  bool
 	// committed is the leader's commit index a tick ago.
@@ -67,23 +70,6 @@ func (r *Replica) endLease(seat int, reason Reason) {
 	if r.leader() == seat {
 		r.loseLeader(reason)
 		r.campaignIfDue()
-	}
-}
-
-// Pulses returns what a driver may send for a leader whose next Tick is late. They put off an
-// election, and do nothing else.
-func (r *Replica) Pulses() (pulses []Message) {
-	for _, seat := range r.others() {
-		if boot := r.peers[seat].boot; boot != 0 && r.Leads() {
-			pulses = append(pulses, r.address(seat, boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: r.node.BasicStatus().GetTerm()}}))
-		}
-	}
-	return pulses
-}
-
-func (r *Replica) takePulse(from int, term uint64) {
-	if r.leader() == from && r.node.BasicStatus().GetTerm() == term {
-		r.renewLease()
 	}
 }
 
@@ -134,6 +120,8 @@ func (r *Replica) tickElection() {
 		r.tickLeader()
 	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > silenceTicks:
 		r.loseLeader(Silent)
+	case r.ticks <= r.vote.countingUntil && len(r.writing) > 0:
+		r.tellOfSlowVote()
 	}
 	r.campaignIfDue()
 }
@@ -210,7 +198,7 @@ func (r *Replica) leaderChanged() {
 }
 
 func (r *Replica) awaitElection() {
-	r.vote.countingUntil = r.ticks + electionTicks
+	r.vote.votedAt, r.vote.countingUntil = r.ticks, r.ticks+electionTicks
 	r.vote.quietUntil = r.vote.countingUntil + r.config.Rand.IntN(electionTicks)
 }
 

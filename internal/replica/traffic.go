@@ -117,16 +117,21 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	if swamped || !r.mayStep(from, m) {
 		return
 	}
-	before := r.node.BasicStatus()
-	_ = r.node.Step(m)
-	after := r.node.BasicStatus()
-	if seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
+	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
 		r.renewLease()
 		r.clock.now = chain.Stamp(e.Stamp)
 	}
+}
+
+// stepRaft takes a message from any seat, this one included, since its own may be what makes it stand.
+func (r *Replica) stepRaft(m *raftpb.Message) raft.BasicStatus {
+	before := r.node.BasicStatus()
+	_ = r.node.Step(m)
+	after := r.node.BasicStatus()
 	if after.GetVote() != raft.None && (after.GetTerm() != before.GetTerm() || after.GetVote() != before.GetVote()) {
 		r.awaitElection()
 	}
+	return after
 }
 
 // WantsSnapshot reports whether an offer comes from the current leader, so that its records may be staged.

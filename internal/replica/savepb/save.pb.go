@@ -826,7 +826,8 @@ type Envelope_WantTimeMs struct {
 }
 
 type Envelope_Pulse struct {
-	// The leader of this term is alive, but too busy for a heartbeat. The rest of the envelope may be old.
+	// The leader of this term is alive, but too busy for a heartbeat. Or a vote for this term's
+	// candidate is still being synced. The rest of the envelope may be old.
 	Pulse uint64 `protobuf:"varint,17,opt,name=pulse,proto3,oneof"`
 }
 
