@@ -125,6 +125,21 @@ The price is paid only by a fault on top of starvation (`go test ./internal/grou
 
 A starved leader also takes up to 4.8 s to leave a stuck disk, and 8 s to notice that it is deaf.
 
+## Slow disks
+With every disk saturated and a leader killed, the audit's `overload-faults` saw a term a second and no leader for 4 to 13 s. A seat's answer
+to its own pre-vote waited for its writes, and then made it a candidate without starting the wait for the election. Its next tick gave up
+the election that the other seat had just voted in. In the simulator, with 3 s syncs, no leader came in a minute.
+
+| step | simulated: one of the two seats syncs in 3 s | `overload-faults`, seed 24, one run each |
+| --- | --- | --- |
+| Every vote starts the wait, which pauses during the seat's own sync and doubles after each failure | 18 s, three terms | One election of 8.2 s; 679 unknowns; max 11.9 s |
+| And pre-votes skip the disk, and a candidate waits longest for a backer known to be slow | 13 s, two terms | |
+| Instead of doubling, a voter sends its candidate pulses while it syncs | 15 s if the slow seat wins, and then hands over | Elections of 1.3 s; no unknowns; max 8.0 s |
+| And no handover for slow writes with a seat down | Under 9.5 s, one term | |
+
+What is left there is not the election. The bridge that was frozen earlier is still seconds of writes behind on a disk with no room to catch up,
+and after the kill every commit needs it.
+
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the
 lease. TCP cannot do that, and the driver reports a close after the link's frames, so the model was corrected and the limit kept.

@@ -158,6 +158,10 @@ func (r *Replica) handOver() {
 	}
 	heir, best := Nobody, r.fitness()
 	whole := r.inTouch(r.others()[0]) && r.inTouch(r.others()[1])
+	if !whole && r.whyHandOver() == SlowWrite {
+		// With two seats, every commit waits for this disk, whoever leads.
+		return
+	}
 	r.eachFollower(func(seat int, progress tracker.Progress) {
 		p := &r.peers[seat]
 		if !r.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
