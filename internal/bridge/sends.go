@@ -115,12 +115,8 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSen
 // comes back in the ack, and the peer repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, user string) *wire.Problem {
 	shard := s.netmap.Load().Home(send.Channel)
-	leader := cmp.Or(s.host.Leader(shard), s.feeds.Leader(shard))
-	if send.hedge || !s.hears(now, leader) {
-		// The way to the leader may be what is broken. The feed's seat provably reaches it.
-		leader = cmp.Or(s.feeds.Source(shard), leader)
-	}
-	via := s.trunkTo(leader, wire.Role_ROLE_FEED)
+	seat := s.feeds.Route(shard, s.host.Leader(shard), send.hedge, func(seat string) bool { return s.hears(now, seat) })
+	via := s.trunkTo(seat, wire.Role_ROLE_FEED)
 	if via == 0 {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}

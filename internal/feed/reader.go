@@ -4,6 +4,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -269,6 +270,18 @@ func (r *Reader) Source(shard uint32) string { return r.homes[shard].source }
 
 // Leader returns a home's leader as last heard, or "".
 func (r *Reader) Leader(shard uint32) string { return r.homes[shard].leader }
+
+// Route returns the seat to which an attempt goes. known is the leader as the bridge's own seat
+// knows it, or "", and hears reports whether a link to a seat is provably alive.
+func (r *Reader) Route(shard uint32, known string, hedge bool, hears func(seat string) bool) string {
+	h := &r.homes[shard]
+	leader := cmp.Or(known, h.leader)
+	if hedge || !hears(leader) {
+		// The way to the leader may be what is broken. The feed's seat provably reaches it.
+		return cmp.Or(h.source, leader)
+	}
+	return leader
+}
 
 // NoteLeader takes a seat's word on who leads.
 func (r *Reader) NoteLeader(shard uint32, leader string) {

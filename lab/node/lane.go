@@ -69,7 +69,9 @@ func (l *lane) offerBehind(p, refused *post) {
 	l.attempt(p, refused)
 	_, err := p.pending.Wait(context.Background())
 	if refusal, ok := errors.AsType[*shardline.RefusedError](err); ok {
-		p.noteRefusal(refusal.RetryAfter)
+		if p.noteRefusal(refusal.RetryAfter); p.Outcome == record.Refused {
+			l.queue = l.queue[:len(l.queue)-1]
+		}
 	} else {
 		l.actor.fail("a post to %q behind a refused one came to: %v", p.Channel, err)
 	}
@@ -180,9 +182,7 @@ func (l *lane) await(s *session, p *post) (wait time.Duration, done bool) {
 		a.fail("posting to %q: %v", p.Channel, err)
 		p.Outcome = record.Refused
 	case refused:
-		if p.noteRefusal(wait); p.line.NoRetry && !p.doubted {
-			p.Outcome = record.Refused
-		}
+		p.noteRefusal(wait)
 	default:
 		p.Unknowns++
 		p.doubted = true
@@ -196,6 +196,9 @@ func (p *post) noteRefusal(hint time.Duration) {
 	}
 	if p.turnedAway = true; !p.doubted {
 		p.key = ""
+	}
+	if p.line.NoRetry && !p.doubted {
+		p.Outcome = record.Refused
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -165,11 +164,7 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	g := b.world.channels[send.Channel].home
-	seat := cmp.Or(g.leaderKnownTo(b), b.feeds.Leader(g.shard))
-	if from.role == wire.Role_ROLE_STANDBY || !b.hears(seat) {
-		seat = cmp.Or(b.feeds.Source(g.shard), seat)
-	}
-	via := b.trunkTo(seat)
+	via := b.trunkTo(b.feeds.Route(g.shard, g.leaderKnownTo(b), from.role == wire.Role_ROLE_STANDBY, b.hears))
 	if via == nil {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 		return
