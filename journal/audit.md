@@ -181,3 +181,7 @@ undoes the answer too, as it does an ack. Calling the send unknown only passed t
 Now such a post may be seen only in a forced epoch that lacks its rival, not before the outage of that force, and by a reader
 that held the rival only after its reset. It is due 5 s after the restore. Nine doctored records must fail. With seed 26 at
 4247820 the old check failed 4 posts, and the same record holds under the new one.
+
+The longer stall in `doubts` excused every call and post for 6.5 s more. With the first window and seed 26, only `on-time` broke,
+208 times. So the stall ends at readiness again, and a narrower window excuses only the sends that were open then. A first try forgot those
+queued behind them, and called three unknowns wrong that promise 4 allows.

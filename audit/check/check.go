@@ -53,14 +53,17 @@ type checker struct {
 	slack    time.Duration
 	channels map[string]*channel
 	// seen has the posts that anyone saw as messages.
-	seen   map[*record.Post]bool
-	report *Report
+	seen map[*record.Post]bool
+	// inDoubt has the sends that were open when a window of doubt began.
+	inDoubt map[outbox][]doubt
+	report  *Report
 }
 
 // Check holds a record against every promise. Slack is how far apart its machines' clocks may be.
 func Check(r *record.Record, slack time.Duration) *Report {
 	c := &checker{Record: r, slack: slack, channels: map[string]*channel{}, seen: map[*record.Post]bool{}, report: newReport(r)}
 	c.gather()
+	c.gatherDoubts()
 	for _, ch := range c.channels {
 		c.checkChannel(ch)
 	}

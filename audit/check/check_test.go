@@ -132,6 +132,12 @@ func (s *story) restoreRival(outcome record.Outcome, seq uint64) {
 	rival.Attempts = []record.Attempt{{Call: record.Call{Peer: "q", Began: at(3.6), Ended: at(5), Outcome: outcome, Hint: time.Second}}}
 }
 
+// doubt keeps the fourth send open until second 10, in a window that ends at 11.
+func (s *story) doubt(from, delivered float64) {
+	s.window(record.Doubt, from, 11)
+	s.Posts[3].Attempts[0].Ended, s.events[4].At = at(10), at(delivered)
+}
+
 // stray saves the fourth post again in a new epoch, after its sender's next.
 func (s *story) stray() {
 	s.fork(3)
@@ -246,6 +252,18 @@ var tales = []tale{
 	{"late under one fault", check.OnTime, func(s *story) { s.events[4].At = at(12); s.window(record.Fault, 3, 11) }},
 	{"held up by a stall", "", func(s *story) { s.events[4].At = at(15); s.window(record.Stall, 7, 11) }},
 	{"late even after a stall", check.OnTime, func(s *story) { s.events[4].At = at(17); s.window(record.Stall, 3, 11) }},
+	{"held up in doubt", "", func(s *story) { s.doubt(4.5, 15) }},
+	{"late even after its doubt", check.OnTime, func(s *story) { s.doubt(4.5, 17) }},
+	{"late, and sent after the doubts began", check.OnTime, func(s *story) { s.doubt(3.5, 15) }},
+	{"unknown behind a send in doubt", "", func(s *story) {
+		s.doubt(4.5, 15)
+		s.fail(record.Unknown, time.Second).Attempts[0].Call = record.Call{Peer: "p", Began: at(9), Ended: at(10), Outcome: record.Unknown, Hint: 1}
+	}},
+	{"unknown beside another peer's send in doubt", check.Available, func(s *story) {
+		s.doubt(4.5, 15)
+		s.fail(record.Unknown, time.Second).Attempts[0].Call = record.Call{Peer: "q", Began: at(9), Ended: at(10), Outcome: record.Unknown, Hint: 1}
+	}},
+	{"unknown after the doubts have ended", check.Available, func(s *story) { s.doubt(4.5, 15); s.fail(record.Unknown, time.Second) }},
 	{"caught up too soon", check.Position, func(s *story) {
 		s.Streams[0].After, s.events[0].Asked = "start", at(3)
 		s.events = slices.Insert(s.events, 2, &record.Event{Kind: record.EventCaughtUp, At: at(3), Channel: "c"})

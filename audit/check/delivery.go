@@ -144,7 +144,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 	excuses := c.excuses(r.Peer, m.Channel)
 	start = m.post.Attempts[0].Began
 	for i, a := range m.post.Attempts {
-		excuses = append(excuses, c.absences(a.Peer)...)
+		excuses = slices.Concat(excuses, c.absences(a.Peer), c.doubts(m.Channel, a.Call))
 		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(m.post.Attempts) {
 			break
 		}

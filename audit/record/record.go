@@ -206,6 +206,8 @@ const (
 	Lapse WindowKind = "lapse"
 	// Overload is a time in which any send to Channels (or all, if none) may be refused.
 	Overload WindowKind = "overload"
+	// Doubt is a time in which a limit holds back the sends that were open at From, and those queued behind them.
+	Doubt WindowKind = "doubt"
 	// Unwritable is a time in which Bridge could not save anything.
 	Unwritable WindowKind = "unwritable"
 	// Forced is a new epoch for Channels. What was acknowledged before From must outlast it.
