@@ -185,3 +185,6 @@ that held the rival only after its reset. It is due 5 s after the restore. Nine 
 The longer stall in `doubts` excused every call and post for 6.5 s more. With the first window and seed 26, only `on-time` broke,
 208 times. So the stall ends at readiness again, and a narrower window excuses only the sends that were open then. A first try forgot those
 queued behind them, and called three unknowns wrong that promise 4 allows.
+
+At 372776f `overload-faults` still fails `on-time`: 816 deliveries with seed 24 (at most 7.6 s) and 48 with seed 26 (6.1 s). No send
+ended unknown, and each kill cost one term. That election takes up to 3.7 s on the saturated disks.
