@@ -132,6 +132,14 @@ func (s *story) restoreRival(outcome record.Outcome, seq uint64) {
 	rival.Attempts = []record.Attempt{{Call: record.Call{Peer: "q", Began: at(3.6), Ended: at(5), Outcome: outcome, Hint: time.Second}}}
 }
 
+// breakLate has a peer away from second 10 to 11, and a stream that began at the given time break at 20.
+func (s *story) breakLate(began float64, killed string) {
+	s.window(record.Away, 10, 11)
+	s.window(record.Killed, 10, 10.1).Peers = []string{killed}
+	broken := record.Call{Peer: "p", Began: at(began), Ended: at(20), Outcome: record.Broken}
+	s.events = append(s.events, &record.Event{Kind: record.EventClosed, At: at(20), Call: &broken})
+}
+
 // doubt keeps the fourth send open until second 10, in a window that ends at 11.
 func (s *story) doubt(from, delivered float64) {
 	s.window(record.Doubt, from, 11)
@@ -252,6 +260,9 @@ var tales = []tale{
 	{"late under one fault", check.OnTime, func(s *story) { s.events[4].At = at(12); s.window(record.Fault, 3, 11) }},
 	{"held up by a stall", "", func(s *story) { s.events[4].At = at(15); s.window(record.Stall, 7, 11) }},
 	{"late even after a stall", check.OnTime, func(s *story) { s.events[4].At = at(17); s.window(record.Stall, 3, 11) }},
+	{"a stream whose reader wakes after its peer was killed", "", func(s *story) { s.breakLate(0, "p") }},
+	{"a stream that breaks after its peer was only frozen", check.Available, func(s *story) { s.breakLate(0, "q") }},
+	{"a stream that began after the kill, and breaks", check.Available, func(s *story) { s.breakLate(10.5, "p") }},
 	{"held up in doubt", "", func(s *story) { s.doubt(4.5, 15) }},
 	{"late even after its doubt", check.OnTime, func(s *story) { s.doubt(4.5, 17) }},
 	{"late, and sent after the doubts began", check.OnTime, func(s *story) { s.doubt(3.5, 15) }},

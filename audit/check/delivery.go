@@ -50,7 +50,7 @@ func (c *checker) checkStream(stream *record.Stream) {
 		case record.EventClosed:
 			call := *e.Call
 			if r.connected {
-				call.Began = call.Ended
+				call.Began = c.brokeAt(call)
 			}
 			c.checkCall("the stream "+r.Name, call, record.Dropped, r.Channels...)
 			r.connected = false
@@ -131,6 +131,16 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		}
 	}
 	r.had[m.post] = true
+}
+
+// brokeAt returns when a connected stream ended. A reader that dozes learns only later that its peer was killed.
+func (c *checker) brokeAt(stream record.Call) record.Time {
+	for _, w := range c.windows(record.Killed, stream.Peer) {
+		if stream.Outcome == record.Broken && stream.Began < w.From && w.From < stream.Ended {
+			return w.From
+		}
+	}
+	return stream.Ended
 }
 
 // deadline returns when a message was sent, and by when a subscriber that stays connected must have it.

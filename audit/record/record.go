@@ -202,6 +202,8 @@ const (
 	Stall WindowKind = "stall"
 	// Away is a time in which Peers (or all, if none) were down, frozen or cut off.
 	Away WindowKind = "away"
+	// Killed is a time within an Away in which the processes of Peers were killed.
+	Killed WindowKind = "killed"
 	// Lapse is a time in which Peers held no current grant.
 	Lapse WindowKind = "lapse"
 	// Overload is a time in which any send to Channels (or all, if none) may be refused.

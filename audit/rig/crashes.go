@@ -223,6 +223,11 @@ func (r *rig) away(what string, lasts time.Duration, harm, heal func(*node)) {
 	awaitReady(chosen...)
 }
 
+func (r *rig) killPeer(p *node) {
+	defer r.note(record.Window{Kind: record.Killed, Peers: []string{p.Name}})()
+	p.kill()
+}
+
 func (r *rig) freezePeers(lasts time.Duration) {
 	r.away("frozen", lasts, func(p *node) { p.signal(syscall.SIGSTOP) }, func(p *node) { p.signal(syscall.SIGCONT) })
 }
@@ -233,8 +238,8 @@ func peers(r *rig) {
 		putBack[p] = p.keepCopy()
 	}
 	r.freezePeers(outage)
-	r.away("killed", outage, (*node).kill, (*node).launch)
-	r.away("back with old folders", time.Second, (*node).kill, func(p *node) { putBack[p](); p.launch() })
-	r.away("back with empty folders", time.Second, (*node).kill, func(p *node) { p.wipe(); p.launch() })
+	r.away("killed", outage, r.killPeer, (*node).launch)
+	r.away("back with old folders", time.Second, r.killPeer, func(p *node) { putBack[p](); p.launch() })
+	r.away("back with empty folders", time.Second, r.killPeer, func(p *node) { p.wipe(); p.launch() })
 	r.rest(outage)
 }
