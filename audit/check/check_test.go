@@ -265,6 +265,10 @@ var tales = []tale{
 	{"a stream that began after the kill, and breaks", check.Available, func(s *story) { s.breakLate(10.5, "p") }},
 	{"held up in doubt", "", func(s *story) { s.doubt(4.5, 15) }},
 	{"late even after its doubt", check.OnTime, func(s *story) { s.doubt(4.5, 17) }},
+	{"late, though acknowledged as the doubts began", check.OnTime, func(s *story) {
+		s.window(record.Doubt, 4.05, 11)
+		s.events[4].At = at(15)
+	}},
 	{"late, and sent after the doubts began", check.OnTime, func(s *story) { s.doubt(3.5, 15) }},
 	{"unknown behind a send in doubt", "", func(s *story) {
 		s.doubt(4.5, 15)

@@ -24,11 +24,15 @@ func (c *checker) gatherDoubts() {
 	}
 }
 
-// doubts returns the window in which a send was in doubt, or queued behind one that was.
+// doubts returns the window in which a send was in doubt, or queued behind one that was. Its ack ends that.
 func (c *checker) doubts(channel string, send record.Call) []*record.Window {
 	for _, d := range c.inDoubt[outbox{send.Peer, channel}] {
 		if send.Began <= min(d.ended, d.window.To.Add(deliveryTime)) && d.window.From <= openUntil(send) {
-			return []*record.Window{d.window}
+			held := *d.window
+			if send.Outcome == record.OK {
+				held.To = min(held.To, send.Ended)
+			}
+			return []*record.Window{&held}
 		}
 	}
 	return nil
