@@ -84,7 +84,7 @@ func issuers(r *rig) {
 		grant := need(backend.Grant(context.Background(), keyIn(r.config(p.Name, ".pem"))))
 		must(os.WriteFile(r.config(p.Name, ".grant"), []byte(grant), 0o600))
 		back := r.note(record.Window{Kind: record.Away, Peers: []string{p.Name}})
-		p.kill()
+		r.killPeer(p)
 		start(p)
 		back()
 	}
