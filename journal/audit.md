@@ -188,3 +188,17 @@ queued behind them, and called three unknowns wrong that promise 4 allows.
 
 At 372776f `overload-faults` still fails `on-time`: 816 deliveries with seed 24 (at most 7.6 s) and 48 with seed 26 (6.1 s). No send
 ended unknown, and each kill cost one term. That election takes up to 3.7 s on the saturated disks.
+
+## Seeds 41 and 42
+
+At 50298e9, 38 of the 41 scenarios held with seed 41: 496,992 posts and 11.7 million deliveries, none lost, repeated or out of order.
+
+| Finding | Scenario |
+| --- | --- |
+| A Go subscription gets no `denied` event if its primary fails as its grant ends. Other bridges only say goodbye, which subscriptions do not hear. | `grants`, seed 41 |
+| At most 11.7 s, with 364 unknowns (seed 41), and 9.0 s (42). A shard that kept its leader stalled too: the thawed bridge never catches up, and each of its seats may have 8 MiB in flight. With 1 MiB, one run each gave 6.0, 5.04 and (seed 24) 4.1 s, and no unknowns. | `overload-faults` |
+
+| Where the audit was wrong | Now |
+| --- | --- |
+| It dated a stream's break by when the reader noticed, which the one that dozes does up to 12 s after a kill (`peers`, seed 41; `issuers`, 42). | The rig notes each kill of a peer. Only a stream that was open then is dated by it. |
+| In `doubts`, a send that was acknowledged at once could still be delivered 11 s later. | Its ack ends the excuse. |
