@@ -1,8 +1,10 @@
 package shardline_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +61,33 @@ func TestEveryGrantThatAddGrantTakesStaysInForce(t *testing.T) {
 	must(peer.Heads(t.Context(), channels))(t)
 	restartAll(t, network)
 	must(peer.Heads(t.Context(), channels))(t)
+}
+
+func TestAGrantThatEndsDuringAnOutageEndsItsSubscription(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	const lifetime = 4 * time.Second
+	var issued atomic.Bool
+	peer := network.Peer(t, func(o *shardline.Options) {
+		o.Grant = func(ctx context.Context, identity string) (string, error) {
+			if issued.Swap(true) {
+				return "", errors.New("the user is suspended")
+			}
+			return network.Grant("brief", access.Everything(), lifetime)(ctx, identity)
+		}
+	})
+	subscription := subscribe(t, peer, "club", shardline.Now())
+	for _, b := range network.Bridges {
+		must(0, b.Close())(t)
+	}
+	time.Sleep(lifetime)
+	for i := range network.Bridges {
+		network.Restart(t, i)
+	}
+	for event, err := range subscription.Events(testnet.Context(t)) {
+		if must(event, err)(t).Kind == shardline.EventDenied {
+			return
+		}
+	}
+	t.Error("the subscription ended without its event")
 }

@@ -232,10 +232,21 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		n.introduced(now, kind.Introduce)
 	case *wire.Frame_Joined:
 		if name := kind.Joined.Channel; n.channels.Get(name) != nil {
-			n.Leave(now, []string{name})
-			n.Effects.Denied(name, kind.Joined.Problem)
+			n.deny(now, name, kind.Joined.Problem)
 		}
 	}
+}
+
+// DenyAll ends every channel.
+func (n *Node) DenyAll(now time.Duration, problem *wire.Problem) {
+	for ch := range n.channels.All {
+		n.deny(now, ch.name, problem)
+	}
+}
+
+func (n *Node) deny(now time.Duration, name string, problem *wire.Problem) {
+	n.Leave(now, []string{name})
+	n.Effects.Denied(name, problem)
 }
 
 // Tick acts on the deadlines that have passed.

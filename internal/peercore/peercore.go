@@ -34,6 +34,10 @@ func (e uplinkEffects) Follows(home uint32) bool { return e.core.Mesh.Follows(ho
 
 func (e uplinkEffects) Sending() bool { return e.core.Outbox.Sending() }
 
+func (e uplinkEffects) ShutOut(now time.Duration, problem *wire.Problem) {
+	e.core.Mesh.DenyAll(now, problem)
+}
+
 // New builds a peer. It sets the config's Effects itself.
 func New(config uplink.Config, effects mesh.Effects, checker mesh.Checker) *Core {
 	c := &Core{}

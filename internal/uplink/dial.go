@@ -144,7 +144,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 	if u.leisure > 0 {
 		standbyWait = crowdWait + u.jitter(crowdSpread)
 	}
-	u.User, u.Refusal, u.leisure = welcome.User, nil, 0
+	u.User, u.Refusal, u.denial, u.leisure = welcome.User, nil, denial{}, 0
 	u.setClock(now, c, welcome.TimeMs)
 	switch {
 	case c == &u.primary:
@@ -165,6 +165,7 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 	if !u.primary.welcomed || c == &u.primary {
 		u.Refusal = problem
 	}
+	u.noteDenial(now, c, problem)
 	wait := problem.Retry()
 	if problem.Permanent() && !c.grantFollowed {
 		wait = refusedTime

@@ -35,6 +35,8 @@ type Effects interface {
 	Follows(home uint32) bool
 	// Sending reports whether a send is unsettled.
 	Sending() bool
+	// ShutOut says that the bridges accept none of the peer's grants.
+	ShutOut(now time.Duration, problem *wire.Problem)
 }
 
 // Membership is a peer's place in a shard, with the pass that lets it back in.
@@ -66,6 +68,7 @@ type Uplink struct {
 	User string
 	// Refusal is the last goodbye, until a bridge welcomes the peer.
 	Refusal *wire.Problem
+	denial  denial
 
 	netmap                  *netmap.Map
 	grants                  []string
@@ -159,6 +162,7 @@ func (u *Uplink) SetGrants(grants []string) {
 		if slices.Contains(u.grants, grant) {
 			continue
 		}
+		u.denial = denial{}
 		u.shown = append(u.shown[max(len(u.shown)+1-2*access.MaxGrants, 0):], grant)
 		for _, c := range []*conn{&u.primary, &u.standby} {
 			if c.link != 0 {

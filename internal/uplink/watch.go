@@ -90,6 +90,7 @@ func (u *Uplink) Tick(now time.Duration) {
 	default:
 		u.ping(now, &u.standby)
 	}
+	u.tickDenial(now)
 	u.dialDue(now)
 }
 
@@ -100,7 +101,7 @@ func (u *Uplink) hastenStandby(now time.Duration) {
 // Deadline returns when Tick is next due.
 func (u *Uplink) Deadline() time.Duration {
 	standby, primary := u.watchAt()
-	deadline := min(standby, primary, u.outdoneAt(), u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
+	deadline := min(standby, primary, u.outdoneAt(), u.denial.deadline(), u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
 	if !u.doubting {
 		deadline = min(deadline, u.doubtAt())
 	}
