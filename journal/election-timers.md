@@ -138,7 +138,17 @@ the election that the other seat had just voted in. In the simulator, with 3 s s
 | And no handover for slow writes with a seat down | Under 9.5 s, one term | |
 
 What is left there is not the election. The bridge that was frozen earlier is still seconds of writes behind on a disk with no room to catch up,
-and after the kill every commit needs it.
+and after the kill every commit needs it. Each of its three seats could have 8 MiB in flight, which is 4.8 s of that disk.
+
+| one run each | slowest delivery, seeds 41; 42; 24 | unknowns |
+| --- | --- | --- |
+| 8 MiB in flight to a follower | 11.7; 9.0; 7.6 s | 364; 0; 0 |
+| A follower whose writes take 200 ms drops entries past 512 KiB | 11.9; 11.8; 9.8 s | 14; 3; 0 |
+| **1 MiB in flight** | 6.0; 5.04; 4.1 s | 0; 0; 0 |
+
+I expected the second to do as well as the third without capping a far shard, and did not trace why it did not. With 1 MiB the highest saved
+rate on one machine was 86,100 to 91,500 a second, against 80,900 to 94,200 (three alternating runs). Not tried: counting a seat that lags as
+strain, and handing a strained leader's ceiling to its successor, which now lets a flood in afresh.
 
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the

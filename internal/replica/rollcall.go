@@ -22,8 +22,9 @@ const (
 	// MaxBatchBytes is where a proposal is cut. With one more send it still fits a frame.
 	MaxBatchBytes    = 512 << 10
 	maxMessageBytes  = 1 << 20
-	maxInflightBytes = 8 << 20
 	maxApplyingBytes = 16 << 20
+	// maxInflightBytes keeps a slow follower's queue short, since its votes and its other shards wait behind it.
+	maxInflightBytes = 1 << 20
 )
 
 // rollCall guards Raft against a disk that has gone back, which a seat cannot see by itself.
