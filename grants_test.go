@@ -91,3 +91,39 @@ func TestAGrantThatEndsDuringAnOutageEndsItsSubscription(t *testing.T) {
 	}
 	t.Error("the subscription ended without its event")
 }
+
+func TestAPeerThatWasOfflinePastItsGrantRenewsItInTime(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	var offline atomic.Bool
+	peer := network.Peer(t, func(o *shardline.Options) {
+		o.Grant = func(ctx context.Context, identity string) (string, error) {
+			if offline.Load() {
+				return "", errors.New("no route to the backend")
+			}
+			return network.Grant("ada", access.Everything(), 4*time.Second)(ctx, identity)
+		}
+	})
+	subscription := subscribe(t, peer, "club", shardline.Now())
+	offline.Store(true)
+	for _, b := range network.Bridges {
+		must(0, b.Close())(t)
+	}
+	// By then the callback is tried only every 8 s.
+	time.Sleep(10 * time.Second)
+	offline.Store(false)
+	for i := range network.Bridges {
+		network.Restart(t, i)
+	}
+	network.AwaitReady(t)
+	must(network.Peer(t).Send(t.Context(), "club", []byte("hello")))(t)
+	for event, err := range subscription.Events(testnet.Context(t)) {
+		switch must(event, err)(t).Kind {
+		case shardline.EventDenied:
+			t.Fatal("the subscription was denied, though the backend would have renewed the grant")
+		case shardline.EventMessage:
+			return
+		}
+	}
+	t.Error("the subscription ended")
+}

@@ -25,6 +25,19 @@ const (
 type grants struct {
 	renewed string
 	added   []addedGrant
+	// wanted cuts the wait for the next callback short, once each time that bridges begin to refuse.
+	wanted  chan struct{}
+	refused bool
+}
+
+func (g *grants) noteRefusal(refused bool) {
+	if refused && !g.refused {
+		select {
+		case g.wanted <- struct{}{}:
+		default:
+		}
+	}
+	g.refused = refused
 }
 
 type addedGrant struct {
@@ -99,6 +112,7 @@ func (p *Peer) renewGrants() {
 		for wait := retry; wait > 0; wait = p.untilRenewal(renewAt) {
 			select {
 			case <-time.After(min(wait, grantCheck)):
+			case <-p.grants.wanted:
 			case <-p.Done():
 				return
 			}

@@ -76,7 +76,8 @@ func Start(config Config) (*Peer, error) {
 	}
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
-		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
+		grants: grants{wanted: make(chan struct{}, 1)},
+		reads:  map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
 	}
 	attach := uplink.Config{
 		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,
@@ -266,6 +267,7 @@ func (p *Peer) review(now time.Duration) {
 			p.endRead(r, errLinkLost)
 		}
 	}
+	p.grants.noteRefusal(p.core.Uplink.Refusal.Permanent())
 	state := p.core.Uplink.State(now)
 	if state == p.state {
 		return

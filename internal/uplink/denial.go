@@ -7,7 +7,7 @@ import (
 )
 
 // denialTime lets a peer that has been away renew its grant, and shows whether its primary still answers.
-const denialTime = 2 * time.Second
+const denialTime = 3 * time.Second
 
 // denial is a bridge's word that the peer has no current grant. Only the primary ends channels one by
 // one, so without it they would wait in silence.
