@@ -50,7 +50,7 @@ parents prune it.
   300 ms, at ef10ba2, the only failure in 330 runs of that size with new seeds. Its deliveries were on time.
   Seeds 12000 to 12059 of four mesh faults at that size failed so 3 times in 240, and 2 times when relays with relay children kept to
   the first three levels, so that rule was dropped. The one case that I traced was also two moves, each under a second.
-- The margin at 300 ms is thin: several rounds of mending were for runs of 5.0 to 5.4 s. A deaf leader still gives up to 4.7 s.
+- The margin at 300 ms is thin: several rounds of mending were for runs of 5.0 to 5.4 s. A deaf leader still gives up to 4.4 s.
 
 ## Hedges at 300 ms
 About one run in 100 with a silent leader broke 5 s (1,200 peers; `bridge-power-cut` 30087 and `bridge-frozen` 30039, at 760516c). A hedge
@@ -61,6 +61,9 @@ reached its bridge just before that had heard of the new leader, and the next ca
 | Every round waits 300 ms and three round trips | 4.31 s | 5.24 s |
 | Only the first round waits for round trips | 4.08 s | 5.12 s |
 | And a stalled lane stays stalled when the peer changes its bridge | 3.82 s | 4.28 s |
+
+The quicker hedges then made `bridge-deaf` miss in 2 of 1,980 runs (300 peers, seeds 40019 and 40022). A stale primary was left 200 ms after the
+standby was last *heard*, and a busy sender's standby now never fell silent. It counts from the standby's answer to its ping.
 
 Not built: the bridge holds attempts while a home is silent, or sends them again to the new leader. The first delays sends whenever only a
 feed's seat has failed. The second puts one attempt in two logs, so that neither's refusal would be final.

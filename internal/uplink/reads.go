@@ -57,7 +57,7 @@ func (u *Uplink) inCrowd(now time.Duration) bool {
 // fetchStandby hurries a standby that is still to come, if the primary has lost a late read's home.
 func (u *Uplink) fetchStandby(now time.Duration) {
 	switch {
-	case !u.primary.staleForReads || u.standby.answered:
+	case !u.primary.staleForReads || u.standby.answeredAt != 0:
 	case u.standby.welcomed:
 		u.ping(now, &u.standby)
 	case u.standby.failures == 0 && !u.inCrowd(now):

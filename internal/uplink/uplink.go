@@ -105,8 +105,8 @@ type conn struct {
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool
-	// answered is whether it has answered any.
-	answered bool
+	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
+	answeredAt time.Duration
 	// paged is when its last page came. A Ping's answer may be queued behind more.
 	paged time.Duration
 	// stale is how many of the peer's home shards its last beat called stale: those of joined

@@ -57,11 +57,11 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 func (u *Uplink) outdoneAt() time.Duration {
 	primary, standby := &u.primary, &u.standby
 	switch {
-	case !standby.answered || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
+	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
 	case primary.awaited && standby.stale <= primary.stale:
-		return standby.heard + graceTime
+		return standby.answeredAt + graceTime
 	case standby.stale < primary.stale:
-		return standby.heard
+		return standby.answeredAt
 	}
 	return wire.Never
 }
@@ -123,7 +123,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	u.noteStale(now, c, beat.Stale)
 	switch {
 	case beat.Echo != 0:
-		c.awaited, c.answered = false, true
+		c.awaited, c.answeredAt = false, now
 		u.measure(now - c.pinged)
 		if c == &u.standby && now >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)

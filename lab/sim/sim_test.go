@@ -62,6 +62,19 @@ func TestAFarSenderFindsTheNewLeaderInTime(t *testing.T) {
 	runFar(t, map[string]int64{"bridge-power-cut": 30087, "bridge-frozen": 30039})
 }
 
+// In these runs a busy sender's standby acknowledges so often that it is never silent.
+func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
+	for _, seed := range []int64{40019, 40022} {
+		report := run(t, sim.Config{
+			Scenario: "bridge-deaf", Seed: seed, Peers: 300, Shards: 2, Bridges: 4,
+			RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+		})
+		if len(report.Violations) > 0 {
+			t.Error(report)
+		}
+	}
+}
+
 func runFar(t *testing.T, seeds map[string]int64) {
 	for scenario, seed := range seeds {
 		t.Run(scenario, func(t *testing.T) {
