@@ -33,6 +33,11 @@ The same runs found a bridge that slept through its own replacement and return, 
 addressed to processes that had gone (1 of 6,000). A rule against answers given under an older map turned out to be needless:
 removing it broke nothing, because the first envelope from either seat starts the roll call again. It was deleted.
 
+One run in 10,000 (seed 4835, at 17c695b) ended stalled. A seat was moved and given back, and was cleared while one bridge still had the map
+from before both. That bridge then learnt the middle map and recorded the other holder's claim, and the third lost its disk. Counting a
+clearance by the newer of the two answers' maps would end the stall. But had the third also recorded the claim, the other holder could have
+saved messages, and those would then be lost. So the stall is right, and the simulation now has the operator force such a group, with no loss allowed.
+
 ## Backups under the old map
 Two backups started without a force passed the roll call, and gave new messages the numbers of lost ones. The manual warned of it, and
 nothing stopped it. A bridge cannot tell an old disk, but `backup` knows that it is making one. So it leaves a mark, and the seats of a

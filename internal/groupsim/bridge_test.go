@@ -38,6 +38,8 @@ type bridge struct {
 	suspect      bool
 	suspectSince uint64
 	damagedAt    time.Duration
+	// clearedEarly is set if another seat still had an older map when this one was given back and cleared.
+	clearedEarly bool
 }
 
 // process does for the cores what package group does.
@@ -205,6 +207,9 @@ func (b *bridge) read(done func()) {
 	b.do(p, func() {
 		p.reads = append(p.reads, read{p.core.Confirm(), func() {
 			b.checkRead(b, acked)
+			if version >= b.suspectSince {
+				b.clearedEarly = b.disk.now().hard.ClearedAt < b.suspectSince
+			}
 			b.suspect = b.suspect && version < b.suspectSince
 			done()
 		}})
