@@ -175,6 +175,12 @@ func (s *story) cut(back float64) {
 	s.tell(back, record.EventStatus, "connected")
 }
 
+// giveUp has a send begin at second 25, and end unknown at the given time.
+func (s *story) giveUp(ended float64) {
+	attempt := &s.fail(record.Unknown, time.Second).Attempts[0]
+	attempt.Began, attempt.Ended = at(25), at(ended)
+}
+
 // lapse leaves a peer without a grant from second 40 to 60.
 func (s *story) lapse(peer string) {
 	s.window(record.Lapse, 40, 60).Peers = []string{peer}
@@ -291,6 +297,9 @@ var tales = []tale{
 
 	{"back from a cut just in time", "", func(s *story) { s.cut(33.29) }},
 	{"back from a cut too late", check.Back, func(s *story) { s.cut(33.31) }},
+	{"a send that ends in time during a cut", "", func(s *story) { s.cut(33); s.giveUp(37) }},
+	{"a send that ends late during a cut", check.Answered, func(s *story) { s.cut(33); s.giveUp(39) }},
+	{"a send that ends late on a frozen peer", "", func(s *story) { s.window(record.Away, 20, 30); s.giveUp(39) }},
 
 	{"denied in a lapse", "", func(s *story) { s.lapse("p"); s.fail(record.Denied, 0) }},
 	{"denied in another peer's lapse", check.Available, func(s *story) { s.lapse("q"); s.fail(record.Denied, 0) }},

@@ -140,7 +140,9 @@ func (c *checker) checkPost(post *record.Post) {
 		}
 		c.checkCall(what, a.Call, want, post.Channel)
 		retrying := a.Patient && (overloaded || c.touches(a.Call, c.excuses(a.Peer, post.Channel)))
-		if took := a.Ended.Sub(a.Began); took > sendTime && !retrying && !c.touches(a.Call, c.windows(record.Away, a.Peer)) {
+		// A peer that is only cut off still runs, and must end its sends.
+		halted := slices.DeleteFunc(c.windows(record.Away, a.Peer), func(w *record.Window) bool { return w.Back > 0 })
+		if took := a.Ended.Sub(a.Began); took > sendTime && !retrying && !c.touches(a.Call, halted) {
 			c.breach(Answered, "%s at %v was %s only after %v", what, a.Began, a.Outcome, took)
 		}
 		if a.Outcome == record.OK {
