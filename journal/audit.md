@@ -202,3 +202,15 @@ At 50298e9, 38 of the 41 scenarios held with seed 41: 496,992 posts and 11.7 mil
 | --- | --- |
 | It dated a stream's break by when the reader noticed, which the one that dozes does up to 12 s after a kill (`peers`, seed 41; `issuers`, 42). | The rig notes each kill of a peer. Only a stream that was open then is dated by it. |
 | In `doubts`, a send that was acknowledged at once could still be delivered 11 s later. | Its ack ends the excuse. |
+
+## Seed 41 again
+
+At 17c695b, 40 of the 41 scenarios held: 499,156 posts and 11.8 million deliveries, none lost, repeated or out of order. At 8de4442
+`grants`, `issuers`, `returns`, `refills` and `far` held with seed 43.
+
+| Finding | Found by |
+| --- | --- |
+| 128 deliveries were late, by at most 0.42 s, and no send ended unknown. All fell in the freeze: the election took 1 s, and the new leader then saved a burst of the flood first. | `overload-faults` |
+| The fix for `denied` ended the subscriptions of a peer that was offline past its grant's end, since its callback was still backing off. No scenario cuts the backend off with the peer. Mended in e9e373b. | Reading, then a test |
+| The audit let a send take over 13 s on a peer that was only cut off. It no longer does in a timed cut, and `returns` and `returns-far` held with seed 44. | Reading |
+| `available` dates any later break of `tail` by the kill of its peer, which `tail` outlives. Its next run repeats messages, so `exactly-once` still fails. | Reading |
