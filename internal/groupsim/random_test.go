@@ -56,6 +56,13 @@ func TestRandomFaults(t *testing.T) {
 	t.Logf("%d of %d runs failed; %d entries committed, %d snapshots", failures.Load(), *runs, entries.Load(), snapshots.Load())
 }
 
+// This seed gives a seat back under old maps, and then loses a disk.
+func TestAGroupThatMustWaitForAnOperatorLosesNothing(t *testing.T) {
+	if w, failure := randomRun(4835); failure != "" {
+		t.Errorf("%s\n%s", failure, strings.Join(w.story, "\n"))
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	first, _ := randomRun(7)
 	second, _ := randomRun(7)
