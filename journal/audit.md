@@ -214,3 +214,13 @@ At 17c695b, 40 of the 41 scenarios held: 499,156 posts and 11.8 million deliveri
 | The fix for `denied` ended the subscriptions of a peer that was offline past its grant's end, since its callback was still backing off. No scenario cuts the backend off with the peer. Mended in e9e373b. | Reading, then a test |
 | The audit let a send take over 13 s on a peer that was only cut off. It no longer does in a timed cut, and `returns` and `returns-far` held with seed 44. | Reading |
 | `available` dates any later break of `tail` by the kill of its peer, which `tail` outlives. Its next run repeats messages, so `exactly-once` still fails. | Reading |
+
+## Seed 45
+
+At a41c556, 40 of the 41 scenarios held: 497,837 posts and 12.0 million deliveries, none lost, repeated or out of order. No check changed.
+
+| Finding | Found by |
+| --- | --- |
+| 1,136 deliveries were late: at most 5.4 s in the freeze, and 8.8 s after the kill. No send ended unknown, and no election took over 1.5 s. All 114 acks that took over 4.5 s after the kill needed the thawed bridge, so 1 MiB in flight has not ended that cause. | `overload-faults` |
+| A Go peer that was offline past its grant's end still loses its subscriptions if an earlier callback hangs, or the one on its return fails. | Reading e9e373b, then a test |
+| b160eb0 only takes an excuse away. The tests of b160eb0, e9e373b and 551ab12 each fail without their change. | Reading, then undoing each |
