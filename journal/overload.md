@@ -132,6 +132,22 @@ old commit has the lab's old hold. No run had an unknown.
 Ordinary saving on those cores is as fast as before: 46,600 to 48,100 a second flat out against 45,700 to 47,900, and at 3,000 a second
 a p99 of 6.3 to 7.3 ms against 4.9 to 7.1.
 
+## On a slower machine
+
+The figures above did not carry over. On another guest, which nothing else used, two such runs played at once on eight cores each and one disk,
+one of them with a bridge killed at 5 s. Seeds 91 to 93, old and new alternately; the old commit has the lab's old hold, and its first pair
+had not ended after 110 s.
+
+| | slowest ack | p99 | unknowns | saved a second |
+| --- | --- | --- | --- | --- |
+| 7a14f4d | 55, 69 s | 4.3, 3.1 s | 294, 2,558 | 8,600, 7,800 |
+| 4ef99d9 | 9.3, 10.4, 10.2 s | 7.2, 8.7, 5.8 s | 0 | 8,700, 9,100, 8,900 |
+| 7a14f4d, a bridge killed | 49, 46 s | 10.5, 4.6 s | 36,412, 7,081 | 11,000, 10,900 |
+| 4ef99d9, a bridge killed | 9.9, 7.8, 10.6 s | 6.7, 4.3, 8.7 s | 0 | 10,100, 10,700, 10,700 |
+
+Without a kill the p99 is worse than it was. I did not trace that. The machine, the shared disk, the quicker hedges (89b1176), the slowed
+timers (08def9a) and the 1 MiB window (17c695b) all differ from the runs at bd7998f.
+
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
