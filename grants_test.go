@@ -94,12 +94,26 @@ func TestAGrantThatEndsDuringAnOutageEndsItsSubscription(t *testing.T) {
 
 func TestAPeerThatWasOfflinePastItsGrantRenewsItInTime(t *testing.T) {
 	t.Parallel()
+	returnPastAGrant(t, 0)
+}
+
+func TestAReturningPeerTriesItsBackendAgainSoon(t *testing.T) {
+	t.Parallel()
+	returnPastAGrant(t, 1)
+}
+
+// returnPastAGrant has the backend fail some more times once the peer is back.
+func returnPastAGrant(t *testing.T, failures int) {
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
-	var offline atomic.Bool
+	var offline, back atomic.Bool
 	peer := network.Peer(t, func(o *shardline.Options) {
 		o.Grant = func(ctx context.Context, identity string) (string, error) {
 			if offline.Load() {
 				return "", errors.New("no route to the backend")
+			}
+			if back.Load() && failures > 0 {
+				failures--
+				return "", errors.New("the backend is busy")
 			}
 			return network.Grant("ada", access.Everything(), 4*time.Second)(ctx, identity)
 		}
@@ -111,6 +125,7 @@ func TestAPeerThatWasOfflinePastItsGrantRenewsItInTime(t *testing.T) {
 	}
 	// By then the callback is tried only every 8 s.
 	time.Sleep(10 * time.Second)
+	back.Store(true)
 	offline.Store(false)
 	for i := range network.Bridges {
 		network.Restart(t, i)

@@ -104,15 +104,18 @@ func (p *Peer) presentGrants(now time.Duration) {
 // renewGrants calls back for a grant at the start, about two thirds into each one's life, and
 // when a bridge turns the present one away.
 func (p *Peer) renewGrants() {
-	for retry := grantRetry; ; retry = min(2*retry, maxGrantRetry) {
+	for retry := grantRetry; ; {
 		renewAt, fresh := p.fetchGrant()
 		if fresh {
 			retry = grantRetry
 		}
-		for wait := retry; wait > 0; wait = p.untilRenewal(renewAt) {
+		wait := retry
+		for retry = min(2*retry, maxGrantRetry); wait > 0; wait = p.untilRenewal(renewAt) {
 			select {
 			case <-time.After(min(wait, grantCheck)):
 			case <-p.grants.wanted:
+				// A bridge is in reach again, so the backend's earlier failures say little.
+				retry = grantRetry
 			case <-p.Done():
 				return
 			}
