@@ -201,7 +201,14 @@ func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
 		// The pause also outlasts the read's place, so that it has to ask again.
 		time.Sleep(keep)
 		testnet.Eventually(t, "retention to remove every message", func() bool {
-			return len(seqs(t, peer.History(t.Context(), shardline.Query{Channel: "club", Limit: 1}))) == 0
+			for _, err := range peer.History(t.Context(), shardline.Query{Channel: "club", Limit: 1}).Messages() {
+				// Retention may overtake this read too, which then fails.
+				if err != nil && !errors.Is(err, shardline.ErrUnavailable) {
+					t.Fatal(err)
+				}
+				return false
+			}
+			return true
 		})
 	}
 	if expired := history.End().ExpiredThrough; expired == 0 || expired+1 != oldest {
