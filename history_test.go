@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,7 +204,7 @@ func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
 		testnet.Eventually(t, "retention to remove every message", func() bool {
 			for _, err := range peer.History(t.Context(), shardline.Query{Channel: "club", Limit: 1}).Messages() {
 				// Retention may overtake this read too, which then fails.
-				if err != nil && !errors.Is(err, shardline.ErrUnavailable) {
+				if err != nil && (!errors.Is(err, shardline.ErrUnavailable) || !strings.Contains(err.Error(), "retention overtook the read")) {
 					t.Fatal(err)
 				}
 				return false
