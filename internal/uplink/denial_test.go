@@ -1,11 +1,9 @@
 package uplink
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -27,11 +25,7 @@ func TestAStandbysDenialEndsTheChannelsUnlessThePrimaryOrANewGrantGainsaysIt(t *
 		"the grant is renewed":  {false, true, wire.Never},
 	} {
 		s := &shutOut{at: wire.Never}
-		u := New(Config{Effects: s, Rand: rand.New(rand.NewPCG(1, 0))})
-		u.SetMap(0, &netmap.Map{
-			Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-			Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
-		})
+		u := onThreeBridges(s)
 		u.SetGrants([]string{"grant"})
 		for now := step; now < 2*denied; now += step {
 			dialled := s.last

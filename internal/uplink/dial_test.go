@@ -21,6 +21,15 @@ func (d *dialler) Send(wire.LinkID, wire.Message)                    {}
 func (d *dialler) Close(wire.LinkID, *wire.Problem)                  {}
 func (d *dialler) PrimaryChanged(time.Duration, wire.LinkID, uint32) {}
 
+func onThreeBridges(effects Effects) *Uplink {
+	u := New(Config{Effects: effects, Rand: rand.New(rand.NewPCG(1, 0))})
+	u.SetMap(0, &netmap.Map{
+		Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
+	})
+	return u
+}
+
 func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after []string
@@ -31,11 +40,7 @@ func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 		"it comes just after a Hello": {[]string{"new"}, []string{"new"}, 2},
 	} {
 		d := &dialler{}
-		u := New(Config{Effects: d, Rand: rand.New(rand.NewPCG(1, 0))})
-		u.SetMap(0, &netmap.Map{
-			Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-			Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
-		})
+		u := onThreeBridges(d)
 		u.SetGrants([]string{"old"})
 		u.Tick(0)
 		u.SetGrants(c.before)

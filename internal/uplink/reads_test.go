@@ -1,11 +1,9 @@
 package uplink
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -42,11 +40,7 @@ func (p *pinger) Send(link wire.LinkID, message wire.Message) {
 func waitOut(t *testing.T, reads int, rtt time.Duration, state bridgeState) (movedAt time.Duration, pings int) {
 	const began = 3 * time.Second
 	p := &pinger{}
-	u := New(Config{Effects: p, Rand: rand.New(rand.NewPCG(1, 0))})
-	u.SetMap(0, &netmap.Map{
-		Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
-		Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
-	})
+	u := onThreeBridges(p)
 	u.SetGrants([]string{"grant"})
 	beat := func(now time.Duration, link wire.LinkID, echo uint64) {
 		frame := &wire.Beat{Echo: echo}

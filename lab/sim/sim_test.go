@@ -54,38 +54,31 @@ func TestASeedReplays(t *testing.T) {
 
 // In these runs relays with subtrees take deeper parents as a cut heals.
 func TestTreesStayShallowThroughACut(t *testing.T) {
-	runFar(t, map[string]int64{"mesh-split": 12000, "partition": 12037})
+	runFar(t, "mesh-split", 12000, 1200)
+	runFar(t, "partition", 12037, 1200)
 }
 
 // In these runs a sender's hedge reaches its bridge just before that hears of the new leader.
 func TestAFarSenderFindsTheNewLeaderInTime(t *testing.T) {
-	runFar(t, map[string]int64{"bridge-power-cut": 30087, "bridge-frozen": 30039})
+	runFar(t, "bridge-power-cut", 30087, 1200)
+	runFar(t, "bridge-frozen", 30039, 1200)
 }
 
 // In these runs a busy sender's standby acknowledges so often that it is never silent.
 func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
-	for _, seed := range []int64{40019, 40022} {
+	runFar(t, "bridge-deaf", 40019, 300)
+	runFar(t, "bridge-deaf", 40022, 300)
+}
+
+func runFar(t *testing.T, scenario string, seed int64, peers int) {
+	t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
+		t.Parallel()
 		report := run(t, sim.Config{
-			Scenario: "bridge-deaf", Seed: seed, Peers: 300, Shards: 2, Bridges: 4,
+			Scenario: scenario, Seed: seed, Peers: peers, Shards: 2, Bridges: 4,
 			RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 		})
 		if len(report.Violations) > 0 {
 			t.Error(report)
 		}
-	}
-}
-
-func runFar(t *testing.T, seeds map[string]int64) {
-	for scenario, seed := range seeds {
-		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
-			report := run(t, sim.Config{
-				Scenario: scenario, Seed: seed, Peers: 1200, Shards: 2, Bridges: 4,
-				RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
-			})
-			if len(report.Violations) > 0 {
-				t.Error(report)
-			}
-		})
-	}
+	})
 }
