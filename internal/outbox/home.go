@@ -47,7 +47,7 @@ func (o *Outbox) retryOrHold(now time.Duration, l *lane) {
 	switch {
 	case news.enlist(l) || latest > news.reached && now >= news.scoutAt:
 		// Taking the links in turn would spend every other round on the one that is broken.
-		o.retry(l, primary, true)
+		o.retry(now, l, primary, true)
 		news.scoutAt = now + hedgeAfter + ackRoundTrips*o.uplink.RTT()
 	case latest > news.reached:
 		if l.heldFor == 0 {
@@ -56,9 +56,9 @@ func (o *Outbox) retryOrHold(now time.Duration, l *lane) {
 		l.heldFor, l.retryAt = latest, news.scoutAt
 		o.release(now, news)
 	case news.link == standby:
-		o.retry(l, standby, false)
+		o.retry(now, l, standby, false)
 	default:
-		o.retry(l, primary, false)
+		o.retry(now, l, primary, false)
 	}
 }
 

@@ -29,7 +29,7 @@ func TestFewOfManyLanesTryASilentHome(t *testing.T) {
 }
 
 func TestFewOfManyLanesTryAHomeWithoutALeader(t *testing.T) {
-	const election = 600 * time.Millisecond
+	const election = time.Second
 	r := busyRig()
 	r.play(time.Millisecond, func(a sentAttempt) (*wire.Problem, bool) {
 		if a.at < election {

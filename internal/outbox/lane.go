@@ -15,8 +15,8 @@ const (
 	ackRoundTrips = 3
 	// setbackWait is the pause after an answer such as "no leader".
 	setbackWait = 40 * time.Millisecond
-	// quickRounds is how many rounds in a row go at full pace, enough to outlast an election.
-	quickRounds = 24
+	// quickTime is how long a stalled lane keeps its full pace: while its sends can still be on time.
+	quickTime = 5 * time.Second
 	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
 	lifetime = 3 * time.Second
 	// ghostTime is how long a lane remembers a send that it gave up.
@@ -46,8 +46,9 @@ type lane struct {
 	hedging bool
 	// failed is whether an attempt of this round has been turned away.
 	failed bool
-	// rounds counts those since the last progress.
-	rounds int
+	// rounds counts those since the last progress, and the first of them began at stalledAt.
+	rounds    int
+	stalledAt time.Duration
 	// heldFor is the attempt that the home must reach before the next round, or 0.
 	heldFor uint64
 	// stall is the last answer, if that was that the home cannot save.
@@ -76,7 +77,12 @@ func (o *Outbox) deadline(l *lane) time.Duration {
 	return min(l.giveUpAt(), max(l.retryAt, o.holdUntil(l.queue[0])))
 }
 
-func (l *lane) slowdown() time.Duration { return time.Duration(1 + l.rounds/quickRounds*4) }
+func (l *lane) slowdown(now time.Duration) time.Duration {
+	if l.rounds == 0 {
+		return 1
+	}
+	return 1 + (now-l.stalledAt)/quickTime*4
+}
 
 // hedgeTime waits for an ack's round trips only once. A bridge passes attempts to a silent leader
 // until it hears of the next, so a far peer that waited for each would miss that moment by as long.
@@ -84,7 +90,7 @@ func (o *Outbox) hedgeTime(now time.Duration, l *lane) time.Duration {
 	if l.rounds == 0 {
 		return o.patience(now) + ackRoundTrips*o.uplink.RTT()
 	}
-	return o.patience(now) * l.slowdown()
+	return o.patience(now) * l.slowdown(now)
 }
 
 func (l *lane) progress(now, hedge time.Duration) {
@@ -99,11 +105,14 @@ func (l *lane) setback(now time.Duration, problem *wire.Problem, hint time.Durat
 		l.stall = problem
 	}
 	if !l.failed {
-		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(), min(hint, time.Second))
+		l.failed, l.retryAt = true, now+max(setbackWait*l.slowdown(now), min(hint, time.Second))
 	}
 }
 
-func (o *Outbox) retry(l *lane, link wire.LinkID, bothLinks bool) {
+func (o *Outbox) retry(now time.Duration, l *lane, link wire.LinkID, bothLinks bool) {
+	if l.rounds == 0 {
+		l.stalledAt = now
+	}
 	l.rounds, l.window, l.hedging = l.rounds+1, hedgeWindow, bothLinks
 	o.restart(l, link)
 }

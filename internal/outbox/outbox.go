@@ -220,7 +220,7 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 	for l := range o.lanes.All {
 		if l.link == 0 || l.link != primary && l.link != standby {
 			// A stalled lane goes back to full pace, and stays stalled.
-			l.rounds = min(l.rounds, 1)
+			l.stalledAt = now
 			o.restart(l, primary)
 		}
 	}
