@@ -25,6 +25,24 @@ type ceiling struct {
 
 func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime} }
 
+// inherit goes on from an earlier leader's ceiling, so that an election does not let a flood in afresh.
+func (c *ceiling) inherit(now time.Duration, bequest float32) {
+	if *c = newCeiling(); bequest > 0 {
+		load := float64(bequest)
+		*c = ceiling{load: load, heaviest: load, safe: load, adjustedAt: now, strainedAt: now}
+	}
+}
+
+// bequest is 0 while the ceiling is out of reach.
+func (c *ceiling) bequest() float32 {
+	if !c.inForce() {
+		return 0
+	}
+	return float32(c.load)
+}
+
+func (c *ceiling) inForce() bool { return !math.IsInf(c.load, 1) }
+
 func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	passed, calm := now-c.adjustedAt, now-c.strainedAt
 	if passed < adjustEvery {
@@ -32,8 +50,10 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	}
 	// A short queue that is slow may be a stall, unless the shard has just been overloaded.
 	slow := strain.Delay > strainedDelay && (strain.Bytes >= ordinaryBytes || calm < relapseTime)
+	// An overloaded shard leaves a trailing seat no room to catch up, unless it makes some.
+	crowdsOut := strain.Trailing && c.inForce()
 	switch {
-	case slow || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2:
+	case slow || crowdsOut || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2:
 		if calm > quietTime {
 			c.safe = c.heaviest / 3
 		}

@@ -57,8 +57,10 @@ type Desk struct {
 	names   [netmap.Seats]string
 
 	// epoch and term are the leadership to which the flights belong. Without one, term is 0.
-	epoch    uint32
-	term     uint64
+	epoch uint32
+	term  uint64
+	// serving is set from that leadership's first request.
+	serving  bool
 	flights  map[apply.Name][]*flight
 	proposed []proposal
 	bytes    int
@@ -90,8 +92,12 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 		}
 		return len(requests), nil
 	}
+	if !d.serving {
+		d.serving = true
+		d.gate.ceiling.inherit(now, d.replica.Ceiling())
+	}
 	judge := apply.Judge{Find: d.ledger.Find, Now: d.replica.Now(), Cutoff: chain.Stamp(d.replica.Progress().Cutoff)}
-	strain := Strain{Saved: int(d.drain.perSecond), Backlog: d.replica.Backlog(), DiskFull: d.replica.Full()}
+	strain := Strain{Saved: int(d.drain.perSecond), Backlog: d.replica.Backlog(), Trailing: d.replica.Trailing(), DiskFull: d.replica.Full()}
 	if len(d.proposed) > 0 {
 		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
 	}
@@ -112,6 +118,7 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 			batch = append(batch, f)
 		}
 	}
+	d.replica.SetCeiling(d.gate.ceiling.bequest())
 	d.propose(batch)
 	return taken, nil
 }
@@ -273,7 +280,7 @@ func (d *Desk) follow() replica.Status {
 		term = status.Term
 	}
 	if term != d.term || status.Epoch != d.epoch {
-		d.term = 0
+		d.term, d.serving = 0, false
 		d.Abandon()
 	}
 	d.epoch, d.term = status.Epoch, term

@@ -51,7 +51,9 @@ type Strain struct {
 	// Saved is the bytes saved in about the last second.
 	Saved int
 	// Backlog is how far behind the slowest bridge is in serving its peers.
-	Backlog  time.Duration
+	Backlog time.Duration
+	// Trailing is set while a follower works off a lag in the log.
+	Trailing bool
 	DiskFull bool
 }
 

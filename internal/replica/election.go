@@ -145,6 +145,7 @@ func (r *Replica) tickLeader() {
 		r.resign(NoQuorum)
 		return
 	}
+	r.tickChases()
 	r.handOver()
 	r.vote.committed = r.Committed()
 	r.node.Tick()
@@ -197,7 +198,7 @@ func (r *Replica) leaderChanged() {
 	}
 	r.reads.asked = r.reads.answered
 	for seat := range r.peers {
-		r.peers[seat].steady = 0
+		r.peers[seat].steady, r.peers[seat].chase = 0, chase{setAt: r.ticks, levelAt: r.ticks}
 	}
 }
 

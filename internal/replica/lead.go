@@ -10,9 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// backlogTime is how long a report of backlog counts.
-const backlogTime = 1500 * time.Millisecond
-
 // Now returns group time: exact on the leader, an estimate elsewhere.
 func (r *Replica) Now() chain.Stamp {
 	if r.Leads() {
@@ -110,31 +107,6 @@ func (r *Replica) Full() bool {
 		}
 	}
 	return short && roomy < 2
-}
-
-// ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.
-func (r *Replica) ReportBacklog(backlog time.Duration) {
-	if backlog >= r.ownBacklog() {
-		r.backlog, r.backlogAt = backlog, r.clock.elapsed
-	}
-}
-
-func (r *Replica) ownBacklog() time.Duration {
-	if r.clock.elapsed-r.backlogAt > backlogTime {
-		return 0
-	}
-	return r.backlog
-}
-
-// Backlog returns the worst backlog that any seat has lately been told of.
-func (r *Replica) Backlog() time.Duration {
-	worst := r.ownBacklog()
-	for _, seat := range r.others() {
-		if r.inTouch(seat) {
-			worst = max(worst, time.Duration(r.peers[seat].last.BacklogMs)*time.Millisecond)
-		}
-	}
-	return worst
 }
 
 // Committed returns the leader's commit index.

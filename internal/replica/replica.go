@@ -92,6 +92,7 @@ type peer struct {
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady       int
 	snapshotting bool
+	chase        chase
 }
 
 // Replica is one seat. Its methods are for one goroutine.
@@ -121,11 +122,10 @@ type Replica struct {
 	clock clock
 	pace  pace
 
-	ticks     int
-	space     savepb.Space
-	backlog   time.Duration
-	backlogAt time.Duration
-	out       Output
+	ticks  int
+	space  savepb.Space
+	strain strain
+	out    Output
 }
 
 // New starts a seat, which is suspect until its roll call clears it.

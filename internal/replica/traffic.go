@@ -13,7 +13,7 @@ func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
-	e.BacklogMs, e.Recovered = uint32(r.ownBacklog().Milliseconds()), r.recovered()
+	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.ownBacklog().Milliseconds()), r.recovered(), r.Ceiling()
 	return Message{to, e}
 }
 
@@ -119,6 +119,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	}
 	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
 		r.renewLease()
+		r.SetCeiling(e.Ceiling)
 		r.clock.now = chain.Stamp(e.Stamp)
 	}
 }

@@ -618,6 +618,8 @@ type Envelope struct {
 	BacklogMs uint32  `protobuf:"varint,10,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// It is reluctant only for a slow write that is some seconds past.
 	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The most load that the leader lets one user have, or 0 if the shard is not overloaded.
+	Ceiling float32 `protobuf:"fixed32,18,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -736,6 +738,13 @@ func (x *Envelope) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *Envelope) GetCeiling() float32 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
 }
 
 func (x *Envelope) GetKind() isEnvelope_Kind {
@@ -1215,7 +1224,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x01(\v2\x18.shardline.save.v1.MarksH\x00R\x05marks\x12\x12\n" +
 	"\x03run\x18\x05 \x01(\fH\x00R\x03run\x12/\n" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xba\x04\n" +
+	"\x04kind\"\xd4\x04\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1231,7 +1240,8 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\n" +
 	" \x01(\rR\tbacklogMs\x12\x1c\n" +
-	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x14\n" +
+	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x18\n" +
+	"\aceiling\x18\x12 \x01(\x02R\aceiling\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +

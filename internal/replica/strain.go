@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// backlogTime is how long a report of backlog counts.
+	backlogTime = 1500 * time.Millisecond
+	// ceilingTime outlasts an election.
+	ceilingTime = 5 * time.Second
+	// A follower trails once it is trailTicks behind the other two. After chaseTicks of that it is
+	// taken for a slow seat, which the shard need not wait for.
+	trailTicks = 7
+	chaseTicks = 300
+)
+
+// strain is what the seats tell each other for the leader's admission.
+type strain struct {
+	backlog   time.Duration
+	backlogAt time.Duration
+	ceiling   float32
+	ceilingAt time.Duration
+}
+
+// chase times how long a follower takes to sync what is already committed.
+type chase struct {
+	goal  uint64
+	setAt int
+	// levelAt is the last tick at which it had reached a goal in time, or could not try.
+	levelAt int
+}
+
+// ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.
+func (r *Replica) ReportBacklog(backlog time.Duration) {
+	if backlog >= r.ownBacklog() {
+		r.strain.backlog, r.strain.backlogAt = backlog, r.clock.elapsed
+	}
+}
+
+func (r *Replica) ownBacklog() time.Duration {
+	if r.clock.elapsed-r.strain.backlogAt > backlogTime {
+		return 0
+	}
+	return r.strain.backlog
+}
+
+// Backlog returns the worst backlog that any seat has lately been told of.
+func (r *Replica) Backlog() time.Duration {
+	worst := r.ownBacklog()
+	for _, seat := range r.others() {
+		if r.inTouch(seat) {
+			worst = max(worst, time.Duration(r.peers[seat].last.BacklogMs)*time.Millisecond)
+		}
+	}
+	return worst
+}
+
+// SetCeiling takes the leader's ceiling on load, or 0 for none. Followers keep it for its successor.
+func (r *Replica) SetCeiling(load float32) {
+	r.strain.ceiling, r.strain.ceilingAt = load, r.clock.elapsed
+}
+
+// Ceiling returns what this seat or its leader has lately set, or 0.
+func (r *Replica) Ceiling() float32 {
+	if r.clock.elapsed-r.strain.ceilingAt > ceilingTime {
+		return 0
+	}
+	return r.strain.ceiling
+}
+
+func (r *Replica) tickChases() {
+	r.eachFollower(func(seat int, progress tracker.Progress) {
+		c := &r.peers[seat].chase
+		switch {
+		case r.ticks-r.peers[seat].heardAt >= quorumTicks || progress.State == tracker.StateSnapshot:
+			c.levelAt = r.ticks
+		case progress.Match < c.goal:
+			return
+		case r.ticks-c.setAt < trailTicks:
+			c.levelAt = r.ticks
+		}
+		c.goal, c.setAt = r.Committed(), r.ticks
+	})
+}
+
+// Trailing reports whether this leader has a follower that is working off a lag. Were the other
+// follower or the leader to fail, no send would be saved until it had.
+func (r *Replica) Trailing() bool {
+	for _, seat := range r.others() {
+		if behind := r.ticks - r.peers[seat].chase.levelAt; behind >= trailTicks && behind < chaseTicks {
+			return true
+		}
+	}
+	return false
+}
