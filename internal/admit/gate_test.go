@@ -289,3 +289,18 @@ func TestAPoliteBurstGetsTheReserveBesideAFlooderOfLargePosts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOverloadedShardMakesRoomForATrailingSeat(t *testing.T) {
+	admitted := func(ceiling float32, strain Strain) float64 {
+		g := NewGate(netmap.DefaultLimits())
+		g.ceiling.inherit(0, ceiling)
+		return flood(t, g, strain, func(int) *wire.Send { return post("mallory", "square") })
+	}
+	unhindered := admitted(0, Strain{})
+	if rate := admitted(0, Strain{Trailing: true}); rate != unhindered {
+		t.Errorf("a trailing seat alone cut a sender from %v to %v a second", unhindered, rate)
+	}
+	if level, trailing := admitted(50, Strain{}), admitted(50, Strain{Trailing: true}); trailing > lightLoad || level < 50 {
+		t.Errorf("under a ceiling a flood got %v a second, and %v while a seat trailed", level, trailing)
+	}
+}

@@ -259,5 +259,6 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 	}
 	o.sends--
 	o.bytes -= send.bytes()
+	send.stake.unsettled -= send.bytes()
 	send.Done(ack)
 }

@@ -42,6 +42,7 @@ type Send struct {
 	Done func(*wire.Ack)
 
 	lane    *lane
+	stake   *stake
 	addedAt time.Duration
 	// refusal is one that came while another attempt was open.
 	refusal  *wire.Problem
@@ -95,6 +96,7 @@ type Outbox struct {
 	pace
 	// pauses are the homes that have lately refused this user, by shard.
 	pauses map[uint32]pause
+	stakes map[uint32]*stake
 	homes  map[Home]*homeNews
 	seen   linkState
 }
@@ -108,7 +110,7 @@ type linkState struct {
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
-		attempts: map[uint64]attempt{}, homes: map[Home]*homeNews{}, pace: pace{limit: flightBytes},
+		attempts: map[uint64]attempt{}, homes: map[Home]*homeNews{}, stakes: map[uint32]*stake{}, pace: pace{limit: flightBytes},
 	}
 }
 
@@ -134,7 +136,8 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		return
 	}
 	l := o.openLane(send.Frame.Channel)
-	send.lane, send.addedAt = l, now
+	send.lane, send.stake, send.addedAt = l, o.stakeIn(l.Home), now
+	send.stake.unsettled += send.bytes()
 	l.queue = append(l.queue, send)
 	o.sends++
 	o.bytes += send.bytes()
@@ -163,6 +166,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil {
 		o.drained(now, send.bytes())
+		send.stake.drained(now, send.bytes())
 	}
 	// An early refusal has passed no queue, and other answers are late because of an election.
 	if overflowed := waited > congestedTime/2 && (refusal || problem.GetCode() == wire.Code_CODE_EXPIRED); problem == nil || overflowed {

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"container/list"
-	"math"
 	"time"
 )
 
@@ -25,9 +24,7 @@ type pace struct {
 	flying, limit int
 	// starved are the lanes that wait for room in flight, in turn.
 	starved list.List
-	// drain is the bytes that were saved in about the second before drainAt.
-	drain   float64
-	drainAt time.Duration
+	drain
 	// bookedUntil is when the sends that were refused so far will have had their turn.
 	bookedUntil time.Duration
 	// ackTime is how long an answer is given, until slowUntil.
@@ -45,16 +42,6 @@ func (p *pace) patience(now time.Duration) time.Duration {
 		return p.ackTime
 	}
 	return hedgeAfter
-}
-
-func (p *pace) drained(now time.Duration, bytes int) {
-	p.drain, p.drainAt = p.drain*math.Exp(-(now-p.drainAt).Seconds())+float64(bytes), now
-}
-
-// perSecond returns the bytes that are being saved a second, or a trickle.
-func (p *pace) perSecond(now time.Duration) int {
-	p.drained(now, 0)
-	return max(int(p.drain), minFlightBytes)
 }
 
 // answered takes how long an attempt of some size waited, besides the round trips.

@@ -28,7 +28,7 @@ func (o *Outbox) Refusal(now time.Duration, frame *wire.Send) *wire.Problem {
 	switch bytes, paused := frame.HeldBytes(), o.paused(now, frame.Channel); {
 	case paused != nil:
 		return (&wire.Problem{Code: paused.Code, Detail: paused.Detail}).WithRetry(max(paused.Retry(), o.book(now, bytes)))
-	case now < o.congestedUntil && o.bytes-o.flying > max(o.perSecond(now), o.limit):
+	case now < o.congestedUntil && o.bytes-o.flying > max(o.perSecond(now), o.limit), o.overstakes(now, o.homeOf(frame.Channel)):
 		return tooSlow(o.book(now, bytes))
 	case o.doubted > o.perSecond(now)/4 && o.congested(now, o.homeOf(frame.Channel)):
 		// Sends in doubt are on time only if they go before new ones, which can still be refused.
@@ -69,8 +69,12 @@ func (o *Outbox) paused(now time.Duration, channel string) *wire.Problem {
 // congested reports whether all answers are slow, or one home has lately been strained.
 // Quick answers from the other homes would hide that.
 func (o *Outbox) congested(now time.Duration, home Home) bool {
+	return now < o.congestedUntil || o.strained(now, home)
+}
+
+func (o *Outbox) strained(now time.Duration, home Home) bool {
 	p, paused := o.pauses[home.Shard]
-	return now < o.congestedUntil || paused && now < p.until+slowTime
+	return paused && now < p.until+slowTime
 }
 
 // onlyAsks reports whether a send is too late for an attempt, and so should learn what became of

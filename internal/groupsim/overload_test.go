@@ -1,0 +1,62 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+)
+
+// burst offers a leader many sends at once, and returns how many it saves.
+func (w *world) burst(leader *bridge, size int) (saved int) {
+	sends := make([]*send, size)
+	for i := range sends {
+		sends[i] = w.newSend(0, nil)
+		w.attempt(leader, sends[i])
+	}
+	w.run(300 * ms)
+	for _, s := range sends {
+		if s.acked {
+			saved++
+		}
+	}
+	return saved
+}
+
+func TestAnElectionDoesNotLetAFloodInAfresh(t *testing.T) {
+	const size = 100
+	for _, backlog := range []time.Duration{0, 2 * time.Second} {
+		script(t, fair, func(w *world, a, _, _ *bridge) {
+			a.process.core.ReportBacklog(backlog)
+			w.run(200 * ms)
+			w.burst(a, size)
+			a.kill()
+			w.must(time.Second, "a new leader", func() bool { return w.leader() != nil && w.leader().status().Open })
+			if saved := w.burst(w.leader(), size); backlog == 0 && saved < size || backlog > 0 && saved > size/4 {
+				broken("after a backlog of %v, the next leader saved %d of %d", backlog, saved, size)
+			}
+		})
+	}
+}
+
+func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
+	script(t, fair, func(w *world, a, _, c *bridge) {
+		expect := func(after time.Duration, trailing bool, of string) {
+			for end := w.now + after; w.now < end; w.run(200 * ms) {
+				w.save()
+			}
+			if a.process.core.Trailing() != trailing {
+				broken("trailing is not %v with a follower that %s", trailing, of)
+			}
+		}
+		expect(2*time.Second, false, "keeps up")
+		c.slowness = 2 * time.Second
+		expect(5*time.Second, true, "has fallen behind")
+		c.slowness = 0
+		expect(3*time.Second, false, "has caught up")
+		c.slowness = 2 * time.Second
+		expect(35*time.Second, false, "stays slow")
+		c.slowness = 0
+		expect(3*time.Second, false, "has caught up")
+		c.kill()
+		expect(2*time.Second, false, "is dead")
+	})
+}

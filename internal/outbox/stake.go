@@ -1,0 +1,50 @@
+package outbox
+
+import (
+	"math"
+	"time"
+)
+
+// stakeTime is how much saving a peer may ask of a strained home at once, besides the round trips.
+const stakeTime = 400 * time.Millisecond
+
+// drain is the bytes that were saved in about the second before drainAt.
+type drain struct {
+	saved   float64
+	drainAt time.Duration
+}
+
+func (d *drain) drained(now time.Duration, bytes int) {
+	d.saved, d.drainAt = d.saved*math.Exp(-(now-d.drainAt).Seconds())+float64(bytes), now
+}
+
+// perSecond returns the bytes that are being saved a second, or a trickle.
+func (d *drain) perSecond(now time.Duration) int {
+	d.drained(now, 0)
+	return max(int(d.saved), minFlightBytes)
+}
+
+// stake is what a peer has asked one home to save. Should its leader fail, all of that falls into
+// doubt, and the next leader has to save it however overloaded it is.
+type stake struct {
+	unsettled int
+	drain
+}
+
+func (o *Outbox) stakeIn(home Home) *stake {
+	s := o.stakes[home.Shard]
+	if s == nil {
+		s = new(stake)
+		o.stakes[home.Shard] = s
+	}
+	return s
+}
+
+// overstakes reports whether a strained home already has all that it will soon save for this peer.
+func (o *Outbox) overstakes(now time.Duration, home Home) bool {
+	if !o.strained(now, home) {
+		return false
+	}
+	s, horizon := o.stakeIn(home), stakeTime+ackRoundTrips*o.uplink.RTT()
+	return s.unsettled > max(int(float64(s.perSecond(now))*horizon.Seconds()), minFlightBytes)
+}
