@@ -43,8 +43,8 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	}}
 	s.running.Add(1)
 	go func() {
+		defer s.running.Add(-1)
 		problem := s.history.Serve(ctx, request)
-		s.running.Add(-1)
 		s.endRead(read.Id)
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 	}()

@@ -30,7 +30,7 @@ const (
 
 // Home is the way to a channel's home.
 type Home interface {
-	// Locate resolves queries on a quorum's word. A query that fails gets a span with a problem.
+	// Locate resolves queries on a quorum's word. A query that fails, or takes seconds, gets a span with a problem.
 	Locate(ctx context.Context, queries []*wire.Query) []*wire.Span
 	// Fetch returns the records after a seq, up to through or to chain.RunBytes.
 	Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem)

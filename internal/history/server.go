@@ -48,7 +48,13 @@ type Request struct {
 // Serve sends the spans and pages, and returns the problem that ReadEnd is to carry, if any.
 func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 	spans := s.locate(ctx, request)
-	request.To.Send(&wire.Spans{Id: request.Id, Spans: spans})
+	sendSpans := func() *wire.Problem {
+		request.To.Send(&wire.Spans{Id: request.Id, Spans: spans})
+		return nil
+	}
+	if problem := request.inTurn(ctx, crowd.Live, sendSpans); problem != nil {
+		return problem
+	}
 	ranges := newPlan(request.Read, spans)
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
 	s.cache.readers.Add(1)
@@ -91,7 +97,8 @@ func (s *Server) locate(ctx context.Context, request Request) []*wire.Span {
 			allowed = append(allowed, query)
 		}
 	}
-	found := s.cache.home.Locate(ctx, allowed)
+	// The home works on if the read is cancelled, so the read must go on counting against its link.
+	found := s.cache.home.Locate(context.WithoutCancel(ctx), allowed)
 	for i := range spans {
 		if spans[i] == nil {
 			spans[i], found = found[0], found[1:]
@@ -133,17 +140,8 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	if problem := request.Credit.await(ctx); problem != nil {
 		return problem
 	}
-	select {
-	case request.Share[priority] <- struct{}{}:
-		defer func() { <-request.Share[priority] }()
-	case <-ctx.Done():
-		return errCancelled
-	}
-	draining, cancel := context.WithTimeout(ctx, creditTime)
-	defer cancel()
-	if err := request.To.Drained(draining); err != nil {
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link has not taken the last page: %v", err)
-	}
-	request.Credit.bytes.Add(-int64(run.Bytes()))
-	return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)}, priority)
+	return request.inTurn(ctx, priority, func() *wire.Problem {
+		request.Credit.bytes.Add(-int64(run.Bytes()))
+		return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)}, priority)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,12 +94,36 @@ func TestEndlessReadsStarveNobody(t *testing.T) {
 	})
 }
 
-// stuck is a link whose other end takes nothing.
-type stuck struct{ tape }
+// stuck is a link whose other end takes nothing, so it has room for one frame.
+type stuck struct {
+	tape
+	frames atomic.Int32
+}
 
-func (*stuck) Drained(ctx context.Context) error {
-	<-ctx.Done()
+func (s *stuck) Send(wire.Message) { s.frames.Add(1) }
+
+func (s *stuck) Drained(ctx context.Context) error {
+	if s.frames.Load() > 0 {
+		<-ctx.Done()
+	}
 	return ctx.Err()
+}
+
+func TestSpansDoNotOverflowALinkThatIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		s, to, share := NewServer(evenHome{}), new(stuck), NewShare()
+		for range wire.MaxReads {
+			request := &wire.Read{Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(0))}}}
+			go func() {
+				_ = s.Serve(ctx, Request{Read: request, To: to, Share: share, Credit: NewCredit(0), Allowed: func(string) *wire.Problem { return nil }})
+			}()
+		}
+		if synctest.Wait(); to.frames.Load() != 1 {
+			t.Errorf("the link was sent %d frames", to.frames.Load())
+		}
+	})
 }
 
 func TestAReadThatTakesNothingLosesItsPlace(t *testing.T) {
