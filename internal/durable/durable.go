@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -14,6 +15,32 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 	if err := renameio.WriteFile(path, data, mode); err != nil {
 		return err
 	}
+	return syncName(path)
+}
+
+// CreateFile is WriteFile for a file that must not replace another. If the name is taken, even by
+// a broken symbolic link, the error is [fs.ErrExist].
+func CreateFile(path string, data []byte, mode os.FileMode) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return err
+	}
+	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+		// FAT and Android have no hard links.
+		err = file.CloseAtomicallyReplace()
+	}
+	if err != nil {
+		return err
+	}
+	return syncName(path)
+}
+
+func syncName(path string) error {
 	folder, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

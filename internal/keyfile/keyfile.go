@@ -1,15 +1,14 @@
-// Package keyfile keeps private keys on disk as PKCS #8 PEM, which OpenSSL and JWT libraries read.
+// Package keyfile reads secrets from disk: tokens, and private keys. It keeps those as PKCS #8 PEM,
+// which OpenSSL and JWT libraries read.
 package keyfile
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -17,13 +16,15 @@ import (
 	"github.com/shardline/shardline/internal/identity"
 )
 
+const maxKeyBytes = 64 << 10
+
 // Read loads a private key.
 func Read(path string) (ed25519.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := ReadText(path, maxKeyBytes)
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := jwt.ParseEdPrivateKeyFromPEM(bytes.TrimLeft(text, "\ufeff \t\r\n"))
+	parsed, err := jwt.ParseEdPrivateKeyFromPEM([]byte(text))
 	private, ok := parsed.(ed25519.PrivateKey)
 	if err != nil || !ok {
 		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form: want unindented UTF-8 text with "+
@@ -32,21 +33,18 @@ func Read(path string) (ed25519.PrivateKey, error) {
 	return private, nil
 }
 
-// Write stores a private key durably, readable by its owner alone.
-func Write(path string, private ed25519.PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(private)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
-}
-
-// ReadOrCreate loads a private key, first making one if the file does not exist.
+// ReadOrCreate loads a private key, first making one that only its owner can read if the file does
+// not exist. It never replaces a key, also when several processes call it at once.
 func ReadOrCreate(path string) (ed25519.PrivateKey, error) {
-	private, err := Read(path)
-	if !errors.Is(err, fs.ErrNotExist) {
+	if private, err := Read(path); !errors.Is(err, fs.ErrNotExist) {
 		return private, err
 	}
-	private = identity.Generate()
-	return private, Write(path, private)
+	der, err := x509.MarshalPKCS8PrivateKey(identity.Generate())
+	if err == nil {
+		err = durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("making %s: %w", path, err)
+	}
+	return Read(path)
 }
