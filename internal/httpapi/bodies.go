@@ -62,7 +62,7 @@ type EventsRequest struct {
 type From struct {
 	Channel string `json:"channel"`
 	// After is a message ID, or "start".
-	After  string            `json:"after,omitempty"`
+	After  *string           `json:"after,omitempty"`
 	Last   *int              `json:"last,omitempty"`
 	Cursor *shardline.Cursor `json:"cursor,omitempty"`
 }

@@ -79,3 +79,15 @@ func (b *bookmark) parse(text string) error {
 	}
 	return nil
 }
+
+// NarrowEventID turns an event's id into the same place in fewer channels. Both lists are sorted.
+func NarrowEventID(id string, channels, kept []string) (string, error) {
+	wide, narrow := newBookmark(channels), newBookmark(kept)
+	if err := wide.parse(id); err != nil {
+		return "", err
+	}
+	for i, channel := range channels {
+		narrow.set(channel, wide.cursors[i])
+	}
+	return string(narrow.appendText(nil)), nil
+}

@@ -1,9 +1,13 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
+	"io"
 	"math/bits"
+	"net/http"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -77,4 +81,20 @@ func plainPrefix(text []byte) (count int) {
 		count++
 	}
 	return count
+}
+
+func writeJSON(w http.ResponseWriter, status int, contentType string, body any) {
+	w.Header().Set("Content-Type", contentType)
+	w.WriteHeader(status)
+	encodeLine(w, body)
+}
+
+// encodeLine drops errors: these types always encode, and a client that has gone needs no answer.
+func encodeLine(w io.Writer, value any) {
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(value)
+	// Of the line breaks that appendString escapes, encoding/json leaves this one.
+	_, _ = w.Write(bytes.ReplaceAll(line.Bytes(), []byte("\u0085"), []byte(`\u0085`)))
 }

@@ -10,9 +10,9 @@ import (
 
 func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
 	p := parseParams(r.URL.RawQuery, "channel", "after", "last")
-	from := From{After: p.one("after")}
-	if p.Has("after") && from.After != "start" {
-		p.id("after")
+	var from From
+	if p.Has("after") {
+		from.After = new(p.one("after"))
 	}
 	if p.Has("last") {
 		from.Last = new(p.number("last", 0))
@@ -37,7 +37,7 @@ func (s *Server) eventsByBody(w http.ResponseWriter, r *http.Request) error {
 
 func (f From) position() (position shardline.Position, err error) {
 	switch {
-	case f.After != "" && (f.Last != nil || f.Cursor != nil), f.Last != nil && f.Cursor != nil:
+	case f.After != nil && (f.Last != nil || f.Cursor != nil), f.Last != nil && f.Cursor != nil:
 		return position, problemf(CodeInvalid, "channel %.40q has more than one of after, last and cursor", f.Channel)
 	case f.Cursor != nil:
 		return shardline.At(*f.Cursor), nil
@@ -45,12 +45,12 @@ func (f From) position() (position shardline.Position, err error) {
 		return position, problemf(CodeInvalid, "last is negative")
 	case f.Last != nil:
 		return shardline.Last(*f.Last), nil
-	case f.After == "start":
-		return shardline.Start(), nil
-	case f.After == "":
+	case f.After == nil:
 		return shardline.Now(), nil
+	case *f.After == "start":
+		return shardline.Start(), nil
 	}
-	id, err := shardline.ParseID(f.After)
+	id, err := shardline.ParseID(*f.After)
 	if err != nil {
 		return position, problemf(CodeInvalid, "after: %v", err)
 	}

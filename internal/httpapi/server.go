@@ -4,8 +4,6 @@ package httpapi
 
 import (
 	"crypto/subtle"
-	"encoding/json"
-	"io"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -133,17 +131,4 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 	}
 	writeJSON(w, http.StatusOK, "application/json", answer)
 	return nil
-}
-
-func writeJSON(w http.ResponseWriter, status int, contentType string, body any) {
-	w.Header().Set("Content-Type", contentType)
-	w.WriteHeader(status)
-	encodeLine(w, body)
-}
-
-// encodeLine drops the error: these types always encode, and a client that has gone needs no answer.
-func encodeLine(w io.Writer, value any) {
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(value)
 }
