@@ -23,9 +23,6 @@ import (
 
 const addressFile = "api.json"
 
-// direct never uses a proxy, which would see the token.
-var direct = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}}
-
 // Client is the way to one peer. The peer's refusals come back as *httpapi.Problem.
 type Client struct {
 	API   string `json:"api"`

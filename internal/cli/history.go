@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"time"
 
@@ -31,19 +33,30 @@ func historyCommand() *cobra.Command {
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) error {
 		query := parameters(cmd, "after", "before", "since", "until", "limit", "order")
 		query.Set("channel", args[0])
-		for _, bound := range []string{"since", "until"} {
-			if age, err := time.ParseDuration(query.Get(bound)); err == nil {
-				query.Set(bound, time.Now().Add(-age).UTC().Format(time.RFC3339Nano))
-			}
-		}
-		out := newPrinter(*asJSON)
-		end, err := peer.History(ctx, query, out.message)
-		if err := errors.Join(err, out.Flush()); err != nil {
+		if err := errors.Join(resolveAge(query, "since"), resolveAge(query, "until")); err != nil {
 			return err
 		}
-		noteEnd(end)
-		return nil
+		return unlessStuck(ctx, outputGrace, func() error {
+			out := newPrinter(*asJSON)
+			end, err := peer.History(ctx, query, out.message)
+			if err := cmp.Or(out.Flush(), err); err != nil {
+				return err
+			}
+			noteEnd(end)
+			return nil
+		})
 	})
+}
+
+// resolveAge turns a bound that is an age into a time.
+func resolveAge(query url.Values, bound string) error {
+	text := query.Get(bound)
+	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+		query.Set(bound, time.Now().Add(-age).UTC().Format(time.RFC3339Nano))
+	} else if _, err := httpapi.ParseTime(text); err != nil && query.Has(bound) {
+		return fmt.Errorf("--%s: %w, or an age such as 48h or 90m", bound, err)
+	}
+	return nil
 }
 
 func noteEnd(end httpapi.End) {

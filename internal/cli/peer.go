@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +16,11 @@ import (
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/httpapi"
 	"github.com/shardline/shardline/internal/keyfile"
+)
+
+const (
+	maxTokenBytes = 4 << 10
+	maxGrantBytes = 2 << 20
 )
 
 type peerFlags struct {
@@ -55,7 +58,7 @@ func peerCommand() *cobra.Command {
 
 func (f peerFlags) token() (string, error) {
 	if f.tokenFile != "" {
-		return readToken(f.tokenFile)
+		return keyfile.ReadToken(f.tokenFile, maxTokenBytes)
 	}
 	earlier, _ := apiclient.Load(f.options.Dir)
 	return cmp.Or(earlier.Token, rand.Text()), nil
@@ -64,7 +67,7 @@ func (f peerFlags) token() (string, error) {
 func (f peerFlags) open(ctx context.Context, logger *slog.Logger) (_ *shardline.Peer, err error) {
 	options := f.options
 	options.Logger = logger
-	options.Grant = func(context.Context, string) (string, error) { return readToken(f.grant) }
+	options.Grant = func(context.Context, string) (string, error) { return keyfile.ReadToken(f.grant, maxGrantBytes) }
 	if f.key != "" {
 		if options.Identity, err = keyfile.Read(f.key); err != nil {
 			return nil, err
@@ -109,14 +112,4 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	logger.Info("started", "identity", status.Identity, "user", status.User, "shard", status.Shard, "api", client.API)
 	<-ctx.Done()
 	return peer.Close()
-}
-
-// readToken reads a file that holds one word, however an editor saved it.
-func readToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	token := strings.Trim(string(text), "\ufeff \t\r\n")
-	if err == nil && (token == "" || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' })) {
-		err = fmt.Errorf("%s must hold one token, in ASCII and on one line", path)
-	}
-	return token, err
 }

@@ -4,13 +4,9 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -24,12 +20,6 @@ const DefaultDir = ".shardline"
 // release is set by the linker in release archives.
 var release string
 
-// The causes with which a signal ends a command's context.
-var (
-	errInterrupted = errors.New("interrupted")
-	ErrTerminated  = errors.New("terminated")
-)
-
 // Group is a heading in the help, and its commands.
 type Group struct {
 	Title    string
@@ -42,22 +32,6 @@ func Main(name string, groups ...Group) {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", name, printableLines(err.Error()))
 		os.Exit(1)
 	}
-}
-
-// untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process.
-func untilSignal() context.Context {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
-	go func() {
-		cause := errInterrupted
-		if <-signals == syscall.SIGTERM {
-			cause = ErrTerminated
-		}
-		signal.Stop(signals)
-		cancel(cause)
-	}()
-	return ctx
 }
 
 func newRoot(name string, groups []Group) *cobra.Command {
@@ -87,39 +61,4 @@ func Version() string {
 	build, _ := debug.ReadBuildInfo()
 	return fmt.Sprintf("%s (protocol %d, map format %d, %s)",
 		cmp.Or(release, build.Main.Version), wire.Version, netmap.Format, build.GoVersion)
-}
-
-// Arguments checks their number, and shows the usage line if it is wrong. A negative most is no limit.
-func Arguments(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || most >= 0 && len(args) > most {
-			return fmt.Errorf("wrong number of arguments: the form is `%s`", cmd.UseLine())
-		}
-		return nil
-	}
-}
-
-// Require makes flags mandatory.
-func Require(cmd *cobra.Command, flags ...string) {
-	for _, flag := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
-}
-
-// IfSet returns a flag's value only if the user gave one.
-func IfSet[T any](cmd *cobra.Command, flag string, value *T) *T {
-	if cmd.Flags().Changed(flag) {
-		return value
-	}
-	return nil
-}
-
-// UnlessSignalled drops the error of a command that runs until it is told to stop, and has been.
-func UnlessSignalled(cmd *cobra.Command, err error) error {
-	select {
-	case <-cmd.Context().Done():
-		return nil
-	default:
-		return err
-	}
 }

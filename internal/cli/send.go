@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,15 +22,19 @@ import (
 
 func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "send CHANNEL [TEXT...]",
-		Short: "Post a message, and wait until two bridges have saved it",
-		Long:  "Post TEXT, or without it the bytes of standard input. A send that is refused or unsettled is repeated under one key.",
-		Args:  Arguments(1, -1),
+		Use:     "send CHANNEL [TEXT...]",
+		Short:   "Post a message, and wait until two bridges have saved it",
+		Long:    "Post TEXT, or without it the bytes of standard input. A send that is refused or unsettled is repeated under one key.",
+		Example: "  shardline send general 'Hello'\n  shardline send general -- '-1, text that begins with a dash'",
+		Args:    Arguments(1, -1),
 	}
 	key := cmd.Flags().String("key", "", "the send key; a repeat with the same one saves nothing twice (default: random)")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
 	asJSON := cmd.Flags().Bool("json", false, "print the acknowledgment as JSON")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, args []string) (err error) {
+		if *timeout <= 0 {
+			return errors.New("--timeout must be above zero")
+		}
 		if cmd.Flags().Changed("key") {
 			if err := checkKey(*key); err != nil {
 				return err
@@ -41,9 +46,7 @@ func sendCommand() *cobra.Command {
 				return err
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, *timeout)
-		defer cancel()
-		ack, err := send(ctx, peer, args[0], cmp.Or(*key, rand.Text()), payload)
+		ack, err := send(ctx, peer, args[0], cmp.Or(*key, rand.Text()), payload, *timeout)
 		switch {
 		case err != nil:
 			return err
@@ -63,33 +66,36 @@ func checkKey(key string) error {
 	return chain.CheckName("send key", key)
 }
 
-// readInput gives up at Ctrl-C, which a read from a terminal would otherwise outlast.
 func readInput(ctx context.Context) ([]byte, error) {
-	done := make(chan error, 1)
 	var input []byte
-	go func() {
-		var err error
+	err := unlessStuck(ctx, 0, func() (err error) {
 		input, err = io.ReadAll(io.LimitReader(os.Stdin, shardline.MaxPayloadBytes+1))
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return input, err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
+	return input, nil
 }
 
-func send(ctx context.Context, peer apiclient.Client, channel, key string, payload []byte) (ack httpapi.Ack, err error) {
+func send(ctx context.Context, peer apiclient.Client, channel, key string, payload []byte, timeout time.Duration) (ack httpapi.Ack, err error) {
 	if len(payload) > shardline.MaxPayloadBytes {
 		return ack, chain.ErrPayloadTooLarge
 	}
-	unsettled := false
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	unsettled, lastAnswer := false, "none"
 	err = apiclient.Retry(ctx, func() error {
 		ack, err = peer.Send(ctx, channel, key, payload)
 		unsettled = unsettled || apiclient.MayHaveSaved(err)
+		if problem, ok := errors.AsType[*httpapi.Problem](err); ok {
+			lastAnswer = problem.Detail
+		}
 		return err
 	})
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("no acknowledgment within %v (the peer's last answer: %s)", timeout, lastAnswer)
+	}
 	if err != nil && unsettled {
 		return ack, fmt.Errorf("%w; the message may have been saved: repeat the command with --key %s to settle it", err, ShellWord(key))
 	}

@@ -40,7 +40,8 @@ func Listen(flag, address string) (listener net.Listener, err error) {
 // ServeHTTP serves a listener, if there is one, until stop is called.
 func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
+		// The time for reading ends with a request's body, so it does not limit a stream.
+		Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	if listener != nil {

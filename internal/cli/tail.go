@@ -10,18 +10,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/httpapi"
 )
 
-const (
-	reconnectTime = 500 * time.Millisecond
-	redrawTime    = 100 * time.Millisecond
-)
+const reconnectTime = 500 * time.Millisecond
 
 var errAllEnded = errors.New("no channel is left to follow")
 
@@ -38,47 +33,97 @@ func tailCommand() *cobra.Command {
 	asJSON := flags.Bool("json", false, "print JSON Lines")
 	cmd.MarkFlagsMutuallyExclusive("after", "last")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
-		t := &tail{query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON), ended: map[string]bool{}}
-		t.query["channel"] = channels
-		return UnlessSignalled(cmd, t.run(ctx, peer, cmd.Flag("peer").Value.String()))
+		t := &tail{peerDir: cmd.Flag("peer").Value.String(), peer: peer, query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
+		t.query["channel"] = slices.Compact(slices.Sorted(slices.Values(channels)))
+		return UnlessSignalled(cmd, unlessStuck(ctx, outputGrace, func() error { return t.run(ctx) }))
 	})
 }
 
 type tail struct {
+	peerDir string
+	peer    apiclient.Client
+	// query names its channels in sorted order, and once each.
 	query url.Values
-	out   printer
-	ended map[string]bool
 	// place is the id of the last event that had one.
-	place    string
-	bar      *progressbar.ProgressBar
-	barShown bool
-	drawn    time.Time
+	place string
+	// live counts the channels that the present stream has not ended.
+	live int
+	// waiting is whether the user has been told that there is no stream.
+	waiting bool
+	out     printer
+	bar     progressBar
 }
 
-func (t *tail) run(ctx context.Context, peer apiclient.Client, peerDir string) error {
+func (t *tail) run(ctx context.Context) error {
 	for {
-		err := apiclient.Retry(ctx, func() error { return t.follow(ctx, peer) })
-		if _, final := errors.AsType[*httpapi.Problem](err); final || errors.Is(err, errAllEnded) || t.place == "" || ctx.Err() != nil {
-			return err
+		err := t.follow(ctx)
+		problem, answered := errors.AsType[*httpapi.Problem](err)
+		if answered && problem.Code == httpapi.CodeDenied && t.place != "" {
+			if err = t.dropDenied(ctx, problem); err == nil {
+				continue
+			}
+			problem, answered = errors.AsType[*httpapi.Problem](err)
 		}
-		if errors.Is(err, apiclient.ErrCutShort) {
-			t.note("the peer has gone; waiting for it")
-		}
-		time.Sleep(reconnectTime)
-		// A peer may come back on another port.
-		if peer, err = apiclient.Load(peerDir); err != nil {
+		wait := reconnectTime
+		switch {
+		case ctx.Err() != nil || errors.Is(err, errAllEnded):
 			return err
+		case answered && problem.RetryAfter() > 0:
+			t.noteWait(problem.Detail)
+			wait = problem.RetryAfter()
+		case t.place == "" || answered && problem.Code != httpapi.CodeUnauthorized:
+			return err
+		default:
+			t.noteWait("the peer has gone")
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+		// A peer may come back with another port and token, which its folder names once it has joined.
+		if peer, err := apiclient.Load(t.peerDir); err == nil {
+			t.peer = peer
 		}
 	}
 }
 
-func (t *tail) follow(ctx context.Context, peer apiclient.Client) error {
-	events, err := peer.Events(ctx, t.query, t.place)
+// dropDenied gives up the channels that the peer may no longer read, since one of them is enough
+// to have the whole stream denied.
+func (t *tail) dropDenied(ctx context.Context, denial error) (err error) {
+	channels := t.query["channel"]
+	var kept []string
+	for _, channel := range channels {
+		_, err := t.peer.Heads(ctx, channel)
+		if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.Code == httpapi.CodeDenied {
+			t.note("%s has ended: %s", channel, problem.Detail)
+		} else if err != nil {
+			return err
+		} else {
+			kept = append(kept, channel)
+		}
+	}
+	switch len(kept) {
+	case 0:
+		return errAllEnded
+	case len(channels):
+		return denial
+	}
+	t.query["channel"] = kept
+	t.place, err = httpapi.NarrowEventID(t.place, channels, kept)
+	return err
+}
+
+func (t *tail) follow(ctx context.Context) error {
+	events, err := t.peer.Events(ctx, t.query, t.place)
 	if err != nil {
 		return err
 	}
 	defer events.Close()
-	clear(t.ended)
+	t.live = len(t.query["channel"])
+	if t.waiting {
+		t.waiting = false
+		t.note("the stream is open")
+	}
 	defer t.out.Flush()
 	// Output goes out whenever the input runs dry: at once when live, in bulk when catching up.
 	events.OnIdle = func() { cobra.CheckErr(t.out.Flush()) }
@@ -98,10 +143,8 @@ func (t *tail) follow(ctx context.Context, peer apiclient.Client) error {
 
 func (t *tail) show(event apiclient.Event) error {
 	if event.Kind == httpapi.EventMessage {
-		if t.barShown && t.out.toTerminal {
-			// The bar shares the terminal, and comes back below the messages at the next report.
-			t.barShown = false
-			_ = t.bar.Clear()
+		if t.out.toTerminal {
+			t.bar.hide()
 		}
 		return t.out.message(event.Data)
 	}
@@ -111,7 +154,10 @@ func (t *tail) show(event apiclient.Event) error {
 	}
 	switch event.Kind {
 	case httpapi.EventProgress:
-		t.drawProgress(*notice.Progress)
+		if t.bar.due(*notice.Progress) {
+			_ = t.out.Flush()
+			t.bar.draw(*notice.Progress)
+		}
 	case httpapi.EventStatus:
 		t.note("the peer is %s", notice.State)
 	case httpapi.EventReset:
@@ -120,8 +166,7 @@ func (t *tail) show(event apiclient.Event) error {
 		t.note("retention has removed %s up to #%d", notice.Channel, notice.Cursor.Seq)
 	case httpapi.EventDenied:
 		t.note("%s has ended: %s", notice.Channel, notice.Detail)
-		t.ended[notice.Channel] = true
-		if !slices.ContainsFunc(t.query["channel"], func(channel string) bool { return !t.ended[channel] }) {
+		if t.live--; t.live == 0 {
 			return errAllEnded
 		}
 	}
@@ -129,23 +174,14 @@ func (t *tail) show(event apiclient.Event) error {
 }
 
 func (t *tail) note(format string, args ...any) {
+	t.bar.hide()
 	_ = t.out.Flush()
 	fmt.Fprintln(os.Stderr, Printable(fmt.Sprintf(format, args...)))
 }
 
-func (t *tail) drawProgress(progress shardline.Progress) {
-	if progress.Total == 0 || progress.Done < progress.Total && time.Since(t.drawn) < redrawTime || !isTerminal(os.Stderr) {
-		return
-	}
-	t.drawn = time.Now()
-	if t.bar == nil {
-		t.bar = progressbar.NewOptions64(int64(progress.Total), progressbar.OptionSetWriter(os.Stderr),
-			progressbar.OptionSetDescription("catching up"), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish())
-	}
-	_ = t.out.Flush()
-	t.bar.ChangeMax64(int64(progress.Total))
-	_ = t.bar.Set64(int64(progress.Done))
-	if t.barShown = progress.Done < progress.Total; !t.barShown {
-		t.bar = nil
+func (t *tail) noteWait(cause string) {
+	if !t.waiting {
+		t.waiting = true
+		t.note("waiting: %s", cause)
 	}
 }

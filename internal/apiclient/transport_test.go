@@ -1,0 +1,63 @@
+package apiclient
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// freezingPeer answers a request with the given parts, 15 s apart, and then says no more.
+func freezingPeer(t *testing.T, parts ...string) Client {
+	usual := direct
+	t.Cleanup(func() { direct = usual })
+	direct = newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			_, _ = http.ReadRequest(bufio.NewReader(far))
+			for _, part := range parts {
+				time.Sleep(15 * time.Second)
+				fmt.Fprint(far, part)
+			}
+			_, _ = io.Copy(io.Discard, far)
+		}()
+		return near, nil
+	})
+	return Client{API: "http://localhost"}
+}
+
+func TestARequestToAFrozenPeerEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := freezingPeer(t).Send(t.Context(), "a", "key", nil)
+		if !MayHaveSaved(err) || !strings.Contains(err.Error(), "silent for 45s") {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAStreamOutlastsQuietAndASlowReaderButNotAFrozenPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const alive, event = ":\n\n", "event: status\ndata: {}\n\n"
+		events, err := freezingPeer(t, "HTTP/1.1 200 OK\r\n\r\n", alive, alive, alive, alive, event, event).Events(t.Context(), nil, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer events.Close()
+		for range 2 {
+			if _, err := events.Next(); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Hour)
+		}
+		if _, err := events.Next(); !errors.Is(err, ErrCutShort) {
+			t.Error(err)
+		}
+	})
+}

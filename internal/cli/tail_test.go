@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/apiclient"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/testnet"
+)
+
+// peerProcess is a `shardline peer` on a network of its own, with a second user who posts.
+type peerProcess struct {
+	t           *testing.T
+	network     *testnet.Network
+	poster      *shardline.Peer
+	dir, config string
+	running     program
+}
+
+func newPeer(t *testing.T, granted ...string) *peerProcess {
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	p := &peerProcess{t: t, network: network, poster: network.Peer(t), dir: t.TempDir(), config: t.TempDir()}
+	p.grant(granted...)
+	return p
+}
+
+func (p *peerProcess) grant(channels ...string) {
+	holder, scope := identity.Of(must(keyfile.ReadOrCreate(filepath.Join(p.config, "key")))), access.Scope{Channels: channels}
+	grant := must(p.network.Grant("ada", scope, time.Hour)(p.t.Context(), holder.String()))
+	check(os.WriteFile(filepath.Join(p.config, "grant"), []byte("\ufeff"+grant+" \r\n"), 0o600))
+}
+
+func (p *peerProcess) start() {
+	p.running = start(p.t, "peer", "--network", p.network.Map.Network.String(), "--bridge", p.network.Map.Bridges[0].Address,
+		"--dir", p.dir, "--key", filepath.Join(p.config, "key"), "--grant", filepath.Join(p.config, "grant"))
+	p.running.await("msg=started")
+}
+
+func (p *peerProcess) kill() {
+	check(p.running.Process.Kill())
+	_ = p.running.Wait()
+}
+
+func (p *peerProcess) client() apiclient.Client { return must(apiclient.Load(p.dir)) }
+
+func (p *peerProcess) post(channel, text string) {
+	must(p.poster.Send(p.t.Context(), channel, []byte(text)))
+}
+
+// tail returns once it follows the channels.
+func (p *peerProcess) tail(channels ...string) program {
+	p.post(channels[0], "first")
+	tail := start(p.t, append([]string{"tail", "--peer", p.dir, "--after", "start"}, channels...)...)
+	tail.await("first")
+	return tail
+}
+
+func TestTailGoesOnWithTheChannelsThatARestartedPeerMayStillRead(t *testing.T) {
+	t.Parallel()
+	peer := newPeer(t, "a", "b", "c")
+	peer.start()
+	tail := peer.tail("c", "a", "b", "a")
+	peer.kill()
+	peer.post("c", "missed")
+	peer.grant("b", "c")
+	peer.start()
+	tail.await("missed")
+	if got := tail.output(); strings.Count(got, "first") != 1 || strings.Count(got, "a has ended") != 1 {
+		t.Error("want each message once, and one word of the channel that has ended")
+	}
+	peer.kill()
+	peer.grant("other")
+	peer.start()
+	tail.wantFailure("b has ended", "c has ended", "no channel is left")
+}
+
+func TestTailOutlastsAPeerThatComesBackWithANewFolderAndToken(t *testing.T) {
+	t.Parallel()
+	peer := newPeer(t, "a")
+	peer.start()
+	tail := peer.tail("a")
+	peer.kill()
+	peer.post("a", "missed")
+	// Until a peer has joined, its folder names the old token or nothing.
+	var asked atomic.Bool
+	stranger := mockPeer(t, func(w http.ResponseWriter, _ *http.Request) {
+		if !asked.Swap(true) {
+			check(os.RemoveAll(peer.dir))
+		}
+		http.Error(w, `{"code":"unauthorized"}`, http.StatusUnauthorized)
+	})
+	check(must(apiclient.Load(stranger)).Save(peer.dir))
+	testnet.Eventually(t, "tail tries again", asked.Load)
+	time.Sleep(2 * reconnectTime)
+	peer.start()
+	tail.await("missed")
+}
+
+func TestTailSaysOnceWhyItHasNotBegun(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	tail := start(t, "tail", "a", "--peer", mockPeer(t, func(w http.ResponseWriter, _ *http.Request) { asked.Add(1); refuse(w) }))
+	testnet.Eventually(t, "tail tries again", func() bool { return asked.Load() > 3 })
+	if strings.Count(tail.output(), "the shard has no leader") != 1 {
+		t.Error("want the cause once")
+	}
+}
