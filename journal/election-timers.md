@@ -147,8 +147,8 @@ and after the kill every commit needs it. Each of its three seats could have 8 M
 | **1 MiB in flight** | 6.0; 5.04; 4.1 s | 0; 0; 0 |
 
 I expected the second to do as well as the third without capping a far shard, and did not trace why it did not. With 1 MiB the highest saved
-rate on one machine was 86,100 to 91,500 a second, against 80,900 to 94,200 (three alternating runs). Not tried: counting a seat that lags as
-strain, and handing a strained leader's ceiling to its successor, which now lets a flood in afresh.
+rate on one machine was 86,100 to 91,500 a second, against 80,900 to 94,200 (three alternating runs). The rest was admission's to mend: see
+[a fault during overload](fault-in-overload.md).
 
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -119,17 +120,17 @@ func (r *Replica) store(m *raftpb.Message) {
 		r.write(w)
 	}
 	// A pre-vote binds nobody, so its answer need not wait behind a queue of writes as a vote does.
-	var preVotes, rest []*raftpb.Message
+	var preVotes []*raftpb.Message
 	for _, response := range m.Responses {
-		if response.GetType() == raftpb.MsgPreVoteResp {
+		if answersPreVote(response) {
 			preVotes = append(preVotes, response)
-		} else {
-			rest = append(rest, response)
 		}
 	}
-	r.afterWrites(r.responder(rest))
+	r.afterWrites(r.responder(slices.DeleteFunc(m.Responses, answersPreVote)))
 	r.responder(preVotes)()
 }
+
+func answersPreVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVoteResp }
 
 // responder delivers what waited for some disk work, unless Raft has been restarted since.
 func (r *Replica) responder(responses []*raftpb.Message) func() {
