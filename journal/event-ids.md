@@ -16,3 +16,7 @@ to prove that they are the same set. If they are not, the answer is `400`, and `
 `ready` carries an id too: without it, a client cut off before its first message would start again from a later "now".
 
 The price is that a stream of 2,000 busy channels spends about 6 KB on each id.
+
+**Missed at first:** `tail` could not resume once one of its channels was denied, since the request was refused whole and
+the id fitted no smaller set. It now asks for each channel's head to find the denied ones, and narrows its id to the rest.
+Keeping a cursor for each channel instead would mean parsing every message that `--json` only copies; that was not built.
