@@ -53,6 +53,9 @@ func (n *Node) Kill() { n.t.Helper(); n.end(syscall.SIGKILL) }
 // Terminate stops the process as a service manager does, and waits until it has gone.
 func (n *Node) Terminate() { n.t.Helper(); n.end(syscall.SIGTERM) }
 
+// Interrupt stops the process as Ctrl-C does, and waits until it has gone.
+func (n *Node) Interrupt() { n.t.Helper(); n.end(syscall.SIGINT) }
+
 // Pause freezes the process. Its connections stay open.
 func (n *Node) Pause() { n.t.Helper(); n.Signal(syscall.SIGSTOP) }
 

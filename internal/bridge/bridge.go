@@ -47,6 +47,8 @@ type Config struct {
 	SaveMap func(*netmap.Map) error
 	// Dir holds only what the bridge can recover from the others.
 	Dir string
+	// WitnessFile, if set, is where the bridge notes how far its seats have come. It lies outside Dir.
+	WitnessFile string
 	// Listener is closed with the bridge.
 	Listener net.Listener
 
@@ -120,6 +122,7 @@ func Start(config Config) (*Bridge, error) {
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
+		WitnessFile: config.WitnessFile, Served: b.served,
 	})
 	if err != nil {
 		return nil, err

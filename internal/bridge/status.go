@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/group"
 )
@@ -97,4 +98,11 @@ func (b *Bridge) Status(channel string) Status {
 	c.FeedReceived, c.FeedDuplicates = b.feeds.Counters.Received, b.feeds.Counters.Duplicates
 	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
 	return status
+}
+
+// served reports whether a quorum of a shard has answered within the last second, in the map's epoch.
+func (b *Bridge) served(shard uint32) bool {
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	return b.feeds.Source(shard) != "" && b.feeds.Lag(now, shard) < time.Second
 }

@@ -35,6 +35,8 @@ type cluster struct {
 	nodes   []*node
 	// lag, if set before the start, stands in for the measured wait for a processor.
 	lag func() time.Duration
+	// served stands in for a bridge's feeds.
+	served atomic.Bool
 }
 
 type node struct {
@@ -211,7 +213,8 @@ func (c *cluster) config(n *node) Config {
 			n.rebuilt.Add(1)
 			n.forgetApplied()
 		},
-		Fatal: func(err error) { n.fatal <- err },
+		Served: func(uint32) bool { return c.served.Load() },
+		Fatal:  func(err error) { n.fatal <- err },
 	}
 }
 

@@ -20,18 +20,24 @@ import (
 	"github.com/shardline/shardline/internal/store"
 )
 
-// spaceInterval is how often free disk is measured.
-const spaceInterval = 250 * time.Millisecond
+const (
+	// spaceInterval is how often free disk is measured.
+	spaceInterval = 250 * time.Millisecond
+	// witnessInterval is how often the witness is saved.
+	witnessInterval = 5 * time.Second
+)
 
 // Host runs all of one bridge's seats on one store.
 type Host struct {
-	config   Config
-	self     identity.Key
-	started  time.Time
-	metrics  *metrics
-	links    *links
-	folder   *store.Folder
-	draining atomic.Bool
+	config     Config
+	self       identity.Key
+	started    time.Time
+	metrics    *metrics
+	links      *links
+	folder     *store.Folder
+	witness    *store.Witness
+	witnessing sync.WaitGroup
+	draining   atomic.Bool
 
 	netmap atomic.Pointer[netmap.Map]
 	// seats is replaced, never changed, and only by the supervisor.
@@ -39,6 +45,9 @@ type Host struct {
 	// storeMu keeps the supervisor from closing the store under a backup.
 	storeMu sync.RWMutex
 	store   *store.Store
+	// leftovers are as of the arranged map. Both belong to the supervisor.
+	arranged  *netmap.Map
+	leftovers []uint32
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -56,12 +65,19 @@ func Open(config Config) (*Host, error) {
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
+	if config.Served == nil {
+		config.Served = func(uint32) bool { return false }
+	}
+	witness, err := store.OpenWitness(config.WitnessFile, config.Map.Network)
+	if err != nil {
+		return nil, err
+	}
 	folder, err := store.Lock(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
 	}
 	h := &Host{
-		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
+		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder, witness: witness,
 		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -77,6 +93,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.shutDown())
 	}
+	h.witnessing.Go(h.keepWitness)
 	go h.supervise()
 	return h, nil
 }
@@ -116,6 +133,7 @@ func (h *Host) supervise() {
 				h.config.Logger.Warn("free disk crossed a mark", "space", space.String())
 				h.eachSeat(func(s *seat) { s.core.SetSpace(now) })
 			}
+			err = h.discardLeftover()
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			err = h.startAfresh(err)
@@ -125,6 +143,19 @@ func (h *Host) supervise() {
 	if err != nil {
 		// Fatal may well call Close, which waits for this goroutine.
 		go h.config.Fatal(err)
+	}
+}
+
+// keepWitness saves the witness now and then, and at the end. One that is behind only proves less.
+func (h *Host) keepWitness() {
+	for h.ctx.Err() == nil {
+		select {
+		case <-h.ctx.Done():
+		case <-time.After(witnessInterval):
+		}
+		if err := h.witness.Save(); err != nil {
+			h.config.Logger.Warn("the witness is out of date", "error", err)
+		}
 	}
 }
 
@@ -196,11 +227,11 @@ func (h *Host) closeStore() error {
 func (h *Host) shutDown() error {
 	h.cancel()
 	h.links.close()
+	h.witnessing.Wait()
 	return errors.Join(h.closeStore(), h.folder.Close())
 }
 
-// arrangeSeats makes the running seats those of the map. The data of a lost seat stays on disk,
-// since the seat may have to come back if its replacement fails.
+// arrangeSeats makes the running seats those of the map.
 func (h *Host) arrangeSeats() error {
 	m, seats := h.netmap.Load(), maps.Clone(*h.seats.Load())
 	defer h.links.follow()
@@ -224,7 +255,7 @@ func (h *Host) arrangeSeats() error {
 			seats[shard] = started
 		}
 	}
-	return nil
+	return h.findLeftovers(m)
 }
 
 func (h *Host) seat(shard uint32) *seat { return (*h.seats.Load())[shard] }

@@ -75,6 +75,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	if err != nil {
 		return nil, err
 	}
+	saved.Witnessed = h.witness.Of(shard)
 	s := &seat{
 		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),

@@ -15,11 +15,13 @@ import (
 	"github.com/shardline/shardline/internal/netmap"
 )
 
-// Config is what a Host needs. Only FS, Clock, Lag, Logger and Registry may be nil.
+// Config is what a Host needs. Only WitnessFile, FS, Clock, Lag, Logger, Registry and Served may be unset.
 type Config struct {
 	Key ed25519.PrivateKey
 	Map *netmap.Map
 	Dir string
+	// WitnessFile lies outside Dir. See store.Witness.
+	WitnessFile string
 	// FS is the disk when nil.
 	FS vfs.FS
 	// Clock is the wall clock, time.Now when nil.
@@ -35,6 +37,8 @@ type Config struct {
 	Applied func(shard, epoch uint32, runs []ChannelRun)
 	// Rebuilt takes the place of Applied after a snapshot or a change of epoch.
 	Rebuilt func(shard uint32)
+	// Served reports whether a quorum of a shard's seats has just answered this bridge.
+	Served func(shard uint32) bool
 	// Fatal reports a failure of the disk, after which the Host saves nothing.
 	Fatal func(error)
 }

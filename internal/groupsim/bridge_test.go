@@ -21,14 +21,15 @@ import (
 
 var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// bridge is a machine. Its map and disk outlive its processes.
+// bridge is a machine. Its map, witness and disk outlive its processes.
 type bridge struct {
 	*world
-	number int
-	key    identity.Key
-	layout replica.Layout
-	disk   *disk
-	skew   time.Duration
+	number    int
+	key       identity.Key
+	layout    replica.Layout
+	witnessed replica.Witnessed
+	disk      *disk
+	skew      time.Duration
 	// slowness is added to each sync.
 	slowness time.Duration
 	process  *process
@@ -38,8 +39,6 @@ type bridge struct {
 	suspect      bool
 	suspectSince uint64
 	damagedAt    time.Duration
-	// clearedEarly is set if another seat still had an older map when this one was given back and cleared.
-	clearedEarly bool
 }
 
 // process does for the cores what package group does.
@@ -78,7 +77,9 @@ func (b *bridge) start() {
 		return
 	}
 	config := replica.Config{Seat: seat, KeepBytes: b.keepBytes, Rand: rand.New(rand.NewPCG(b.rand.Uint64(), 0)), Logger: silent}
-	p := &process{core: replica.New(config, b.layout, b.disk.now().saved()), seat: seat, started: b.now}
+	saved := b.disk.now().saved()
+	saved.Witnessed = b.witnessed
+	p := &process{core: replica.New(config, b.layout, saved), seat: seat, started: b.now}
 	p.desk, b.process = admit.NewDesk(p.core, b.disk), p
 	b.nameSeats()
 	var tick func()
@@ -207,9 +208,6 @@ func (b *bridge) read(done func()) {
 	b.do(p, func() {
 		p.reads = append(p.reads, read{p.core.Confirm(), func() {
 			b.checkRead(b, acked)
-			if version >= b.suspectSince {
-				b.clearedEarly = b.disk.now().hard.ClearedAt < b.suspectSince
-			}
 			b.suspect = b.suspect && version < b.suspectSince
 			done()
 		}})
@@ -220,6 +218,9 @@ func (b *bridge) work(p *process) {
 	if !p.applying && len(p.applies) > 0 {
 		p.applying = true
 		b.soon(b.upTo(b.sync), func() {
+			if entry := p.applies[0].Witness(); entry.After(b.witnessed) {
+				b.witnessed = entry
+			}
 			changes := b.applyTo(b.disk.now(), p.applies[0])
 			b.disk.put(b.disk.now().withChanges(changes))
 			p.applies, p.applying = p.applies[1:], false

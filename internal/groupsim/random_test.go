@@ -57,7 +57,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // This seed gives a seat back under old maps, and then loses a disk.
-func TestAGroupThatMustWaitForAnOperatorLosesNothing(t *testing.T) {
+func TestASeatGivenBackAndALostDiskNeedNoOperator(t *testing.T) {
 	if w, failure := randomRun(4835); failure != "" {
 		t.Errorf("%s\n%s", failure, strings.Join(w.story, "\n"))
 	}
@@ -112,7 +112,6 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 			s.undo()
 		}
 		w.run(5 * time.Second)
-		s.forceIfInDoubt()
 		w.heal()
 	})
 }
@@ -300,28 +299,4 @@ func (s *storm) force() {
 		}
 	})
 	s.spread()
-}
-
-// forceIfInDoubt is the operator's part where a seat was cleared early and another's disk was then lost.
-// The seat's other holder may have saved messages since, and only that disk could have denied it. So the
-// group must wait, and one of its disks must still hold everything.
-func (s *storm) forceIfInDoubt() {
-	seated := s.seated()
-	early := slices.IndexFunc(seated, func(b *bridge) bool { return b.clearedEarly })
-	if early < 0 || !slices.ContainsFunc(seated, func(b *bridge) bool { return b.suspect && b != seated[early] }) {
-		return
-	}
-	if s.calm(); s.runUntil(time.Minute, func() bool { return s.leader() != nil }) {
-		return
-	}
-	survivor := slices.IndexFunc(seated, func(b *bridge) bool {
-		return !slices.ContainsFunc(s.sends, func(sent *send) bool {
-			return sent.acked && sent.epoch == s.layout.Epoch && !b.disk.images[b.disk.synced].holds(s.entryOf[sent.id])
-		}) && b.disk.now().hard.Epoch == s.layout.Epoch
-	})
-	if survivor < 0 || !strings.HasPrefix(seated[early].status().Waiting, "an operator") {
-		broken("the group is stalled, and no force could mend it without loss")
-	}
-	s.carryOver(seated[survivor])
-	s.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = l.Epoch+1, survivor })
 }

@@ -188,6 +188,9 @@ func (w *world) publish(change func(*replica.Layout)) {
 	w.layout.Version++
 	change(&w.layout)
 	for seat, b := range w.seated() {
+		if before.Keys[seat] != b.key {
+			w.layout.Since[seat] = w.layout.Version
+		}
 		if before.Keys[seat] != b.key || before.Epoch != w.layout.Epoch {
 			b.suspect, b.suspectSince = true, w.layout.Version
 		}

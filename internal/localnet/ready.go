@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/wire"
 )
 
 const (
 	// readyTime bounds the wait for any one node.
 	readyTime = 2 * time.Minute
-	pollTime  = 20 * time.Millisecond
+	// stalledTime is how long a bridge must have asked for an operator, since one roll call can mislead it.
+	stalledTime = time.Second
+	pollTime    = 20 * time.Millisecond
 )
 
 // ChannelIn returns a channel name that begins with prefix and has the given home.
@@ -57,13 +61,18 @@ func (n *Network) await(ctx context.Context, nodes []Node) error {
 func (n Node) await(ctx context.Context, channels []string) error {
 	limited, cancel := context.WithTimeout(ctx, readyTime)
 	defer cancel()
-	for {
+	for hopeful := time.Now(); ; {
 		err := n.probe(limited, channels)
+		if err == nil || !strings.Contains(err.Error(), replica.WaitingForOperator) {
+			hopeful = time.Now()
+		}
 		switch {
 		case err == nil:
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case time.Since(hopeful) > stalledTime:
+			return fmt.Errorf("%s cannot go on (see `shardline network force --help`): %w", n.Name, err)
 		case limited.Err() != nil:
 			return fmt.Errorf("%s was not ready in %v (its log is %s): %w", n.Name, readyTime, n.Log, err)
 		}

@@ -23,6 +23,8 @@ type Map struct {
 	Name    string   `json:"name"`
 	Version uint64   `json:"version"`
 	Bridges []Bridge `json:"bridges"`
+	// Retired are the keys of bridges that have left the map, which an old list of hosts must not bring back.
+	Retired []identity.Key `json:"retired,omitempty"`
 	// Shards never change in number, since that would move channels.
 	Shards []Shard `json:"shards"`
 	// Issuers are the keys that may sign grants.
@@ -54,7 +56,18 @@ type Shard struct {
 	Epoch uint32 `json:"epoch"`
 	// Survivor is the bridge from whose disk this epoch starts. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
+	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
+	// seat back would look like the one before the move.
+	Since [Seats]uint64 `json:"since,omitzero"`
+	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
+	Seen uint64 `json:"seen,omitempty"`
 }
+
+// Begun reports whether the epoch is known to have begun, so that empty disks must not begin it again.
+func (s Shard) Begun() bool { return s.Seen > 0 }
+
+// Settled reports whether all three of the present holders are known to have recovered the shard.
+func (s Shard) Settled() bool { return s.Begun() && s.Seen >= slices.Max(s.Since[:]) }
 
 // Limits are the network's budgets. A rate is per second, and a burst is what may come at once.
 type Limits struct {

@@ -20,6 +20,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	if err != nil {
 		return err
 	}
+	edit = seen(survey.newlyWhole(n.Map), n.Map.Version, edit)
 	draft, err := n.Preview(edit)
 	if err != nil {
 		return err
@@ -34,14 +35,19 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	if err := n.checkAddresses(ctx, survey, draft); err != nil {
 		return err
 	}
-	holders, err := n.Impose(ctx, edit, say)
-	if err != nil {
+	if err := n.enact(ctx, edit, say); err != nil {
 		return err
 	}
-	if holders == 0 {
+	return n.awaitMoves(ctx, moves, say)
+}
+
+// enact is Impose, and fails if no bridge has taken the map.
+func (n *Network) enact(ctx context.Context, edit Edit, say func(string)) error {
+	holders, err := n.Impose(ctx, edit, say)
+	if err == nil && holders == 0 {
 		return errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
 	}
-	return n.awaitMoves(ctx, moves, say)
+	return err
 }
 
 // Impose signs and publishes the next map, whatever state the bridges are in, and counts those
@@ -123,10 +129,11 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 
 func (n *Network) awaitMoves(ctx context.Context, moves []Move, say func(string)) error {
 	for _, move := range moves {
-		seated := n.Map.Seated(move.Shard)
 		for said := ""; ; time.Sleep(pollTime) {
+			seated := n.Map.Seated(move.Shard)
 			survey, err := n.visitAll(ctx, []netmap.Bridge{*seated[0], *seated[1], *seated[2]}, visit{publish: true})
-			if slices.ContainsFunc(survey, func(r Report) bool { return r.held != nil && r.held.Version > n.Map.Version }) {
+			// A `network check` may sign a newer map meanwhile, which moves nothing.
+			if err = cmp.Or(err, n.learnFrom(survey)); err == nil && !n.Map.HasSeat(move.To, move.Shard) {
 				err = errors.New("another command has changed the map")
 			}
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/netmap"
 )
 
@@ -29,6 +30,9 @@ func Add(bridges []netmap.Bridge) Edit {
 	return func(m *netmap.Map) error {
 		for _, bridge := range bridges {
 			switch known := m.Named(bridge.Name); {
+			case slices.Contains(m.Retired, bridge.Key):
+				return fmt.Errorf("nothing was changed: the key of %[1]q has been retired: take it off the list, give the host a new key, "+
+					"or trust this one again with --reinstate %[1]s", bridge.Name)
 			case known == nil:
 				m.Bridges = append(m.Bridges, bridge)
 			case known.Key == bridge.Key:
@@ -41,15 +45,32 @@ func Add(bridges []netmap.Bridge) Edit {
 	}
 }
 
-// Remove takes a bridge that has no seats out of the map.
+// Reinstate is Add, and trusts the retired keys of the named bridges again.
+func Reinstate(names []string, bridges []netmap.Bridge) Edit {
+	return func(m *netmap.Map) error {
+		for _, name := range names {
+			i := slices.IndexFunc(bridges, func(b netmap.Bridge) bool { return b.Name == name })
+			if i < 0 {
+				return fmt.Errorf("--reinstate: the list has no host named %q", name)
+			}
+			m.Retired = slices.DeleteFunc(m.Retired, func(key identity.Key) bool { return key == bridges[i].Key })
+		}
+		return Add(bridges)(m)
+	}
+}
+
+// Remove takes a bridge that has no seats out of the map, and retires its key.
 func Remove(name string) Edit {
 	return func(m *netmap.Map) error {
 		if shards := m.ShardsOf(name); len(shards) > 0 {
 			return fmt.Errorf("%q still has seats in shards %v: move them, or replace it", name, shards)
 		}
-		err := checkNamed(m, name)
+		if err := checkNamed(m, name); err != nil {
+			return err
+		}
+		m.Retired = append(m.Retired, m.Named(name).Key)
 		m.Bridges = slices.DeleteFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
-		return err
+		return nil
 	}
 }
 
@@ -103,7 +124,7 @@ func Force(shards []uint32, survivors []string) Edit {
 				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q", shard, m.Shards[shard].Seats)
 			}
 			m.Shards[shard].Epoch++
-			m.Shards[shard].Survivor = survivors[first]
+			m.Shards[shard].Survivor, m.Shards[shard].Seen = survivors[first], 0
 		}
 		return nil
 	}

@@ -104,7 +104,15 @@ func (n *Network) Preview(edit Edit) (*netmap.Map, error) {
 	draft.Version++
 	draft.Bridges, draft.Shards = slices.Clone(draft.Bridges), slices.Clone(draft.Shards)
 	draft.Issuers, draft.DialRanges = slices.Clone(draft.Issuers), slices.Clone(draft.DialRanges)
-	return &draft, edit(&draft)
+	draft.Retired = slices.Clone(draft.Retired)
+	if err := edit(&draft); err != nil {
+		return nil, err
+	}
+	for _, move := range movesBetween(n.Map, &draft) {
+		shard := &draft.Shards[move.Shard]
+		shard.Since[slices.Index(shard.Seats[:], move.To)] = draft.Version
+	}
+	return &draft, nil
 }
 
 // Sign makes the next map and stores it. It is stored before any bridge sees it, so that one

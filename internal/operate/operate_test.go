@@ -198,3 +198,56 @@ func TestABridgeShortOfDiskIsNotAtFullStrength(t *testing.T) {
 		t.Errorf("the faults are %q", faults)
 	}
 }
+
+func TestAnOldListOfHostsDoesNotBringARetiredKeyBack(t *testing.T) {
+	hosts := draftOf(5, 5, 0).Bridges
+	draft := draftOf(0, 1, 0)
+	draft.Bridges, draft.Shards = hosts, []netmap.Shard{{Seats: [3]string{"b0", "b1", "b2"}}}
+	network, err := Create(t.TempDir(), draft)
+	if err == nil {
+		err = errors.Join(network.Sign(Replace("b0", "b3")), network.Sign(Remove("b4")))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	renamed := hosts[0]
+	renamed.Name = "other"
+	for name, edit := range map[string]Edit{
+		"b0": Add(hosts), "other": Add([]netmap.Bridge{renamed}), "b4": Reinstate([]string{"b0"}, hosts),
+	} {
+		if err := network.Sign(edit); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("%q has been retired", name)) {
+			t.Errorf("want %s refused, got %v", name, err)
+		}
+	}
+	if err := network.Sign(Reinstate([]string{"b0", "b4"}, hosts)); err != nil || len(network.Map.Bridges) != 5 || len(network.Map.Retired) > 0 {
+		t.Errorf("reinstating gives %v and %+v", err, network.Map)
+	}
+}
+
+func TestAShardIsSettledOnlyOnceItsPresentHoldersHaveAllRecovered(t *testing.T) {
+	draft := draftOf(4, 4, 0)
+	draft.Shards = []netmap.Shard{{Seats: [3]string{"b0", "b1", "b2"}}}
+	network, err := Create(t.TempDir(), draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// step surveys, with one seat still recovering if one is named, and signs the edit as Change does.
+	step := func(recovering string, edit Edit, wantBegun, wantSettled bool) {
+		t.Helper()
+		var survey Survey
+		m := network.Map
+		for _, b := range m.Bridges {
+			seat := bridge.ShardStatus{Status: group.Status{Cleared: b.Name != recovering, Epoch: m.Shards[0].Epoch, Applied: 1}}
+			survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{MapVersion: m.Version, Shards: []bridge.ShardStatus{seat}}})
+		}
+		err := network.Sign(seen(survey.newlyWhole(m), m.Version, edit))
+		if shard := network.Map.Shards[0]; err != nil || shard.Begun() != wantBegun || shard.Settled() != wantSettled {
+			t.Fatalf("the shard is %+v: %v", shard, err)
+		}
+	}
+	step("b1", Add(nil), false, false)
+	step("", Move{From: "b0", To: "b3"}.Apply, true, false)
+	step("b3", Add(nil), true, false)
+	step("", Add(nil), true, true)
+	step("", Force([]uint32{0}, []string{"b1"}), false, false)
+}

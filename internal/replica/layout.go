@@ -17,6 +17,9 @@ type Layout struct {
 	Version uint64
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
+	// Since and Begun are as in netmap.Shard.
+	Since [netmap.Seats]uint64
+	Begun bool
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
@@ -28,6 +31,8 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 	layout := Layout{
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,
+		Since:     m.Shards[shard].Since,
+		Begun:     m.Shards[shard].Begun(),
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}
@@ -52,7 +57,8 @@ func (r *Replica) SetLayout(layout Layout) {
 		return
 	}
 	r.noteHolders()
-	if fresh || r.node == nil && before.Keys != layout.Keys {
+	givenBack := before.Version < layout.Since[r.config.Seat]
+	if fresh || givenBack || r.node == nil && before.Keys != layout.Keys {
 		r.beginRollCall()
 		return
 	}

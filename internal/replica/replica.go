@@ -37,6 +37,8 @@ type Saved struct {
 	Progress *savepb.Progress
 	// SetAside is set while damaged data lies beside it.
 	SetAside bool
+	// Witnessed comes from outside the data folder, and so outlasts an old or empty one.
+	Witnessed Witnessed
 }
 
 // Output is the work that a Replica asks for.
@@ -101,8 +103,11 @@ type Replica struct {
 	layout     Layout
 	assignment uint64
 	// dormant is set while the disk knows of a later assignment than the map does.
-	dormant  bool
-	setAside bool
+	dormant   bool
+	setAside  bool
+	witnessed Witnessed
+	// everywhere runs ahead of hard.Everywhere.
+	everywhere uint64
 
 	// hard and tail run ahead of the disk; log and progress follow it.
 	hard     *savepb.Hard
@@ -131,6 +136,7 @@ type Replica struct {
 // New starts a seat, which is suspect until its roll call clears it.
 func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config, hard: saved.Hard, progress: saved.Progress, handed: saved.Progress.Index, setAside: saved.SetAside}
+	r.witnessed, r.everywhere = saved.Witnessed, r.hard.Everywhere
 	r.log = &log{base: Position{r.hard.BaseTerm, r.hard.BaseIndex}}
 	r.log.append(saved.Entries)
 	r.tail = r.log.last()
@@ -157,6 +163,7 @@ func (r *Replica) Tick() {
 	if r.node != nil {
 		r.tickElection()
 		r.tickRetention()
+		r.tickEverywhere()
 		r.reads.asked = r.reads.answered
 	}
 }

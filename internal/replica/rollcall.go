@@ -18,6 +18,8 @@ const (
 
 	// WaitingForAnswers is Status.Waiting from a seat's start until both others have answered.
 	WaitingForAnswers = "an answer from both other seats"
+	// WaitingForOperator begins Status.Waiting where only an operator can end the wait.
+	WaitingForOperator = "an operator: "
 
 	// MaxBatchBytes is where a proposal is cut. With one more send it still fits a frame.
 	MaxBatchBytes    = 512 << 10
@@ -91,13 +93,13 @@ func (r *Replica) call(seat int) {
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (r *Replica) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats}
+	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Witnessed: r.witnessed.in(r.layout.Epoch)}
 	if r.hard.Epoch != r.layout.Epoch {
 		answer.Outdated = r.tail.Index > 0
 		return answer
 	}
 	answer.Term, answer.LastTerm, answer.LastIndex = r.hard.Term, r.tail.Term, r.tail.Index
-	answer.ClearedAt, answer.Founding = r.hard.ClearedAt, r.hard.Founding
+	answer.ClearedAt, answer.Founding, answer.Everywhere = r.hard.ClearedAt, r.hard.Founding, r.everywhere
 	return answer
 }
 
@@ -142,7 +144,8 @@ func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 
 func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	p := &r.peers[from]
-	if !r.roll.calling || len(answer.Seats) != netmap.Seats {
+	// A seat whose map is from before this one's tenure may yet take part with an earlier holder.
+	if !r.roll.calling || len(answer.Seats) != netmap.Seats || answer.Version < r.layout.Since[r.config.Seat] {
 		return
 	}
 	if p.boot != 0 && p.boot != boot {

@@ -22,14 +22,19 @@ type tally struct {
 	// The rest are established.
 	established [netmap.Seats]bool
 	newcomers   int
+	// doubtful counts the newcomers, and the seats whose logs are shorter than they are known to have been.
+	doubtful int
+	// lost is set if no seat has an entry that one is known to have applied.
+	lost bool
 }
 
 func (r *Replica) tally() tally {
-	t := tally{version: math.MaxUint64, blank: true, onRecord: true}
+	t := tally{version: math.MaxUint64, onRecord: true}
 	var rivals [netmap.Seats]uint64
+	var everywhere, witnessed, longest uint64
 	for seat, answer := range r.roll.answers {
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
-		t.blank = t.blank && answer.LastIndex == 0
+		everywhere, witnessed, longest = max(everywhere, answer.Everywhere), max(witnessed, answer.Witnessed), max(longest, answer.LastIndex)
 		for i, tenure := range answer.Seats {
 			rivals[i] = max(rivals[i], lastRival(tenure))
 		}
@@ -42,10 +47,17 @@ func (r *Replica) tally() tally {
 			t.floor = last
 		}
 	}
+	t.blank, t.lost = longest == 0, longest < witnessed
 	for seat, answer := range r.roll.answers {
 		if t.established[seat] = answer.ClearedAt > rivals[seat]; !t.established[seat] {
 			t.newcomers++
 		}
+		wentBack := answer.LastIndex < max(everywhere, answer.Witnessed)
+		if wentBack || !t.established[seat] {
+			t.doubtful++
+		}
+		// The founder's flag may itself come from an old copy.
+		t.founding = t.founding && !wentBack
 	}
 	return t
 }
@@ -54,14 +66,18 @@ func (r *Replica) tally() tally {
 func (r *Replica) obstacle(t tally) string {
 	unfounded := t.blank && r.layout.Epoch > 0
 	switch {
+	case t.blank && (t.lost || r.layout.Begun):
+		return WaitingForOperator + "this epoch has begun before, and all three disks are empty or older, so put its data back, or force the shard"
 	case unfounded && r.layout.Survivor != r.config.Seat:
 		return "the survivor to begin the epoch"
 	case unfounded && r.tail.Index == 0 && t.outdated:
 		return "another survivor: this one holds nothing, and another seat does"
 	case unfounded && r.tail.Index == 0 && r.setAside:
-		return "an operator: the survivor's data was damaged, so restore another copy, or delete damaged-N and restart it to begin empty"
+		return WaitingForOperator + "the survivor's data was damaged, so restore another copy, or delete damaged-N and restart it to begin empty"
 	case !t.blank && !t.founding && t.newcomers > 1:
-		return "an operator: two seats are new, empty or restored, so give one back to its last holder, or force the shard"
+		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
+	case t.lost || !t.blank && !t.founding && t.doubtful > 1:
+		return WaitingForOperator + "a disk has gone back to an old copy, and a second is old or new too, so put one's latest data back, or force the shard"
 	}
 	return ""
 }
@@ -84,5 +100,6 @@ func (r *Replica) enterEpoch(t tally) *Rebuild {
 	}
 	r.hard.Epoch, r.hard.Founding, r.hard.ClearedAt = r.layout.Epoch, t.blank, 0
 	r.hard.BaseTerm, r.hard.BaseIndex = r.tail.Term, r.tail.Index
+	r.hard.Everywhere, r.everywhere = 0, 0
 	return rebuild
 }

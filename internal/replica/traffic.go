@@ -14,6 +14,9 @@ func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
 	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.ownBacklog().Milliseconds()), r.recovered(), r.Ceiling()
+	if r.Leads() {
+		e.Everywhere = r.everywhere
+	}
 	return Message{to, e}
 }
 
@@ -91,6 +94,9 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 func (r *Replica) hear(from int, e *savepb.Envelope) {
 	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
 	r.clock.sample(from, chain.Stamp(e.Wall))
+	if r.hard.Epoch == r.layout.Epoch {
+		r.everywhere = max(r.everywhere, e.Everywhere)
+	}
 	if r.hard.Founding && r.hard.Epoch == r.layout.Epoch && e.Cleared {
 		r.hard.Founding = false
 		r.write(&Write{Hard: r.hard, Sync: true})

@@ -133,8 +133,9 @@ func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
-		Long:  "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.",
-		Args:  cli.Arguments(0, 0),
+		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.\n" +
+			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
+		Args: cli.Arguments(0, 0),
 	}
 	wait := cmd.Flags().Duration("wait", 0, "keep checking for this long, while bridges start")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
@@ -152,6 +153,7 @@ func checkCommand() *cobra.Command {
 			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
 		}
 		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
+		settle(cmd.Context(), network, survey)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,22 +22,44 @@ func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, err
 		if err == nil {
 			err = network.Change(cmd.Context(), change, say)
 		}
-		if err == nil {
-			warnOfWeaknesses(network.Map)
+		if err != nil {
+			return err
 		}
-		return err
+		warnOfWeaknesses(network.Map)
+		return settleMoves(cmd.Context(), network)
 	})
 }
 
+// settleMoves lets the bridges that have lost seats delete their copies.
+func settleMoves(ctx context.Context, network *operate.Network) error {
+	if !slices.ContainsFunc(network.Map.Shards, func(s netmap.Shard) bool { return !s.Settled() }) {
+		return nil
+	}
+	survey, err := network.Survey(ctx, "")
+	if err == nil {
+		settle(ctx, network, survey)
+	}
+	return err
+}
+
+// settle only warns of a failure, since the network works without the record, and the next check makes it.
+func settle(ctx context.Context, network *operate.Network, survey operate.Survey) {
+	if err := network.Settle(ctx, survey, say); err != nil {
+		say(fmt.Sprintf("warning: that is not recorded; run `shardline network check` again, in a folder with %s: %v", operate.NetworkKeyFile, err))
+	}
+}
+
 func addCommand() *cobra.Command {
-	return editCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "add HOSTS",
 		Short: "Add bridges without seats, or change where known ones are",
 		Long:  "Add bridges without seats. Start them with the new map, then seat them with replace, move or rebalance.\n" + hostsForm,
 		Args:  cli.Arguments(1, 1),
-	}, func(args []string) (operate.Edit, error) {
+	}
+	reinstated := cmd.Flags().StringSlice("reinstate", nil, "trust this listed `bridge` again, though its key has been retired")
+	return editCommand(cmd, func(args []string) (operate.Edit, error) {
 		bridges, err := readHosts(args[0])
-		return operate.Add(bridges), err
+		return operate.Reinstate(*reinstated, bridges), err
 	})
 }
 
@@ -82,7 +105,7 @@ func rebalanceCommand() *cobra.Command {
 			}
 		}
 		say("the seats are as even as the zones allow")
-		return nil
+		return settleMoves(cmd.Context(), network)
 	})
 }
 

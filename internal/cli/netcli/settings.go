@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/identity"
@@ -37,6 +38,10 @@ func describeRetention(l netmap.Limits) string {
 		return "off"
 	}
 	return (time.Duration(l.RetentionSeconds) * time.Second).String()
+}
+
+func keepsLess(next, before netmap.Limits) bool {
+	return next.RetentionSeconds > 0 && (before.RetentionSeconds == 0 || next.RetentionSeconds < before.RetentionSeconds)
 }
 
 // settingFlags adds a flag for each of a map's settings, and returns the edit that applies those
@@ -82,15 +87,23 @@ func setCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set", Short: "Change limits, retention, dial ranges or grant issuers", Args: cli.Arguments(0, 0)}
 	settings := settingFlags(cmd, netmap.Limits{})
 	issuers := cmd.Flags().StringSlice("issuer", nil, "the public `key` of every grant issuer, the folder's own among them")
+	yes := cmd.Flags().Bool("yes", false, "accept that a shorter retention deletes messages")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
-		if given := cmd.Flags().NFlag(); given == 0 || given == 1 && cmd.Flags().Changed("dir") {
+		given := false
+		cmd.Flags().Visit(func(flag *pflag.Flag) { given = given || flag.Name != "dir" && flag.Name != "yes" })
+		if !given {
 			return errors.New("name a setting to change (see `shardline network set --help`)")
 		}
-		return network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
+		before := network.Map.Limits
+		err := network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
 			if cmd.Flags().Changed("issuer") {
 				m.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
 			}
 			return errors.Join(err, settings(m))
 		}, say)
+		if err == nil && !*yes && keepsLess(network.Map.Limits, before) {
+			say("warning: every message older than " + describeRetention(network.Map.Limits) + " is deleted for good")
+		}
+		return err
 	})
 }

@@ -282,7 +282,9 @@ type Hard struct {
 	// The map version of the roll call that last cleared this seat.
 	ClearedAt uint64 `protobuf:"varint,8,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
 	// This seat began the epoch, and has not yet seen another cleared.
-	Founding      bool `protobuf:"varint,9,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding bool `protobuf:"varint,9,opt,name=founding,proto3" json:"founding,omitempty"`
+	// An index through which all three seats had synced this epoch's log.
+	Everywhere    uint64 `protobuf:"varint,10,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,13 @@ func (x *Hard) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+func (x *Hard) GetEverywhere() uint64 {
+	if x != nil {
+		return x.Everywhere
+	}
+	return 0
 }
 
 // Who holds a seat, and who has. The numbers are map versions.
@@ -620,6 +629,8 @@ type Envelope struct {
 	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The most load that the leader lets one user have, or 0 if the shard is not overloaded.
 	Ceiling float32 `protobuf:"fixed32,18,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// As in Hard.
+	Everywhere uint64 `protobuf:"varint,19,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -743,6 +754,13 @@ func (x *Envelope) GetRecovered() bool {
 func (x *Envelope) GetCeiling() float32 {
 	if x != nil {
 		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Envelope) GetEverywhere() uint64 {
+	if x != nil {
+		return x.Everywhere
 	}
 	return 0
 }
@@ -924,11 +942,14 @@ func (x *Call) GetClaim() bool {
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what belongs to the current epoch counts in these.
-	Term      uint64    `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64    `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64    `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	ClearedAt uint64    `protobuf:"varint,4,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
-	Founding  bool      `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Term       uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm   uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex  uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	ClearedAt  uint64 `protobuf:"varint,4,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
+	Founding   bool   `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Everywhere uint64 `protobuf:"varint,9,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
+	// An index that this seat once applied, by a record that lies outside its data folder.
+	Witnessed uint64    `protobuf:"varint,10,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	Version   uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Seats     []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It still holds a log of an earlier epoch.
@@ -1000,6 +1021,20 @@ func (x *Answer) GetFounding() bool {
 		return x.Founding
 	}
 	return false
+}
+
+func (x *Answer) GetEverywhere() uint64 {
+	if x != nil {
+		return x.Everywhere
+	}
+	return 0
+}
+
+func (x *Answer) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -1196,7 +1231,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x16\n" +
-	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\"\x86\x02\n" +
+	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\"\xa6\x02\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1208,7 +1243,11 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1d\n" +
 	"\n" +
 	"cleared_at\x18\b \x01(\x04R\tclearedAt\x12\x1a\n" +
-	"\bfounding\x18\t \x01(\bR\bfounding\"\x99\x01\n" +
+	"\bfounding\x18\t \x01(\bR\bfounding\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\n" +
+	" \x01(\x04R\n" +
+	"everywhere\"\x99\x01\n" +
 	"\x06Tenure\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
 	"\tdisplaced\x18\x02 \x01(\x04R\tdisplaced\x12\x16\n" +
@@ -1224,7 +1263,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x01(\v2\x18.shardline.save.v1.MarksH\x00R\x05marks\x12\x12\n" +
 	"\x03run\x18\x05 \x01(\fH\x00R\x03run\x12/\n" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xd4\x04\n" +
+	"\x04kind\"\xf4\x04\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1241,7 +1280,10 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"backlog_ms\x18\n" +
 	" \x01(\rR\tbacklogMs\x12\x1c\n" +
 	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x18\n" +
-	"\aceiling\x18\x12 \x01(\x02R\aceiling\x12\x14\n" +
+	"\aceiling\x18\x12 \x01(\x02R\aceiling\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\x13 \x01(\x04R\n" +
+	"everywhere\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +
@@ -1255,7 +1297,7 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xfa\x01\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xb8\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1263,7 +1305,12 @@ const file_replica_savepb_save_proto_rawDesc = "" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
 	"cleared_at\x18\x04 \x01(\x04R\tclearedAt\x12\x1a\n" +
-	"\bfounding\x18\x05 \x01(\bR\bfounding\x12\x18\n" +
+	"\bfounding\x18\x05 \x01(\bR\bfounding\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\t \x01(\x04R\n" +
+	"everywhere\x12\x1c\n" +
+	"\twitnessed\x18\n" +
+	" \x01(\x04R\twitnessed\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\"H\n" +

@@ -170,6 +170,11 @@ func (m *Hard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Everywhere != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Everywhere))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Founding {
 		i--
 		if m.Founding {
@@ -468,6 +473,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Everywhere != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Everywhere))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Ceiling != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Ceiling))))
@@ -730,6 +742,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Witnessed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Witnessed))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Everywhere != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Everywhere))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Outdated {
 		i--
@@ -1028,6 +1050,9 @@ func (m *Hard) SizeVT() (n int) {
 	if m.Founding {
 		n += 2
 	}
+	if m.Everywhere != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Everywhere))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1178,6 +1203,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Ceiling != 0 {
 		n += 6
 	}
+	if m.Everywhere != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Everywhere))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1297,6 +1325,12 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Outdated {
 		n += 2
+	}
+	if m.Everywhere != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Everywhere))
+	}
+	if m.Witnessed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Witnessed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1807,6 +1841,25 @@ func (m *Hard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Founding = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Everywhere", wireType)
+			}
+			m.Everywhere = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Everywhere |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2636,6 +2689,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.Ceiling = float32(math.Float32frombits(v))
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Everywhere", wireType)
+			}
+			m.Everywhere = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Everywhere |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2975,6 +3047,44 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Outdated = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Everywhere", wireType)
+			}
+			m.Everywhere = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Everywhere |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
+			}
+			m.Witnessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Witnessed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
