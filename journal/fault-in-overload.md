@@ -26,7 +26,7 @@ that an ordinary burst needs.
 ## Options that I did not build
 
 - **Count any lagging follower as strain.** One slow disk would then have ordinary senders refused. So it counts only in a shard that is
-  already overloaded, and for 30 s at most, or a stuck disk would hold the ceiling at its floor for good.
+  already overloaded, for 20 s at most and while it makes progress, or a stuck disk would hold the ceiling at its floor for good.
 - **Count a follower that is out of touch,** since it will have to catch up. A bridge can be dead for hours.
 - **Start every new leader under a ceiling.** It needs nothing on the wire, but refuses a burst of 1,000 that meets an election.
 - **Save light users ahead of floods in doubt.** The floods' posts would be the late ones instead.

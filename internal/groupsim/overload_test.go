@@ -48,14 +48,18 @@ func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 			}
 		}
 		expect(2*time.Second, false, "keeps up")
-		c.slowness = 2 * time.Second
+		c.slowness = 1500 * ms
 		expect(5*time.Second, true, "has fallen behind")
 		c.slowness = 0
 		expect(3*time.Second, false, "has caught up")
-		c.slowness = 2 * time.Second
-		expect(35*time.Second, false, "stays slow")
+		c.slowness = 1500 * ms
+		expect(25*time.Second, false, "stays slow")
 		c.slowness = 0
 		expect(3*time.Second, false, "has caught up")
+		c.slowness = 5 * time.Second
+		expect(3*time.Second, false, "is stuck")
+		c.slowness = 0
+		expect(5*time.Second, false, "has caught up")
 		c.kill()
 		expect(2*time.Second, false, "is dead")
 	})

@@ -12,9 +12,10 @@ const (
 	// ceilingTime outlasts an election.
 	ceilingTime = 5 * time.Second
 	// A follower trails once it is trailTicks behind the other two. After chaseTicks of that it is
-	// taken for a slow seat, which the shard need not wait for.
+	// taken for a slow seat, and after stillTicks without a step for a stuck one. Room helps neither.
 	trailTicks = 7
-	chaseTicks = 300
+	chaseTicks = 200
+	stillTicks = 20
 )
 
 // strain is what the seats tell each other for the leader's admission.
@@ -31,6 +32,9 @@ type chase struct {
 	setAt int
 	// levelAt is the last tick at which it had reached a goal in time, or could not try.
 	levelAt int
+	// match is how far it has synced, since movedAt.
+	match   uint64
+	movedAt int
 }
 
 // ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.
@@ -74,6 +78,9 @@ func (r *Replica) Ceiling() float32 {
 func (r *Replica) tickChases() {
 	r.eachFollower(func(seat int, progress tracker.Progress) {
 		c := &r.peers[seat].chase
+		if progress.Match != c.match {
+			c.match, c.movedAt = progress.Match, r.ticks
+		}
 		switch {
 		case r.ticks-r.peers[seat].heardAt >= quorumTicks || progress.State == tracker.StateSnapshot:
 			c.levelAt = r.ticks
@@ -90,7 +97,8 @@ func (r *Replica) tickChases() {
 // follower or the leader to fail, no send would be saved until it had.
 func (r *Replica) Trailing() bool {
 	for _, seat := range r.others() {
-		if behind := r.ticks - r.peers[seat].chase.levelAt; behind >= trailTicks && behind < chaseTicks {
+		c := r.peers[seat].chase
+		if behind := r.ticks - c.levelAt; behind >= trailTicks && behind < chaseTicks && r.ticks-max(c.movedAt, c.levelAt) < stillTicks {
 			return true
 		}
 	}
