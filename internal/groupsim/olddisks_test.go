@@ -116,6 +116,21 @@ func TestTwoWitnessesNoticeTheirOwnOldFolders(t *testing.T) {
 	})
 }
 
+func TestAnOldCopyOfTheSurvivorDoesNotFoundTheEpochAgain(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 1, 0 })
+		w.spreadMap()
+		w.must(time.Second, "a to begin the epoch", func() bool { return a.disk.images[a.disk.synced].hard.Founding })
+		aBack := a.keepMachine()
+		w.save()
+		w.run(2 * time.Second)
+		aBack()
+		b.rollBack(0)
+		w.carryOver(c)
+		w.wantOperator("an operator", 2)
+	})
+}
+
 func TestOneOldMachineAndOneSeatThatLagsNeedNoOperator(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		bBack := b.keepMachine()
