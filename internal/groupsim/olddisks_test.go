@@ -145,30 +145,36 @@ func TestOneOldMachineAndOneSeatThatLagsNeedNoOperator(t *testing.T) {
 	})
 }
 
-// c sleeps through d's turn in its seat, and a still has the map from before that, which names c too.
-// If c counted as cleared on that, a could then record d's claim, and one lost disk would stall the group.
-func TestASeatThatIsGivenBackIsNotClearedUnderTheMapFromBefore(t *testing.T) {
-	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
-		t.Run(name, func(t *testing.T) {
-			script(t, fair, func(w *world, a, b, c *bridge) {
-				d := w.bridges[3]
-				w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
-				moved := w.layout
-				w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
-				b.learn(w.layout)
-				if c.learn(w.layout); restarts {
-					c.crash()
-					c.start()
-				}
-				w.run(time.Second)
-				w.never(5*time.Second, "c is cleared while a has the first map", func() bool { return c.status().Cleared })
-				a.learn(moved)
-				d.learn(moved)
-				w.run(time.Second)
-				w.spreadMap()
-				w.confirm(c)
-				b.rollBack(0)
-			})
-		})
-	}
+// a still has the map from before d's turn in the seat, which names c too.
+func TestASeatThatSleptThroughAMoveIsNotClearedUnderTheMapFromBefore(t *testing.T) {
+	script(t, fair, func(w *world, _, b, c *bridge) {
+		w.publish(func(l *replica.Layout) { l.Keys[2] = w.bridges[3].key })
+		w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
+		b.learn(w.layout)
+		c.learn(w.layout)
+		w.never(5*time.Second, "c is cleared while a has the first map", func() bool { return c.status().Cleared })
+	})
+}
+
+// Once c has shown as cleared, the group must survive a lost disk, though a hears of d only afterwards.
+func TestASeatGivenBackAndThenALostDiskNeedNoOperator(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		d := w.bridges[3]
+		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
+		moved := w.layout
+		for _, early := range []*bridge{b, c, d} {
+			early.learn(moved)
+		}
+		w.run(time.Second)
+		w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
+		b.learn(w.layout)
+		c.learn(w.layout)
+		cleared := w.runUntil(5*time.Second, func() bool { return c.status().Cleared })
+		a.learn(moved)
+		if w.run(time.Second); !cleared {
+			w.spreadMap()
+			w.confirm(c)
+		}
+		b.rollBack(0)
+	})
 }

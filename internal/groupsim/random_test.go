@@ -56,7 +56,7 @@ func TestRandomFaults(t *testing.T) {
 	t.Logf("%d of %d runs failed; %d entries committed, %d snapshots", failures.Load(), *runs, entries.Load(), snapshots.Load())
 }
 
-// A seed's story changes with the code. TestASeatThatIsGivenBackIsNotClearedUnderTheMapFromBefore keeps the one that stalled.
+// A seed's story changes with the code. TestASeatGivenBackAndThenALostDiskNeedNoOperator keeps the one that stalled.
 func TestTheSeedThatOnceStalledNeedsNoOperator(t *testing.T) {
 	if w, failure := randomRun(4835); failure != "" {
 		t.Errorf("%s\n%s", failure, strings.Join(w.story, "\n"))
