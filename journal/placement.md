@@ -42,14 +42,26 @@ hash was not run at a million peers.
 
 ## Returning members and the cap
 
-A pass always lets a member back, so a shard can exceed its cap by those whose places newcomers took. A simulated million
-once had a shard of 11,616, because a fifth of the peers left before the cold start had ended. With a longer warm-up and
-another seed the largest had 9,894. We considered three ways to close the gap, and built none.
+**Problem.** A pass always let a member back, so a shard could exceed its cap by all whose places newcomers had taken. A
+simulated million once had a shard of 11,616. But the count is too high just when members return: a dead seat's members
+counted for 3 s more, and a cut-off member for 35 s. A plain limit would evict members in a failover or after a heal.
 
-| option | why not |
+| option | result |
 | --- | --- |
-| Hold the places of those who left | No hold covers a phone that is away for two days. A seat cannot tell a departure from a move to another seat, and identities that never return would close a shard that has room. |
-| Turn returning members away from a shard that is over its cap | The count is too high just when they return: a dead seat's members count for 3 s more, and a cut-off member for up to 35 s. A failover in a full shard would evict members, whose next choice may be full too. |
-| Send connected members away, a few a second | A move drops all edges and costs three round trips for each shard tried, inside the 5 s promise. A peer that is pinned to its shard, or finds all full, would be put off the network. |
+| Hold the places of those who left | Not built. No hold covers two days, and identities that never return would close a shard that has room. |
+| Send connected members away, a few a second | Not built. A move drops all edges and costs three round trips for each shard tried, inside the 5 s promise. |
+| Seats exchange their members' keys, for an exact count | Not built. It needs a replicated set, for a limit that is only approximate. |
+| A limit 5% over the cap, on a count without the silent and the twice counted. Members wait while the seats count, as newcomers do. | Exact at 2 ms: 680 for a cap of 647, where there had been 808. But a heal in a full shard took up to 2.8 s, not 1.5. At 300 ms the shard still reached 787: a member that is told to wait promotes its hedge, which looks like a failover. |
+| The same limit, without the wait. A seat tells its count as soon as it has grown by 0.5% of the cap. **Chosen.** | See below. Heals take as long as before. |
 
-The excess is bounded by the bridges' link limit, and shrinks by itself, since the shard takes no newcomer meanwhile.
+`simulate --scenario places-taken --full --peers 19000 --shards 2 --bridges 4 --warmup 15s --duration 40s`, one seed. A quarter
+of a full shard leaves, newcomers take the places, and all the members return in one instant.
+
+| round trip | cap | largest shard before | after | slowest catch-up before | after |
+| --- | --- | --- | --- | --- | --- |
+| 2 ms | 9,501 | 11,816 | 10,041 | 4.8 s | 4.8 s |
+| 300 ms | 9,744 | 11,997 | 10,751 | 17.1 s | 16.8 s |
+
+**Still open.** What the seats admit before they hear of each other comes on top of the 5%, and grows with the round trip
+between them. A member whose first seat is silent comes in by its hedge, and is not checked. A member that returns when every
+shard is 5% over its cap stays out, as does one that is pinned to such a shard.

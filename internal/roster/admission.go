@@ -6,16 +6,10 @@ import (
 
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-const (
-	// slackPercent is how far seats that admit at the same moment may take a shard past its cap.
-	slackPercent = 5
-	fullWait     = 5 * time.Second
-	standbyWait  = 30 * time.Second
-)
+const standbyWait = 30 * time.Second
 
 // Arrival is a peer whose Hello the driver has checked.
 type Arrival struct {
@@ -72,40 +66,18 @@ func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {
 	if peer.primary {
 		return
 	}
-	if problem := r.makeRoom(now, peer); problem != nil {
+	if problem := r.makeRoom(now, peer, failedOver); problem != nil {
 		r.dismiss(peer, problem)
 		return
 	}
 	peer.primary = true
 	r.standbys.Delete(peer)
-	r.count(peer.Shard).own++
+	r.countIn(now, peer)
 	r.Effects.Send(peer.link, &wire.Welcome{
 		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
 	})
 	r.bookSettling(now, peer, failedOver)
 	r.callBack(now, peer)
-}
-
-// makeRoom applies the cap. Each seat takes at most a third of the room left, slack included,
-// before the others can have heard of it.
-func (r *Roster) makeRoom(now time.Duration, peer *member) *wire.Problem {
-	if peer.Returning {
-		return nil
-	}
-	count, limit := r.count(peer.Shard), r.netmap.Limits.ShardPeers
-	_, total := r.Members(now, peer.Shard)
-	if now-count.recentFrom > censusLag {
-		count.recent, count.recentFrom = 0, now
-	}
-	switch {
-	case total >= limit:
-		return wire.Problemf(wire.Code_CODE_SHARD_FULL, "shard %d is full, with %d peers", peer.Shard, limit).WithRetry(fullWait)
-	case count.recent > 0 && total+1+(netmap.Seats-1)*(count.recent+1) > limit+limit*slackPercent/100:
-		return wire.Problemf(wire.Code_CODE_OVERLOADED, "shard %d is nearly full, and its seats are counting", peer.Shard).
-			WithRetry(count.recentFrom + censusLag - now + time.Duration(r.Rand.Int64N(int64(censusEvery))))
-	}
-	count.recent++
-	return nil
 }
 
 // Drain sends the peers away over the next second, and admits no more.

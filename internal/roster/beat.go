@@ -75,6 +75,7 @@ func (r *Roster) beat(now time.Duration, peer *member, beat *wire.Beat) {
 		r.dismiss(peer, nil)
 	case peer.primary:
 		r.Effects.Send(peer.link, beat)
+		r.countSilent(peer, !peer.answering(now))
 		r.callBack(now, peer)
 	}
 }

@@ -12,17 +12,23 @@ const (
 	// censusLag is how far behind the other seats' counts may be, and censusLife when one is void.
 	censusLag  = 3 * censusEvery
 	censusLife = 3 * time.Second
+	// censusSteps has a count told at once when returning members have added one such part of the cap.
+	censusSteps = 200
 )
 
 // headcount is a shard's size as this seat knows it.
 type headcount struct {
-	own    int
-	others [netmap.Seats]report
+	// own counts the seat's primary links, and silent those among them whose peers have missed a ping.
+	// Such a peer may be back on another seat already, so it holds no place.
+	own, silent int
+	others      [netmap.Seats]report
 	// recent counts the newcomers since recentFrom, of whom the other seats may not have heard.
 	recent     int
 	recentFrom time.Duration
-	told       report
-	booked     turns
+	// failovers are when members moved here whom their old seat may still count.
+	failovers []time.Duration
+	told      report
+	booked    turns
 }
 
 type report struct {
@@ -37,10 +43,36 @@ func (r *Roster) count(shard uint32) *headcount {
 	return r.counts[shard]
 }
 
-// Members returns how many peers of a shard have this bridge as their primary, and any bridge.
+func (c *headcount) present() int { return c.own - c.silent }
+
+func (r *Roster) countIn(now time.Duration, peer *member) {
+	count := r.count(peer.Shard)
+	if count.own++; peer.Returning && count.present()-count.told.members > r.netmap.Limits.ShardPeers/censusSteps {
+		r.tellCount(now, peer.Shard)
+	}
+}
+
+func (r *Roster) countOut(peer *member) {
+	r.countSilent(peer, false)
+	r.count(peer.Shard).own--
+}
+
+func (r *Roster) countSilent(peer *member, silent bool) {
+	if peer.silent == silent {
+		return
+	}
+	if peer.silent = silent; silent {
+		r.count(peer.Shard).silent++
+	} else {
+		r.count(peer.Shard).silent--
+	}
+}
+
+// Members returns how many peers of a shard have this bridge as their primary, and how many places
+// are taken on all seats.
 func (r *Roster) Members(now time.Duration, shard uint32) (own, total int) {
 	count := r.count(shard)
-	total = count.own
+	total = count.present()
 	for _, other := range count.others {
 		if now-other.at < censusLife {
 			total += other.members
@@ -63,15 +95,18 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 
 func (r *Roster) tellCounts(now time.Duration) {
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
-		count := r.count(shard)
-		if count.own == count.told.members && now-count.told.at < censusLife/3 {
-			continue
+		if count := r.count(shard); count.present() != count.told.members || now-count.told.at >= censusLife/3 {
+			r.tellCount(now, shard)
 		}
-		count.told = report{count.own, now}
-		for _, name := range r.netmap.Shards[shard].Seats {
-			if name != r.Name {
-				r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.own)})
-			}
+	}
+}
+
+func (r *Roster) tellCount(now time.Duration, shard uint32) {
+	count := r.count(shard)
+	count.told = report{count.present(), now}
+	for _, name := range r.netmap.Shards[shard].Seats {
+		if name != r.Name {
+			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present())})
 		}
 	}
 }

@@ -197,11 +197,10 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 }
 
 func (m *membership) canAdopt(now time.Duration, relay bool) bool {
-	answering := now-m.peer.heard < wire.PingEvery+2*wire.BeatEvery
 	if now-m.promisedAt > promiseTime {
 		m.promised, m.promisedLeaves = 0, 0
 	}
-	return answering && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
+	return m.peer.answering(now) && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
 }
 
 func (m *membership) promise(now time.Duration, relay bool) {

@@ -88,6 +88,8 @@ type member struct {
 	Arrival
 	primary bool
 	heard   time.Duration
+	// silent is whether it is left out of its shard's count.
+	silent  bool
 	slot    int
 	gathers bool
 	joined  ordered.Map[string, *membership]
@@ -97,6 +99,11 @@ type member struct {
 	calls              int
 	callAt             time.Duration
 }
+
+// answerTime is the longest that a peer in good health goes without a ping.
+const answerTime = wire.PingEvery + 2*wire.BeatEvery
+
+func (peer *member) answering(now time.Duration) bool { return now-peer.heard < answerTime }
 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
@@ -194,7 +201,7 @@ func (r *Roster) LinkDown(link wire.LinkID) {
 		r.leave(m)
 	}
 	if peer.primary {
-		r.count(peer.Shard).own--
+		r.countOut(peer)
 	}
 	r.standbys.Delete(peer)
 	r.slots[peer.slot].Delete(peer)

@@ -24,6 +24,8 @@ type rig struct {
 	followed map[string]bool
 	pushes   map[wire.LinkID]int
 	offers   int
+	// told is the last count that the other seats were sent.
+	told int
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -38,11 +40,12 @@ func (r *rig) Send(link wire.LinkID, m wire.Message) {
 }
 func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
 func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
-func (r *rig) Tell(string, wire.Message)                     {}
 func (r *rig) Follow(channel string, _ bool)                 { r.followed[channel] = true }
 func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func (r *rig) Tell(_ string, m wire.Message) { r.told = int(wire.Wrap(m).GetCensus().GetMembers()) }
 
 func newRig(limits netmap.Limits) *rig {
 	r := &rig{closed: map[wire.LinkID]*wire.Problem{}, followed: map[string]bool{}, pushes: map[wire.LinkID]int{}}

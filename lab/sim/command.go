@@ -47,6 +47,7 @@ func Command() *cobra.Command {
 	flags.DurationVar(&config.Warmup, "warmup", 20*time.Second, "time from the cold start to the first post")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the posting lasts")
 	flags.IntVar(&config.Regions, "regions", 1, "goroutines that share the nodes; a replay needs the same number")
+	flags.BoolVar(&config.Full, "full", false, "lower the cap to the size of the largest shard as the posting begins")
 	flags.BoolVar(&timeline, "timeline", false, "also print a row for each second")
 	return command
 }

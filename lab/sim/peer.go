@@ -106,6 +106,10 @@ func (p *peer) receive(from *end, message wire.Message) {
 		}
 	case *wire.Beat:
 		count.Beats++
+	case *wire.Problem:
+		if m.Code == wire.Code_CODE_SHARD_FULL && p.core.Uplink.Membership.Pass.GetSignature() != nil {
+			count.Displaced++
+		}
 	}
 	frame, before := wire.Wrap(message), p.core.Mesh.Counters
 	if p.core.Receive(now, from.id, frame); frame.GetRun() != nil {

@@ -89,7 +89,7 @@ func (r *Report) String() string {
 	line("failovers", "%d peers, %d feeds", f.Failovers, f.FeedMoves)
 	line("links a peer", "%s", spread(r.PeerLinks))
 	line("links a bridge", "%s", spread(r.BridgeLinks))
-	line("peers a shard", "%s", spread(r.ShardPeers))
+	line("peers a shard", "%s; the cap is %d, and %d members lost their places", spread(r.ShardPeers), r.ShardCap, all.Displaced)
 	line("members by depth", "%v", r.Depths[1:])
 	for _, violation := range r.Violations {
 		line("VIOLATION", "%s", violation)

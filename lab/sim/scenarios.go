@@ -36,6 +36,7 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "steady", target: calmTarget, churn: true, script: func(*world) {}},
 	{Name: "churn", target: relaysTarget, script: heavyChurn},
 	{Name: "overload-stutter", script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
+	{Name: "places-taken", target: relaysTarget, script: takePlaces},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 

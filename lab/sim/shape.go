@@ -13,6 +13,7 @@ type Shape struct {
 	// Depths counts the members of channels by their hops from a bridge.
 	Depths                             [wire.MaxDepth + 1]int
 	PeerLinks, BridgeLinks, ShardPeers record.Histogram
+	ShardCap                           int
 }
 
 // watchedPeers is the largest network whose meshes are walked every second.
@@ -75,15 +76,14 @@ func (w *world) walkMeshes(note bool) {
 }
 
 func (w *world) countLinks() {
-	shards := make([]int64, w.Shards)
+	w.shape.ShardCap = w.current().Limits.ShardPeers
 	for _, p := range w.peers {
 		if p.process != nil {
 			w.shape.PeerLinks.Add(int64(p.ends.Len()), 1)
-			shards[p.core.Uplink.Membership.Shard]++
 		}
 	}
-	for _, peers := range shards {
-		w.shape.ShardPeers.Add(peers, 1)
+	for _, peers := range w.shardSizes() {
+		w.shape.ShardPeers.Add(int64(peers), 1)
 	}
 	for _, b := range w.bridges {
 		w.shape.BridgeLinks.Add(int64(b.ends.Len()), 1)

@@ -70,6 +70,36 @@ func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
 	runFar(t, "bridge-deaf", 40022, 300)
 }
 
+func runFull(t *testing.T, scenario string) *sim.Report {
+	t.Helper()
+	report := run(t, sim.Config{
+		Scenario: scenario, Seed: 2, Peers: 600, Shards: 2, Bridges: 4, Full: true,
+		RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: time.Minute,
+	})
+	if len(report.Violations) > 0 {
+		t.Error(report)
+	}
+	return report
+}
+
+// In a shard this small they all arrive in one instant, so each seat hands out the whole 5% of slack.
+func TestMembersWhosePlacesAreTakenMoveOn(t *testing.T) {
+	if report := runFull(t, "places-taken"); int(report.ShardPeers.Max) > report.ShardCap*115/100 {
+		t.Error(report)
+	}
+}
+
+func TestAFaultDisplacesNoMemberOfAFullShard(t *testing.T) {
+	for _, scenario := range []string{"partition", "bridge-killed", "bridge-frozen", "bridge-cut-from-peers", "churn"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			if report := runFull(t, scenario); report.Between(0, 2*time.Minute).Displaced > 0 {
+				t.Error(report)
+			}
+		})
+	}
+}
+
 func runFar(t *testing.T, scenario string, seed int64, peers int) {
 	t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
 		t.Parallel()

@@ -26,12 +26,14 @@ type Figures struct {
 	// Failovers are peers' moves to their standby, and FeedMoves bridges' moves to another seat.
 	Failovers, FeedMoves uint64
 	ReadsTurnedAway      uint64
+	// Displaced counts the peers that a full shard turned away although they held its pass.
+	Displaced uint64
 }
 
 func (f *Figures) counters() []*uint64 {
 	return []*uint64{
 		&f.Copies, &f.Pushes, &f.FromPeers, &f.FromBridge, &f.Repairs, &f.FromHistory, &f.FeedIntake, &f.FeedDuplicates,
-		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.FeedMoves, &f.ReadsTurnedAway,
+		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
 	}
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	Warmup, Duration time.Duration
 	// Regions is how many goroutines share the hosts. The default is 1.
 	Regions int
+	// Full lowers the cap to the size of the largest shard as the posting begins.
+	Full bool
 }
 
 // quietTime follows the last post, so that every delivery can end and the traffic die away.
@@ -102,7 +104,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := w.build(); err != nil {
 		return nil, err
 	}
-	w.play(traffic)
+	if w.play(traffic); w.Full {
+		w.at(w.Warmup, w.capLargestShard)
+	}
 	scenario.script(w)
 	w.every(time.Second, w.inspect)
 	for end := w.Warmup + w.Duration + quietTime; w.now < end; w.advance() {
