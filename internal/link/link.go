@@ -156,14 +156,7 @@ func (l *Link) Read() (*wire.Frame, error) {
 	if l.socket.frameBytes = 0; err != nil {
 		return nil, l.socket.cause(err)
 	}
-	frame := new(wire.Frame)
-	if err := frame.UnmarshalVTUnsafe(body); err != nil {
-		return nil, wire.Problemf(wire.Code_CODE_INVALID, "garbled frame: %v", err)
-	}
-	if count := frame.Channels(); count > wire.MaxChannels {
-		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame names %d channels, over the limit of %d", count, wire.MaxChannels)
-	}
-	return frame, nil
+	return decode(body)
 }
 
 // FrameBytes returns the size of the frame that was read last. It is for the goroutine that reads.

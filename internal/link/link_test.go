@@ -2,11 +2,15 @@ package link
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/wire"
@@ -103,5 +107,55 @@ func TestAFrameNamesNoMoreChannelsThanAPeerCanJoin(t *testing.T) {
 				t.Errorf("%T with %d channels: got %v", message, count, err)
 			}
 		}
+	}
+}
+
+// readCost reads one frame, and returns the bytes that this allocated and those that keep holds.
+func readCost(t *testing.T, body []byte, keep func(*wire.Frame) any) (allocated, held int64, err error) {
+	t.Helper()
+	l := newLink(bytes.NewBuffer(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)), &socket{})
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	frame, err := l.Read()
+	kept := keep(frame)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	runtime.KeepAlive([]any{kept, l, body})
+	return int64(after.TotalAlloc - before.TotalAlloc), int64(after.HeapAlloc) - int64(before.HeapAlloc), err
+}
+
+func encode(t *testing.T, message wire.Message) []byte {
+	t.Helper()
+	body, err := wire.Wrap(message).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return body
+}
+
+func TestAFrameOfCountlessEmptyPartsIsRefusedUndecoded(t *testing.T) {
+	const parts = 1_000_000
+	for name, body := range map[string][]byte{
+		"queries":  encode(t, &wire.Read{Queries: slices.Repeat([]*wire.Query{{}}, parts)}),
+		"contacts": encode(t, &wire.Prune{Contacts: slices.Repeat([]*wire.Contact{{}}, parts)}),
+		"merged":   bytes.Repeat(encode(t, &wire.Spans{Spans: slices.Repeat([]*wire.Span{{}}, 1000)}), 1000),
+		"kinds":    bytes.Repeat(append(encode(t, &wire.Run{}), encode(t, &wire.Beat{})...), parts/2),
+	} {
+		allocated, _, err := readCost(t, body, func(*wire.Frame) any { return nil })
+		if _, refused := errors.AsType[*wire.Problem](err); !refused || allocated > 2*wire.MaxFrameBytes {
+			t.Errorf("%s: %d bytes took %d to read, and gave %v", name, len(body), allocated, err)
+		}
+	}
+}
+
+func TestARunsRecordsDoNotHoldItsPadding(t *testing.T) {
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<20))
+	body := append(padding, encode(t, &wire.Run{Records: make([]byte, 100), Seal: &wire.Seal{Signature: make([]byte, 64)}})...)
+	_, held, err := readCost(t, body, func(frame *wire.Frame) any {
+		return [][]byte{frame.GetRun().GetRecords(), frame.GetRun().GetSeal().GetSignature()}
+	})
+	if err != nil || held > 1<<19 {
+		t.Errorf("100 bytes of records hold %d: %v", held, err)
 	}
 }
