@@ -60,7 +60,7 @@ func (r *Roster) noteRepair(m *membership) {
 		return
 	}
 	if r.chasedUntil = r.tickedAt + wire.BeatEvery/2; t.repairing >= max(minSwamped, t.members/2+1) {
-		r.swampedUntil[r.netmap.Home(t.name)] = r.chasedUntil
+		r.swampedUntil[t.home] = r.chasedUntil
 	}
 }
 

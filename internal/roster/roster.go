@@ -124,6 +124,11 @@ func (r *Roster) SetMap(m *netmap.Map) {
 	r.netmap = m
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
+			for joined := range peer.joined.All {
+				if t := joined.topic; t.epoch != m.Shards[t.home].Epoch {
+					joined.placed, joined.has, joined.told = false, 0, 0
+				}
+			}
 			r.Effects.Send(peer.link, wire.SignedMap(m.Signed))
 			if problem := r.checkSeat(peer.Shard); problem != nil {
 				r.dismiss(peer, problem)
@@ -131,7 +136,7 @@ func (r *Roster) SetMap(m *netmap.Map) {
 		}
 	}
 	for t := range r.topics.All {
-		if epoch := m.EpochOf(t.name); epoch != t.epoch {
+		if epoch := m.Shards[t.home].Epoch; epoch != t.epoch {
 			r.restart(t, epoch)
 		}
 	}

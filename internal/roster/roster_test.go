@@ -24,6 +24,8 @@ type rig struct {
 	followed map[string]bool
 	pushes   map[wire.LinkID]int
 	offers   int
+	// head is the last that a beat named.
+	head uint64
 	// told is the last count that the other seats were sent.
 	told int
 }
@@ -34,6 +36,10 @@ func (r *rig) Send(link wire.LinkID, m wire.Message) {
 		r.denied = append(r.denied, m.Channel)
 	case *wire.Run:
 		r.pushes[link]++
+	case *wire.Beat:
+		for _, head := range m.Heads {
+			r.head = head.Seq
+		}
 	case *wire.Introduce:
 		r.offers += min(len(m.Contacts), 1)
 	}
@@ -224,5 +230,25 @@ func TestASinkingRelayIsPushedToAndOfferedNoOtherParent(t *testing.T) {
 	}
 	if stand(sinker, 1); r.offers != 2 {
 		t.Error("it was offered no parent after losing that one")
+	}
+}
+
+// The peer has the new map first, and so does not join again when the bridge gets it.
+func TestANewEpochVoidsWhatAMeshedMemberWasToldAndSent(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	pull := func() { r.Receive(r.now, 1, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 5}}})) }
+	r.admit(1, true, true)
+	r.Receive(0, 1, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: "club", After: new(uint64(5))}}}))
+	r.Deliver(0, "club", chain.At(900, chain.Hash{}))
+	r.wait(2 * wire.BeatEvery)
+	pull()
+	restored := *r.netmap
+	restored.Shards = []netmap.Shard{{Seats: restored.Shards[0].Seats, Epoch: 1}}
+	r.SetMap(&restored)
+	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}))
+	clear(r.pushes)
+	r.wait(2 * wire.BeatEvery)
+	if pull(); r.head != 6 || r.pushes[1] != 1 {
+		t.Errorf("the last beat named %d, and a pull got %d runs", r.head, r.pushes[1])
 	}
 }

@@ -26,9 +26,9 @@ const (
 
 // topic is a channel that some of the bridge's peers have joined.
 type topic struct {
-	name   string
-	epoch  uint32
-	window follow.Window
+	name        string
+	home, epoch uint32
+	window      follow.Window
 	// head is the sealed empty run at the window's head, once somebody has needed it.
 	head *wire.Run
 
@@ -105,7 +105,7 @@ func (r *Roster) checkJoin(now time.Duration, peer *member, channel string) *wir
 func (r *Roster) enter(now time.Duration, peer *member, channel string, resumes bool) *membership {
 	t := r.topics.Get(channel)
 	if t == nil {
-		t = &topic{name: strings.Clone(channel), epoch: r.netmap.EpochOf(channel)}
+		t = &topic{name: strings.Clone(channel), home: r.netmap.Home(channel), epoch: r.netmap.EpochOf(channel)}
 		r.topics.Put(t.name, t)
 		r.Feeds.Follow(t.name, resumes)
 	}
@@ -157,9 +157,6 @@ func (r *Roster) restart(t *topic, epoch uint32) {
 	r.memory.Clear(&t.window)
 	r.unsealed.Delete(t)
 	t.epoch, t.head, t.unsealed, t.unsealedBytes = epoch, nil, nil, 0
-	for m := range t.eager.All {
-		m.placed = false
-	}
 }
 
 // Deliver takes a run from the channel's feed. It follows the last one, or else is a jump.
