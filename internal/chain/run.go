@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/shardline/shardline/internal/wire"
@@ -128,6 +129,12 @@ func (r Run) Slice(after, through uint64) Run {
 		base:     r.base + start,
 		marks:    r.marks[after-r.after : through-r.after],
 	}
+}
+
+// Clone returns a copy that holds on to no memory of a longer run.
+func (r Run) Clone() Run {
+	r.records, r.marks = slices.Clone(r.records), slices.Clone(r.marks)
+	return r
 }
 
 // Since returns the part that follows seq.

@@ -45,7 +45,8 @@ type ladder struct {
 func (n *Node) learnHeads(now time.Duration, heads []*wire.Head) {
 	for _, head := range heads {
 		ch := n.channels.Get(head.Channel)
-		if ch == nil {
+		if ch == nil || !ch.window.Head.Known {
+			// Until a Join is answered, a beat may still be of the epoch before.
 			continue
 		}
 		ch.ladder.newest = max(ch.ladder.newest, head.Seq)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -32,9 +33,14 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		n.reject(now, from)
 		return
 	}
-	n.count(ch, from, run.Len(), run.Since(ch.window.Head.Seq).Len())
+	news := run.Since(ch.window.Head.Seq)
+	n.count(ch, from, run.Len(), news.Len())
 	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
 	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature()}
+	if news.Len() < run.Len() {
+		// The window counts only what is new, so it must not keep the whole frame alive.
+		run, seal.Signature = news.Clone(), slices.Clone(seal.Signature)
+	}
 	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
 	n.expireEdges(now, ch)
 	for _, e := range ch.served {

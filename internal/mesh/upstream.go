@@ -3,8 +3,10 @@ package mesh
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -136,15 +138,27 @@ func (n *Node) hear(now time.Duration, from *neighbour, frame *wire.Frame) {
 
 // exchange keeps one of a neighbour's suggestions, but follows no chain of referrals for long.
 func (n *Node) exchange(ch *channel, contacts []*wire.Contact) {
-	if len(contacts) > 0 && len(ch.contacts) < maxContacts && ch.referrals < maxContacts {
-		ch.referrals++
-		ch.contacts = append(ch.contacts, contacts[n.Rand.IntN(len(contacts))])
+	if len(contacts) == 0 || len(ch.contacts) >= maxContacts || ch.referrals >= maxContacts {
+		return
+	}
+	ch.referrals++
+	// It may wait for hours, and only a copy lets go of its frame.
+	chosen := contacts[n.Rand.IntN(len(contacts))]
+	if key, ok := identity.FromBytes(chosen.Identity); ok && n.netmap.MayDial(chosen.Address) {
+		ch.contacts = append(ch.contacts, &wire.Contact{Identity: key[:], Address: strings.Clone(chosen.Address)})
 	}
 }
 
 func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted) {
 	ch := n.channels.Get(answer.Channel)
-	if ch == nil || !answer.Eager || from != ch.parent && from != ch.grafting {
+	switch {
+	case ch == nil:
+		return
+	case !ch.uses(from):
+		// Its Prune has crossed a Graft. It would keep the place, and push, until the ticket ran out.
+		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name})
+		return
+	case !answer.Eager || from == ch.lazy:
 		return
 	}
 	// A path through a peer that has just failed this one is about to fail too.
