@@ -11,60 +11,10 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// WindowBytes bounds one window. A reader that is further behind goes to history.
-const WindowBytes = 2 << 20
-
 // Sealed is a run with the seal on its end.
 type Sealed struct {
 	chain.Run
 	Seal *wire.Seal
-}
-
-// Fit is how a run lies against a head.
-type Fit int
-
-// The ways that a run can lie.
-const (
-	// Old adds nothing.
-	Old Fit = iota
-	// Next continues the chain, perhaps after some records that are already held.
-	Next
-	// Gap begins beyond the head, or no head is known.
-	Gap
-	// Fork covers the head with another hash.
-	Fork
-)
-
-// Head is the newest known place in a channel. The zero value knows none.
-type Head struct {
-	Known bool
-	Seq   uint64
-	Hash  chain.Hash
-}
-
-// HeadOf returns the place at a run's end.
-func HeadOf(run chain.Run) Head { return Head{Known: true, Seq: run.Through(), Hash: run.Hash()} }
-
-// Fit places a run.
-func (h Head) Fit(run chain.Run) Fit {
-	switch {
-	case !h.Known || run.After() > h.Seq:
-		return Gap
-	case run.Through() <= h.Seq:
-		return Old
-	case run.HashAt(h.Seq) != h.Hash:
-		return Fork
-	}
-	return Next
-}
-
-// Want asks for what follows the head, or for a head if none is known.
-func (h Head) Want(channel string, eager bool) *wire.Want {
-	want := &wire.Want{Channel: channel, Eager: eager}
-	if h.Known {
-		want.After = &h.Seq
-	}
-	return want
 }
 
 // Window is a channel's newest runs: verified, contiguous, and shared by all readers, each of
@@ -92,34 +42,6 @@ func (w *Window) Append(now time.Duration, run Sealed) {
 		w.entries = append(w.entries, entry{run, now})
 		w.bytes += run.Bytes()
 	}
-}
-
-// Budget is the memory that a node's windows share.
-type Budget struct {
-	// Age and Limit are how long a run is kept, and the bytes of all windows together.
-	Age   time.Duration
-	Limit int
-	used  int
-}
-
-// Append adds a run to one of the windows. The caller trims it once the run has been passed on.
-func (b *Budget) Append(now time.Duration, w *Window, run Sealed) {
-	b.used -= w.bytes
-	w.Append(now, run)
-	b.used += w.bytes
-}
-
-// Trim brings one of the windows within the budget.
-func (b *Budget) Trim(now time.Duration, w *Window) {
-	others := b.used - w.bytes
-	w.Trim(now-b.Age, min(WindowBytes, b.Limit-others))
-	b.used = others + w.bytes
-}
-
-// Clear empties one of the windows, and forgets its head.
-func (b *Budget) Clear(w *Window) {
-	b.used -= w.bytes
-	*w = Window{}
 }
 
 // Trim drops runs that arrived before a time, and then the oldest until the rest fit maxBytes.

@@ -117,9 +117,7 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 	var restarted []*channel
 	for ch := range n.channels.All {
 		if first || m.Shards[ch.home].Epoch != ch.epoch {
-			n.dropEdges(now, ch)
-			n.memory.Clear(&ch.window)
-			n.waiting.Delete(ch)
+			n.release(now, ch)
 			*ch = n.newChannel(ch.name)
 			restarted = append(restarted, ch)
 			n.Effects.Advanced(ch.name)
@@ -188,15 +186,20 @@ func (n *Node) announce(channels []*channel) {
 func (n *Node) Leave(now time.Duration, names []string) {
 	for _, name := range names {
 		if ch := n.channels.Get(name); ch != nil {
-			n.dropEdges(now, ch)
-			n.memory.Clear(&ch.window)
-			n.waiting.Delete(ch)
+			n.release(now, ch)
 			n.channels.Delete(name)
 		}
 	}
 	if n.bridge != 0 && len(names) > 0 {
 		n.Effects.Send(n.bridge, &wire.Leave{Channels: names})
 	}
+}
+
+// release gives up a channel's edges, records and deadline.
+func (n *Node) release(now time.Duration, ch *channel) {
+	n.dropEdges(now, ch)
+	n.memory.Clear(&ch.window)
+	n.waiting.Delete(ch)
 }
 
 // Window returns a joined channel's window and its home's epoch.

@@ -27,7 +27,6 @@ const (
 	doubtTime = 10 * time.Second
 
 	ticketLife = 10 * time.Minute
-	callAgain  = 20 * time.Second
 )
 
 // circle is the members of one channel, in one shard, on this bridge.
@@ -67,28 +66,6 @@ func (c *circle) setRoot(m *membership, root bool) {
 	}
 }
 
-func (r *Roster) callBack(now time.Duration, peer *member) {
-	address := peer.Address
-	if address.Port() != 0 && !peer.reachable && !peer.calling && now >= peer.callAt && r.netmap.MayDial(address.String()) {
-		peer.calling = true
-		r.Effects.CallBack(peer.link, address.String(), peer.Key)
-	}
-}
-
-// CalledBack says whether a peer could be dialled.
-func (r *Roster) CalledBack(now time.Duration, link wire.LinkID, reachable bool) {
-	peer := r.members[link]
-	if peer == nil {
-		return
-	}
-	peer.calls++
-	peer.calling, peer.reachable, peer.callAt = false, reachable, now+callAgain<<min(peer.calls-1, 8)
-	for m := range peer.joined.All {
-		r.enlist(m)
-		r.introduce(now, m)
-	}
-}
-
 func (r *Roster) enlist(m *membership) {
 	if m.peer.reachable {
 		m.circle.relays.Put(m, m)
@@ -121,17 +98,15 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 
 // introduce keeps a member's ticket current, and finds a parent for one that the bridge pushes to.
 func (r *Roster) introduce(now time.Duration, m *membership) {
-	if networkMs := r.Feeds.NetworkMs(now); m.ticket != nil && networkMs >= m.renewMs && r.renew(m, networkMs) {
+	// One with a parent and no ticket came from another bridge with its edges, which need tickets to last.
+	networkMs := r.Feeds.NetworkMs(now)
+	if due := m.ticket == nil && m.adopted || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
 	r.callBack(now, m.peer)
 	// A relay's place waits for its call back and for its first report.
 	unsettled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling || m.peer.reachable && !relay
-	if m.adopted && m.ticket == nil && r.renew(m, r.Feeds.NetworkMs(now)) {
-		// It came from another bridge with its edges, which need tickets to last.
-		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
-	}
 	if m.adopted || !m.placed || unsettled {
 		return
 	}
