@@ -1,4 +1,4 @@
-// Package testnet runs bridges and peers inside a test's process, on real sockets and disks.
+// Package testnet runs bridges and peers inside a test's process, on real disks, and on real sockets or in memory.
 package testnet
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/netmap"
 )
 
@@ -40,13 +41,20 @@ type Config struct {
 	Ahead time.Duration
 	// SaveMap, if set, stores each bridge's newer maps.
 	SaveMap func(*netmap.Map) error
+	// RoundTrip, if set, puts the network on Cables in place of sockets.
+	RoundTrip time.Duration
 }
+
+// Peers is the host of the peers that are on Cables.
+const Peers = "peers"
 
 // Network is a running network, which ends with its test.
 type Network struct {
 	Map         *netmap.Map
 	Key, Issuer ed25519.PrivateKey
 	Bridges     []*bridge.Bridge
+	// Cables is nil on sockets. A bridge's host has its name, and a peer's is Peers.
+	Cables *Cables
 
 	configs []bridge.Config
 	clock   func() time.Time
@@ -72,6 +80,9 @@ func Listen(t T) net.Listener {
 func Start(t T, config Config) *Network {
 	t.Helper()
 	n := &Network{Key: identity.Generate(), Issuer: identity.Generate(), Bridges: make([]*bridge.Bridge, config.Bridges)}
+	if config.RoundTrip > 0 {
+		n.Cables = newCables(config.RoundTrip)
+	}
 	n.clock = func() time.Time { return time.Now().Add(config.Ahead) }
 	draft := netmap.Map{
 		Name: "test", Version: 1, Issuers: []identity.Key{identity.Of(n.Issuer)},
@@ -81,10 +92,13 @@ func Start(t T, config Config) *Network {
 		config.Limits(&draft.Limits)
 	}
 	for i := range config.Bridges {
-		name, key, listener := fmt.Sprint("bridge-", i), identity.Generate(), Listen(t)
+		name, key := fmt.Sprint("bridge-", i), identity.Generate()
+		listener := n.listen(t, name)
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: name, Key: identity.Of(key), Address: listener.Addr().String()})
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
-		n.configs = append(n.configs, bridge.Config{Key: key, Dir: t.TempDir(), Listener: listener, Logger: logger, Clock: n.clock, SaveMap: config.SaveMap})
+		n.configs = append(n.configs, bridge.Config{
+			Key: key, Dir: t.TempDir(), Listener: listener, Dial: n.dial(name), Logger: logger, Clock: n.clock, SaveMap: config.SaveMap,
+		})
 	}
 	var err error
 	draft.Shards, err = netmap.Layout(draft.Bridges, config.Shards)
@@ -98,6 +112,20 @@ func Start(t T, config Config) *Network {
 	return n
 }
 
+func (n *Network) listen(t T, host string) net.Listener {
+	if n.Cables == nil {
+		return Listen(t)
+	}
+	return n.Cables.listen(host)
+}
+
+func (n *Network) dial(host string) link.DialFunc {
+	if n.Cables == nil {
+		return nil
+	}
+	return n.Cables.Dial(host)
+}
+
 func (n *Network) start(t T, i int) {
 	t.Helper()
 	n.configs[i].Map = n.Map
@@ -107,7 +135,7 @@ func (n *Network) start(t T, i int) {
 	t.Cleanup(func() { _ = started.Close() })
 }
 
-// Restart closes a bridge, unless the test has, and starts it on the same address and disk.
+// Restart closes a bridge, unless the test has, and starts it on the same socket address and disk.
 func (n *Network) Restart(t T, i int) {
 	t.Helper()
 	check(t, n.Bridges[i].Close())
@@ -142,6 +170,7 @@ func (n *Network) Grant(user string, scope access.Scope, lifetime time.Duration)
 func (n *Network) Options() shardline.Options {
 	n.peers++
 	options := shardline.Options{Network: n.Map.Network.String(), Grant: n.Grant(fmt.Sprint("user-", n.peers), access.Everything(), time.Hour)}
+	options.Dial = n.dial(Peers)
 	for _, b := range n.Map.Bridges {
 		options.Bridges = append(options.Bridges, b.Address)
 	}
