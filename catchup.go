@@ -48,7 +48,7 @@ func (c *catchUp) left() (messages int64) {
 // startCatchUp fetches, in one request, all the lanes that the live windows cannot serve. If too
 // many downloads are in progress it stops the smallest, whose lanes then join that request.
 func (s *Subscription) startCatchUp() {
-	if len(s.wanting) == 0 {
+	if s.wanting = slices.DeleteFunc(s.wanting, s.dropIfRemoved); len(s.wanting) == 0 {
 		return
 	}
 	if len(s.catchUps) >= maxCatchUps {
@@ -59,20 +59,33 @@ func (s *Subscription) startCatchUp() {
 	s.wanting = nil
 }
 
+func (s *Subscription) dropIfRemoved(l *lane) bool {
+	removed := l.removed.Load()
+	if removed {
+		s.expect(l, 0)
+	}
+	return removed
+}
+
+// stopFetching ends the download that a removed lane is in, which may never get another page.
+func (s *Subscription) stopFetching(l *lane) {
+	for _, c := range s.catchUps {
+		if slices.Contains(c.lanes, l) {
+			c.stop()
+		}
+	}
+}
+
 func (s *Subscription) launch(c *catchUp) {
-	batch, request := c.lanes, peer.Download{Early: c.early}
+	// A bridge that denies a read denies the channel too, and the peer says whether that is final.
+	batch, request := c.lanes, peer.Download{Early: c.early, OutlastsDenial: true}
 	c.ctx, c.stop = context.WithCancel(s.ctx)
 	c.unfinished, s.catchUps = slices.Clone(batch), append(s.catchUps, c)
 	for _, l := range batch {
 		request.Queries = append(request.Queries, &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()})
 	}
 	request.Span = func(i int, span *wire.Span) error { return s.hand(fetched{lane: batch[i], span: span}) }
-	request.Run = func(i int, run chain.Run) error {
-		if batch[i].removed.Load() {
-			return errLoopEnded
-		}
-		return s.hand(fetched{lane: batch[i], run: run})
-	}
+	request.Run = func(i int, run chain.Run) error { return s.hand(fetched{lane: batch[i], run: run}) }
 	request.Done = func(i int) error {
 		c.unfinished[i] = nil
 		return s.hand(fetched{lane: batch[i]})

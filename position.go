@@ -3,6 +3,7 @@ package shardline
 import (
 	"context"
 
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/peercore"
 	"github.com/shardline/shardline/internal/uplink"
 	"github.com/shardline/shardline/internal/wire"
@@ -49,7 +50,7 @@ func (p *Peer) findResets(ctx context.Context, channels []string, from map[strin
 	cursors := map[string]Position{}
 	for i, channel := range channels {
 		if id := from[channel].after; id != nil && id.Epoch() < spans[i].Epoch && id.Shard() == p.home(channel) {
-			doubted, cursors[channel] = append(doubted, channel), At(Cursor{Seq: id.Seq(), Epoch: id.Epoch()})
+			doubted, cursors[channel] = append(doubted, channel), At(cursorOf(chain.CursorAt(*id)))
 		}
 	}
 	if len(doubted) == 0 {

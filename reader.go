@@ -114,6 +114,9 @@ func (s *Subscription) poll(live *peer.Live) {
 		if l.queued = false; !l.removed.Load() {
 			s.pollLane(live, l)
 		}
+		if l.fetching && l.removed.Load() {
+			s.stopFetching(l)
+		}
 	}
 }
 

@@ -35,7 +35,8 @@ type Options struct {
 	// Bridges are host:port addresses of bridges, any one of which can supply the map.
 	Bridges []string
 	// Grant returns a JWT for the peer's identity, from the app's backend. It is called at the
-	// start, and again before each grant expires.
+	// start, before each grant expires, and when a bridge denies the last one. It must return once ctx
+	// ends. A call whose ctx has ended may overlap the next.
 	Grant func(ctx context.Context, identity string) (string, error)
 
 	// Dir keeps the identity key, the map and the peer's place in its shard. It is locked while

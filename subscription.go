@@ -181,6 +181,7 @@ func (s *Subscription) remove(live *peer.Live, l *lane) {
 	if !l.removed.Swap(true) {
 		delete(s.lanes, l.channel)
 		live.Unwatch(watcher{s}, l.channel)
+		s.mark(l)
 	}
 }
 

@@ -84,32 +84,20 @@ func ParseGrant(token string, m *netmap.Map, holder identity.Key, now time.Time)
 	return &grant, nil
 }
 
-// Expiry reads when a grant ends, without checking it. Its holder uses that to renew in time.
-func Expiry(token string) (time.Time, error) {
-	var claims jwt.RegisteredClaims
-	if err := peek(token, &claims); err != nil {
-		return time.Time{}, fmt.Errorf("bad grant: %w", err)
+// Peek reads a grant without checking it. Its holder uses that to renew in time.
+func Peek(token string) (*Grant, error) {
+	var grant Grant
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &grant); err != nil {
+		return nil, fmt.Errorf("bad grant: %w", err)
 	}
-	if claims.ExpiresAt == nil {
-		return time.Time{}, errors.New("bad grant: it has no exp claim")
+	if grant.ExpiresAt == nil {
+		return nil, errors.New("bad grant: it has no exp claim")
 	}
-	return claims.ExpiresAt.Time, nil
-}
-
-// UserOf reads whom a grant names, without checking it.
-func UserOf(token string) string {
-	var claims jwt.RegisteredClaims
-	_ = peek(token, &claims)
-	return claims.Subject
+	return &grant, nil
 }
 
 // NamesForPosting reads whether a grant covers posts to a channel, without checking it.
 func NamesForPosting(token, channel string) bool {
-	var grant Grant
-	return peek(token, &grant) == nil && grant.Post.Covers(channel)
-}
-
-func peek(token string, claims jwt.Claims) error {
-	_, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), claims)
-	return err
+	grant, err := Peek(token)
+	return err == nil && grant.Post.Covers(channel)
 }

@@ -29,6 +29,8 @@ type Download struct {
 	Descending bool
 	// Patience is how long it may go without progress. Zero is for ever.
 	Patience time.Duration
+	// OutlastsDenial has a denied query tried again, as one whose home did not answer is.
+	OutlastsDenial bool
 	// Span gets each query's range, and what is left of it whenever the download resumes. A span with
 	// a problem ends its query.
 	Span func(query int, span *wire.Span) error
@@ -101,7 +103,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case problem.Permanent():
+		case d.isFinal(problem):
 			return problem
 		case time.Until(deadline) < wait && overloaded:
 			return problem
@@ -122,6 +124,10 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		}
 	}
 	return nil
+}
+
+func (d *download) isFinal(problem *wire.Problem) bool {
+	return problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || !d.OutlastsDenial)
 }
 
 func (p *Peer) whyUnavailable(last error) error {
@@ -192,7 +198,7 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err error) {
 	for i, span := range spans {
 		t := d.parts[i]
-		if span.Problem != nil && !span.Problem.Permanent() {
+		if span.Problem != nil && !d.isFinal(span.Problem) {
 			setback, t.through = span.Problem, t.after
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 // driver is the peer as the hub sees it.
 type driver struct{ *Peer }
 
-func (d driver) Deadline() time.Duration { return d.core.Deadline() }
+func (d driver) Deadline() time.Duration { return min(d.core.Deadline(), d.renewal.Deadline()) }
 
 func (d driver) Tick(now time.Duration) {
 	d.core.Tick(now)
@@ -21,6 +21,7 @@ func (d driver) Tick(now time.Duration) {
 		d.setTrouble(refusal, true)
 	}
 	d.review(now)
+	d.renewal.Tick(now)
 }
 
 func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
@@ -53,8 +54,31 @@ func (e effects) Advanced(channel string) {
 }
 
 func (e effects) Denied(channel string, problem *wire.Problem) {
-	for _, watcher := range e.peer.watchers[channel] {
+	e.peer.renewal.Denied(channel, problem)
+}
+
+// renewing is the peer as its renewal sees it.
+type renewing struct{ *Peer }
+
+func (r renewing) NetworkMs(now time.Duration) int64 { return r.networkTime(now).UnixMilli() }
+func (r renewing) Answering() bool                   { return r.core.Uplink.Answering() }
+func (r renewing) Ask(limit time.Duration)           { r.callBackend(limit) }
+func (r renewing) Abandon()                          { r.grants.abandon() }
+
+func (r renewing) MayRead(now time.Duration, channel string) bool {
+	return r.grants.mayRead(channel, r.networkTime(now))
+}
+
+func (r renewing) Join(channels []string) {
+	r.core.Mesh.Join(channels)
+	for _, channel := range channels {
+		effects{r.hub, r.Peer}.Advanced(channel)
+	}
+}
+
+func (r renewing) End(channel string, problem *wire.Problem) {
+	for _, watcher := range r.watchers[channel] {
 		watcher.Denied(channel, problem)
 	}
-	delete(e.peer.watchers, channel)
+	delete(r.watchers, channel)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/outbox"
 	"github.com/shardline/shardline/internal/peercore"
+	"github.com/shardline/shardline/internal/renewal"
 	"github.com/shardline/shardline/internal/uplink"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -51,9 +52,11 @@ type Peer struct {
 	endpoint  *link.Endpoint
 	checker   access.Checker
 	readSlots chan struct{}
+	started   time.Time
 	hub       *hub.Hub
 
 	core     *peercore.Core
+	renewal  *renewal.Renewal
 	grants   grants
 	reads    map[uint64]*read
 	lastRead uint64
@@ -76,8 +79,7 @@ func Start(config Config) (*Peer, error) {
 	}
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
-		grants: grants{wanted: make(chan struct{}, 1)},
-		reads:  map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
+		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
 	}
 	attach := uplink.Config{
 		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,
@@ -98,8 +100,9 @@ func Start(config Config) (*Peer, error) {
 		return nil, errors.New("no bridge address was given, and no map is stored")
 	}
 	attach.Membership = membership
-	p.hub, p.live.peer = hub.New(driver{p}), p
+	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
+	p.renewal = renewal.New(renewing{p}, attach.Rand, wallTime())
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	if stored != nil {
@@ -108,7 +111,6 @@ func Start(config Config) (*Peer, error) {
 	if config.Listener != nil {
 		p.hub.Accept(config.Listener, endpoint, door, p.serveNeighbour)
 	}
-	p.hub.Go(p.renewGrants)
 	return p, nil
 }
 
@@ -196,6 +198,9 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	}
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
+	if frame.GetRun() == nil && !p.core.Mesh.Owns(id) {
+		p.renewal.Heard(now, wallTime())
+	}
 	p.core.Receive(now, id, frame)
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
@@ -213,6 +218,9 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	p.review(now)
 	return nil
 }
+
+// wallTime has no monotonic reading, so a difference includes the time that the device slept.
+func wallTime() time.Time { return time.Now().Round(0) }
 
 func (p *Peer) receiveMap(from wire.LinkID, signed string) error {
 	m, err := netmap.Parse(signed, p.config.Network)
@@ -267,7 +275,10 @@ func (p *Peer) review(now time.Duration) {
 			p.endRead(r, errLinkLost)
 		}
 	}
-	p.grants.noteRefusal(p.core.Uplink.Refusal.Permanent())
+	if p.core.Uplink.Refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() {
+		p.renewal.Appeal(now)
+	}
+	p.renewal.Review(now)
 	state := p.core.Uplink.State(now)
 	if state == p.state {
 		return

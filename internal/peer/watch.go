@@ -59,13 +59,14 @@ func (l *Live) Watch(watcher Watcher, channels []string) error {
 	for _, channel := range channels {
 		watchers[channel] = append(watchers[channel], watcher)
 	}
-	l.peer.core.Mesh.Join(channels)
+	l.peer.core.Mesh.Join(slices.DeleteFunc(slices.Clone(channels), l.peer.renewal.Holds))
 	return nil
 }
 
 // Unwatch ends a watch, and leaves the channel if it was the last.
 func (l *Live) Unwatch(watcher Watcher, channel string) {
 	if l.remove(watcher, channel) {
+		l.peer.renewal.Forget(channel)
 		l.left = append(l.left, channel)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// denialTime lets a peer that has been away renew its grant, and shows whether its primary still answers.
+// denialTime shows whether the primary still answers, and spares a peer that renews promptly its channels.
 const denialTime = 3 * time.Second
 
 // denial is a bridge's word that the peer has no current grant. Only the primary ends channels one by

@@ -1,0 +1,104 @@
+package renewal
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// A bridge can say only that the grants it was shown do not allow a channel. Whether the user has
+// lost the channel is for the backend to say. So a denial starts an appeal: the backend is asked at
+// once, and the channel is held until it has had its say. Nothing is delivered meanwhile.
+const (
+	// appealTime is how long the backend may fail while bridges are in reach.
+	appealTime = 30 * time.Second
+	// sayTime outlasts a dial and the uplink's wait for a denial to stand.
+	sayTime = 10 * time.Second
+)
+
+type denial struct {
+	channel string
+	problem *wire.Problem
+}
+
+func (r *Renewal) appealing() bool { return r.appealedAt != wire.Never }
+
+// Appeal notes that bridges deny the peer, and has the backend asked until that is over.
+func (r *Renewal) Appeal(now time.Duration) {
+	if !r.appealing() {
+		r.appealedAt = now
+		r.startAfresh(now)
+	}
+}
+
+// Denied takes a channel that a bridge has denied, and that the peer has left. Call Review next.
+func (r *Renewal) Denied(channel string, problem *wire.Problem) {
+	r.unseen = append(r.unseen, denial{channel, problem})
+}
+
+// Review settles the denials on which the backend has had its say, and appeals against the rest.
+func (r *Renewal) Review(now time.Duration) {
+	for _, d := range r.unseen {
+		// Only a peer that has a bridge knows the time well enough to call its grant current.
+		leftOut := r.peer.Answering() && now < r.endAt() && !r.peer.MayRead(now, d.channel)
+		if leftOut || d.problem.GetCode() != wire.Code_CODE_DENIED {
+			r.end(d)
+		} else {
+			r.held.Put(d.channel, d)
+		}
+	}
+	r.unseen = nil
+	switch {
+	case r.held.Len() > 0 && r.backendHasSpoken(now):
+		r.settle(now)
+	case r.held.Len() > 0:
+		r.Appeal(now)
+	case r.appealing() && r.peer.Answering() && now < r.renewAt():
+		r.appealedAt, r.retry = wire.Never, firstRetry
+	}
+}
+
+// backendHasSpoken reports whether the backend has just answered, or has not although it could have.
+func (r *Renewal) backendHasSpoken(now time.Duration) bool {
+	// The peer has been in touch, and so asking, from when the renewal fell due to about the grant's end.
+	sawItEnd := r.backAt < r.renewAt() && r.heardAt >= max(r.renewAt(), r.endAt()-awayTime)
+	return now < r.saidUntil || sawItEnd || r.heardAt-r.appealedAt >= appealTime
+}
+
+// settle tries a channel once more if a grant names it, since the denial may be older than that grant.
+func (r *Renewal) settle(now time.Duration) {
+	for d := range r.held.All {
+		if now < r.retriedUntil[d.channel] || !r.peer.MayRead(now, d.channel) {
+			r.end(d)
+		} else {
+			r.retriedUntil[d.channel] = now + appealTime
+		}
+	}
+	r.Rejoin(now)
+}
+
+// Rejoin follows the held channels that a grant names. Call it when one is added by hand.
+func (r *Renewal) Rejoin(now time.Duration) {
+	var channels []string
+	for d := range r.held.All {
+		if r.peer.MayRead(now, d.channel) {
+			r.held.Delete(d.channel)
+			channels = append(channels, d.channel)
+		}
+	}
+	r.peer.Join(channels)
+}
+
+func (r *Renewal) end(d denial) {
+	r.Forget(d.channel)
+	r.peer.End(d.channel, d.problem)
+}
+
+// Holds reports whether a channel waits for the backend.
+func (r *Renewal) Holds(channel string) bool { return r.held.Get(channel) != denial{} }
+
+// Forget drops a channel that nobody watches any more.
+func (r *Renewal) Forget(channel string) {
+	r.held.Delete(channel)
+	delete(r.retriedUntil, channel)
+}

@@ -1,0 +1,26 @@
+# When a denial is final
+
+A bridge can say only that the grants it was shown do not allow a channel. A phone that returns after two days hears that
+every time, and its backend would renew. A suspended user hears the same, and must be told within 5 s.
+
+| rule | what failed |
+| --- | --- |
+| Only the primary's word for each channel ends a subscription. | A peer whose primary failed at the grant's end was never told. |
+| Any bridge's denial ends them all after 3 s. | A returning peer lost them all, because its callback was backing off. |
+| The same, and a denial wakes the callback. | A call that hung, two failures or a slow backend still lost them. So did any added grant that was still current: the bridge then welcomed the peer and denied its channels at once. A backend that signed with an unknown key was called every second, and no `denied` came. |
+| **A denial starts an appeal** (`internal/renewal`). | |
+
+Of the 24 returns in `TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews`, the third rule lost the subscription in 22.
+The appeal loses none.
+
+**One wait for all would not do.** To report a lapse within 5 s it could be 3 s at most. So a peer that was in touch when its
+renewal fell due waits no longer, since its backend has had a quarter of the grant's life or more. Any other gets 30 s.
+
+**Absence is measured by the wall clock too.** The monotonic clock stops while a device sleeps, so by it a phone is never away.
+A jump of the wall clock can only lengthen a wait. The appeal's 30 s are judged when a bridge is heard, not by a timer, so
+they cannot run out in a tunnel.
+
+**A catch-up does not judge.** Passing its denials to the appeal was rejected: a slow reader can hand one in long after the
+grant was renewed. It tries again until the peer ends the channel.
+
+**A hanging call is cancelled, not raced.** Token sources often hold a lock through a call, so a second would wait behind it.

@@ -1,0 +1,217 @@
+package shardline_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/testnet"
+)
+
+const (
+	phoneGrantLife = time.Minute
+	phoneHost      = "phone"
+)
+
+type grantFunc = func(ctx context.Context, identity string) (string, error)
+
+// phone is a subscriber to "club", with a backend that the test can change.
+type phone struct {
+	*shardline.Peer
+	network      *testnet.Network
+	writer       *shardline.Peer
+	subscription *shardline.Subscription
+	backend      atomic.Pointer[grantFunc]
+	renew        grantFunc
+	// first is its first grant, and calls counts its backend's calls.
+	first atomic.Pointer[string]
+	calls atomic.Int32
+}
+
+func withPhone(t *testing.T, test func(*testing.T, *phone)) {
+	onVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		p := &phone{network: network, writer: network.Peer(t), renew: network.Grant("ada", access.Everything(), phoneGrantLife)}
+		p.setBackend(p.renew)
+		p.Peer = network.Peer(t, func(o *shardline.Options) {
+			o.Dial = p.network.Cables.Dial(phoneHost)
+			o.Grant = func(ctx context.Context, identity string) (string, error) {
+				p.calls.Add(1)
+				token, err := (*p.backend.Load())(ctx, identity)
+				p.first.CompareAndSwap(nil, &token)
+				return token, err
+			}
+		})
+		p.subscription = subscribe(t, p.Peer, "club", shardline.Now())
+		test(t, p)
+	})
+}
+
+func (p *phone) setBackend(backend grantFunc) { p.backend.Store(&backend) }
+
+// beAway cuts the phone off from its bridges for a time, in which it misses messages 1 to 3.
+func (p *phone) beAway(t *testing.T, lasts time.Duration, backend grantFunc) {
+	p.setBackend(backend)
+	p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+	end := time.After(lasts)
+	post(t, p.writer, "club", 1, 3)
+	<-end
+	p.network.Cables.Heal()
+}
+
+func failing(context.Context, string) (string, error) {
+	return "", errors.New("no route to the backend")
+}
+
+func hanging(ctx context.Context, _ string) (string, error) {
+	<-ctx.Done()
+	return "", ctx.Err()
+}
+
+// atFirst answers some calls in one way, and the rest in another.
+func atFirst(calls int32, first, then grantFunc) grantFunc {
+	var made atomic.Int32
+	return func(ctx context.Context, identity string) (string, error) {
+		if made.Add(1) <= calls {
+			return first(ctx, identity)
+		}
+		return then(ctx, identity)
+	}
+}
+
+func slow(takes time.Duration, backend grantFunc) grantFunc {
+	return func(ctx context.Context, identity string) (string, error) {
+		select {
+		case <-time.After(takes):
+			return backend(ctx, identity)
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+	}
+}
+
+func TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews(t *testing.T) {
+	deaf := func(context.Context, string) (string, error) {
+		time.Sleep(50 * time.Second)
+		return "", errors.New("timed out")
+	}
+	for name, c := range map[string]struct {
+		away   grantFunc
+		back   func(renew grantFunc) grantFunc
+		within time.Duration
+	}{
+		"a call hangs":               {hanging, func(renew grantFunc) grantFunc { return renew }, 6 * time.Second},
+		"a call ignores its context": {deaf, func(renew grantFunc) grantFunc { return renew }, 6 * time.Second},
+		"the next call hangs too":    {hanging, func(renew grantFunc) grantFunc { return atFirst(1, hanging, renew) }, 17 * time.Second},
+		"two more calls fail":        {failing, func(renew grantFunc) grantFunc { return atFirst(2, failing, renew) }, 9 * time.Second},
+		"eight more calls fail":      {failing, func(renew grantFunc) grantFunc { return atFirst(8, failing, renew) }, 33 * time.Second},
+		"the backend takes 8 s":      {failing, func(renew grantFunc) grantFunc { return slow(8*time.Second, renew) }, 14 * time.Second},
+	} {
+		// After the short absence the old link is still open, with the bridge's denials in it.
+		for _, absence := range []struct{ from, lasts time.Duration }{{0, 5 * time.Minute}, {36 * time.Second, 26 * time.Second}} {
+			for _, added := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/away %v/added grant %v", name, absence.lasts, added), func(t *testing.T) {
+					withPhone(t, func(t *testing.T, p *phone) {
+						if added {
+							// Bridges then welcome the peer, and deny only its channel.
+							must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+						}
+						time.Sleep(absence.from)
+						p.beAway(t, absence.lasts, c.away)
+						p.setBackend(c.back(p.renew))
+						back := time.Now()
+						if expect(t, p.subscription, "club", 1, 3); time.Since(back) > c.within {
+							t.Errorf("the messages came %v after the return", time.Since(back))
+						}
+						post(t, p.writer, "club", 4, 4)
+						expect(t, p.subscription, "club", 4, 4)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAReturningPeerIsDeniedOnceItsBackendHasHadItsSay(t *testing.T) {
+	for name, c := range map[string]struct {
+		backend       func(*phone) grantFunc
+		after, before time.Duration
+	}{
+		"it keeps failing": {func(*phone) grantFunc { return failing }, 30 * time.Second, 40 * time.Second},
+		"it keeps hanging": {func(*phone) grantFunc { return hanging }, 30 * time.Second, 40 * time.Second},
+		"it gives the old grant": {func(p *phone) grantFunc {
+			return func(context.Context, string) (string, error) { return *p.first.Load(), nil }
+		}, 0, 8 * time.Second},
+		"it leaves the channel out": {func(p *phone) grantFunc {
+			return p.network.Grant("ada", access.Scope{Channels: []string{"lobby"}}, time.Hour)
+		}, 0, 8 * time.Second},
+		"it signs with an unknown key": {func(p *phone) grantFunc {
+			grant := access.Grant{Identity: p.Status().Identity, Read: access.Everything()}
+			return func(context.Context, string) (string, error) {
+				return access.Issue(identity.Generate(), "ada", grant, time.Now(), time.Hour)
+			}
+		}, 0, 20 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPhone(t, func(t *testing.T, p *phone) {
+				p.beAway(t, 5*time.Minute, failing)
+				p.setBackend(c.backend(p))
+				back, calls := time.Now(), p.calls.Load()
+				if next(t, p.subscription, shardline.EventDenied); time.Since(back) < c.after || time.Since(back) > c.before {
+					t.Errorf("denied %v after the return", time.Since(back))
+				}
+				if time.Sleep(5*time.Minute - time.Since(back)); p.calls.Load()-calls > 25 {
+					t.Errorf("the backend was called %d times in five minutes", p.calls.Load()-calls)
+				}
+			})
+		})
+	}
+}
+
+func TestAPeerInTouchIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
+	for name, backend := range map[string]grantFunc{"fails": failing, "hangs": hanging} {
+		for _, cut := range []time.Duration{-3 * time.Second, -time.Second, 0, time.Minute} {
+			t.Run(fmt.Sprintf("the backend %s/the primary is cut off at %v", name, cut), func(t *testing.T) {
+				withPhone(t, func(t *testing.T, p *phone) {
+					p.setBackend(backend)
+					end, primary := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time, p.Status().Bridge
+					defer time.AfterFunc(time.Until(end)+cut, func() {
+						p.network.Cables.Cut(func(from, to string) bool { return from == primary || to == primary })
+					}).Stop()
+					time.Sleep(phoneGrantLife / 2)
+					if next(t, p.subscription, shardline.EventDenied); time.Since(end) < 0 || time.Since(end) > 5*time.Second {
+						t.Errorf("denied %v after the grant's end", time.Since(end))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestACatchUpOutlastsALapse(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+		post(t, p.writer, "news", 1, 300)
+		behind := subscribe(t, p.Peer, "news", shardline.Start())
+		p.beAway(t, 5*time.Minute, failing)
+		p.setBackend(atFirst(4, failing, p.renew))
+		expect(t, behind, "news", 1, 300)
+	})
+}
+
+func TestAGrantAddedByHandBringsBackAChannelThatWaitsForTheBackend(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		p.beAway(t, 5*time.Minute, failing)
+		time.Sleep(15 * time.Second)
+		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "club")))(t)
+		added := time.Now()
+		if expect(t, p.subscription, "club", 1, 3); time.Since(added) > time.Second {
+			t.Errorf("the messages came %v after the grant", time.Since(added))
+		}
+	})
+}
