@@ -3,8 +3,6 @@ package shardline_test
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/testnet"
@@ -18,16 +16,6 @@ func must[T any](value T, err error) func(*testing.T) T {
 		}
 		return value
 	}
-}
-
-// onVirtualTime runs a test whose network is in memory, and whose clock moves only while all of it waits.
-func onVirtualTime(t *testing.T, config testnet.Config, test func(*testing.T, *testnet.Network)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		// The clock stops with the test, and what has been closed may still have timers to wait for.
-		t.Cleanup(func() { time.Sleep(time.Minute) })
-		test(t, testnet.Start(t, config))
-	})
 }
 
 func payload(channel string, n int) []byte { return fmt.Appendf(nil, "%s #%d", channel, n) }

@@ -35,7 +35,8 @@ type phone struct {
 }
 
 func withPhone(t *testing.T, test func(*testing.T, *phone)) {
-	onVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
 		p := &phone{network: network, writer: network.Peer(t), renew: network.Grant("ada", access.Everything(), phoneGrantLife)}
 		p.setBackend(p.renew)
 		p.Peer = network.Peer(t, func(o *shardline.Options) {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -21,8 +23,18 @@ type Cables struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
 	cut       func(from, to string) bool
+	frozen    string
 	// recut is closed and replaced when cut changes.
 	recut chan struct{}
+}
+
+// OnVirtualTime runs a test on a network with a RoundTrip, whose clock moves only while all of it waits.
+func OnVirtualTime(t *testing.T, config Config, test func(*testing.T, *Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		// The clock stops with the test, and what has been closed may still have timers to wait for.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t, Start(t, config))
+	})
 }
 
 func newCables(roundTrip time.Duration) *Cables {
@@ -37,7 +49,15 @@ func (c *Cables) Cut(cut func(from, to string) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(c.recut)
-	c.cut, c.recut = cut, make(chan struct{})
+	c.cut, c.frozen, c.recut = cut, "", make(chan struct{})
+}
+
+// Freeze cuts a host off, except that it still accepts connections, as a stopped process does.
+func (c *Cables) Freeze(host string) {
+	c.Cut(func(from, to string) bool { return from == host || to == host })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.frozen = host
 }
 
 // Heal ends the cut.
@@ -98,12 +118,13 @@ func (l *listener) Accept() (net.Conn, error) {
 func (c *Cables) Dial(host string) link.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		c.mu.Lock()
-		l := c.listeners[address]
+		l, frozen := c.listeners[address], c.frozen
 		c.mu.Unlock()
 		if l == nil {
 			return nil, syscall.ECONNREFUSED
 		}
-		if !c.pass(ctx, host, l.host) || !c.pass(ctx, l.host, host) || !sleep(ctx, c.roundTrip) {
+		reached := l.host == frozen || c.pass(ctx, host, l.host) && c.pass(ctx, l.host, host)
+		if !reached || !sleep(ctx, c.roundTrip) {
 			return nil, ctx.Err()
 		}
 		out, back := c.newWay(host, l.host), c.newWay(l.host, host)

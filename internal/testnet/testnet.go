@@ -155,6 +155,16 @@ func (n *Network) AwaitReady(t T) {
 	}
 }
 
+// Leader waits until a shard has a leader, and returns its name.
+func (n *Network) Leader(t T, shard uint32) (leader string) {
+	t.Helper()
+	Eventually(t, "the shard has a leader", func() bool {
+		leader = n.Bridges[0].Status("").Feeds[shard].Leader
+		return leader != ""
+	})
+	return leader
+}
+
 // Grant returns a callback that grants a user a scope for some time.
 func (n *Network) Grant(user string, scope access.Scope, lifetime time.Duration) func(context.Context, string) (string, error) {
 	return func(_ context.Context, holder string) (string, error) {
