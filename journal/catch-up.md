@@ -137,13 +137,26 @@ and a new subscription got nothing for the 30 s that the test waited (`sdk/js/te
 | TypeScript, with the mended bridge in both | over 30 s | 1.9 s |
 
 **Wrong guess.** The first thought was that reads lacked the hedge that sends have. A hedge was not built: every read in a
-storm is slow, so it would double the storm, first window and all. A ping is one small frame, and a wait costs three unless the
+storm is slow, so it would double the storm, first window and all. A ping is one small frame, and a wait costs two unless the
 bridge says that it is stale. A Go peer whose standby has been put off for a crowd sends none. The 1.5 s keep an election from
 moving readers: in 30 faults, 2 of 543 peers of the other bridges moved.
 
 **A fault of the first mend.** It pinged the standby only once the primary had answered. Over 300 ms round trips the next
-ping of the primary then came first and voided the comparison, so a read took 9.5 s where it had taken 5.5. Both are now
-pinged together, and no read pings a stale primary while the standby's answer is due.
+ping of the primary then came first and voided the comparison, so a read took 9.5 s where it had taken 5.5. Nothing now
+pings a stale primary while the standby's answer is due.
+
+**Two pings, not three.** The second mend also pinged both bridges together, which cost every late read in a storm a third ping.
+Now the primary is asked a round trip sooner, and the standby only if the primary is stale or silent. Leaving out "silent"
+cost up to 0.4 s: a standby that had just been welcomed was then asked only half a second later. The slowest read of each of 60 faults,
+on virtual time:
+
+| round trip | both together: mean, max | in turn |
+| --- | --- | --- |
+| 2 ms | 1.46 s, 1.72 s | 1.47 s, 1.71 s |
+| 300 ms | 4.72 s, 7.20 s | 4.45 s, 6.81 s |
+
+**The limit is held on virtual time.** A test of the uplink alone would have missed the first two causes, which are in the
+bridge and the download. So `testnet` runs real bridges and peers on connections in memory, under `synctest`.
 
 **In a storm.** `fetch-storm` with 2,000 packed peers ran on three or four cores of a busy machine, in nine alternating pairs.
 All had caught up in 4.4–8.4 s before and 4.1–8.7 s after, 5.9 s on average in both. Three pairs also counted, over the whole run:

@@ -26,8 +26,9 @@ type ReadWait struct {
 // Await notes that a read is waiting, and returns when to say so again.
 func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) time.Duration {
 	if w.checkAt == 0 {
-		w.since = now + 3*u.rtt
-		w.checkAt = w.since + slowRead
+		// A read is late a round trip sooner than it is slow, as the standby is asked after the primary.
+		w.since = now + 2*u.rtt
+		w.checkAt = w.since + u.rtt + slowRead
 	}
 	if now < w.checkAt {
 		return w.checkAt
@@ -38,10 +39,9 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
 		}
 	}
-	// The standby's answer counts only against an earlier ping of the primary, so a new one would void it.
-	comparing := u.primary.stale > 0 && u.standby.awaited
-	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !comparing && !u.inCrowd(now) {
-		if u.ping(now, &u.primary); waited >= lateRead {
+	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd(now) {
+		suspect := u.primary.staleForReads || u.primary.awaited && waited >= lateRead
+		if u.ping(now, &u.primary); suspect {
 			u.ping(now, &u.standby)
 		}
 	}
@@ -49,15 +49,19 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 	return w.checkAt
 }
 
+// comparing reports whether the standby's answer is due. It counts only against an earlier ping of the
+// primary, so a new one would void it.
+func (u *Uplink) comparing() bool { return u.primary.stale > 0 && u.standby.awaited }
+
 // inCrowd reports whether the standby has been put off to spare the bridges.
 func (u *Uplink) inCrowd(now time.Duration) bool {
 	return !u.standby.welcomed && u.standby.failures == 0 && u.standby.dialAt > now+standbySpread
 }
 
-// fetchStandby hurries a standby that is still to come, if the primary has lost a late read's home.
+// fetchStandby asks the standby, or hurries one that is still to come, if the primary has lost a late read's home.
 func (u *Uplink) fetchStandby(now time.Duration) {
 	switch {
-	case !u.primary.staleForReads || u.standby.answeredAt != 0:
+	case !u.primary.staleForReads || u.standby.answeredAt != 0 && u.standby.pinged >= u.primary.pinged:
 	case u.standby.welcomed:
 		u.ping(now, &u.standby)
 	case u.standby.failures == 0 && !u.inCrowd(now):

@@ -88,13 +88,13 @@ func TestAWaitingReadMovesThePeerOnlyToABetterBridge(t *testing.T) {
 		moves    bool
 		maxPings int
 	}{
-		"busy":    {func(wire.LinkID, time.Duration) (bool, bool) { return false, false }, false, 3},
+		"busy":    {func(wire.LinkID, time.Duration) (bool, bool) { return false, false }, false, 2},
 		"deaf":    {func(link wire.LinkID, _ time.Duration) (bool, bool) { return link == 1, false }, true, 2},
 		"cut off": {func(link wire.LinkID, at time.Duration) (bool, bool) { return false, link == 1 && at > noticed }, true, 3},
 		"an election that the primary feels for longer": {
 			func(link wire.LinkID, at time.Duration) (bool, bool) {
 				return false, link == 1 && at > noticed && at < 1400*time.Millisecond
-			}, false, 3,
+			}, false, 2,
 		},
 		"a stalled home": {func(_ wire.LinkID, at time.Duration) (bool, bool) { return false, at > noticed }, false, 11},
 	} {
@@ -111,5 +111,32 @@ func TestManyReadsDoNotPutOffTheMoveOverALongRoundTrip(t *testing.T) {
 		if movedAt, _ := waitOut(t, reads, 300*time.Millisecond, cutOff); movedAt > 2800*time.Millisecond {
 			t.Errorf("with %d reads, the peer moved after %v", reads, movedAt)
 		}
+	}
+}
+
+func TestAWaitOnABusyBridgeCostsTwoPingsOverALongRoundTripToo(t *testing.T) {
+	busy := func(wire.LinkID, time.Duration) (bool, bool) { return false, false }
+	if movedAt, pings := waitOut(t, 1, 300*time.Millisecond, busy); movedAt != wire.Never || pings > 2 {
+		t.Errorf("moved after %v, with %d pings", movedAt, pings)
+	}
+}
+
+// The watch on a doubted primary would ask it only probeEvery after its Welcome.
+func TestALateReadAsksAStandbyThatHasJustCome(t *testing.T) {
+	p := &pinger{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	u.Tick(0)
+	u.Receive(0, 1, wire.Wrap(&wire.Welcome{}))
+	u.standby.dialAt = silenceTime - step
+	var wait ReadWait
+	for now := step; now <= step+lateRead; now += step {
+		if u.Tick(now); now == silenceTime-step {
+			u.Receive(now, 2, wire.Wrap(&wire.Welcome{}))
+		}
+		u.Await(now, &wait, []*wire.Query{{Channel: "club"}})
+	}
+	if len(p.waiting) != 2 || p.waiting[1].link != 2 {
+		t.Errorf("the pings were %v", p.waiting)
 	}
 }

@@ -130,7 +130,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		} else if c == &u.primary {
 			u.fetchStandby(now)
 		}
-	case c.stale > 0 && u.standby.welcomed || now-c.pinged >= wire.PingEvery:
+	case c.stale > 0 && u.standby.welcomed && !u.comparing() || now-c.pinged >= wire.PingEvery:
 		u.ping(now, &u.primary)
 		u.ping(now, &u.standby)
 	case c.stale > 0 && u.standby.failures == 0:
