@@ -6,21 +6,16 @@ import (
 	"github.com/shardline/shardline/audit/record"
 )
 
-// lapses returns the times in which a peer may have been taken to have no grant, by a clock that runs ahead.
-func (c *checker) lapses(peer string) (found []*record.Window) {
-	for _, w := range c.windows(record.Lapse, peer) {
-		early := *w
-		early.From = w.From.Add(-clockError)
-		found = append(found, &early)
-	}
-	return found
-}
-
 // lapsed reports whether a peer had no grant, by any clock, all the way between two times.
 func (c *checker) lapsed(peer string, from, to record.Time) bool {
 	return slices.ContainsFunc(c.windows(record.Lapse, peer), func(w *record.Window) bool {
 		return w.From.Add(clockError+c.slack) < from && to < w.To
 	})
+}
+
+// mayDeny reports whether a subscription may be told at a time that it has ended with its peer's grant.
+func (c *checker) mayDeny(peer string, at record.Time) bool {
+	return c.touches(record.Call{Began: at, Ended: at}, slices.DeleteFunc(c.lapses(peer), silent))
 }
 
 // checkDenials wants a lapse to end a live subscription with its event, unless the status tells of it.
@@ -45,7 +40,7 @@ func (c *checker) checkForbidden(stream *record.Stream) {
 		case record.EventReady, record.EventMessage:
 			c.breach(Access, "%s has no grant, and got %s at %v", stream.Name, e.Kind, e.At)
 		case record.EventClosed:
-			c.checkCall("the stream "+stream.Name, *e.Call, record.Denied, stream.Channels...)
+			c.checkRead("the stream "+stream.Name, *e.Call, record.Denied, stream.Channels...)
 		}
 	}
 }

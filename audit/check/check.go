@@ -83,6 +83,11 @@ func Check(r *record.Record, slack time.Duration) *Report {
 			c.checkStream(stream)
 		}
 	}
+	for name := range r.Events {
+		if !slices.ContainsFunc(r.Streams, func(stream *record.Stream) bool { return stream.Name == name }) {
+			c.breach(Evidence, "the record has events of %s, and does not say what that stream is", name)
+		}
+	}
 	if c.report.Saved == 0 || len(c.report.delays) == 0 {
 		c.breach(Evidence, "the record has no saved post that was delivered live")
 	}
@@ -91,47 +96,4 @@ func Check(r *record.Record, slack time.Duration) *Report {
 
 func (c *checker) breach(promise Promise, format string, args ...any) {
 	c.report.Broken[promise] = append(c.report.Broken[promise], fmt.Sprintf(format, args...))
-}
-
-// windows returns those of a kind that bear on any of the channels or peers.
-func (c *checker) windows(kind record.WindowKind, names ...string) (found []*record.Window) {
-	for _, w := range c.Windows {
-		if w.Kind == kind && (len(w.Channels)+len(w.Peers) == 0 || slices.ContainsFunc(names, w.Covers)) {
-			found = append(found, w)
-		}
-	}
-	return found
-}
-
-// excuses returns the windows in which service by a peer in the channels is not promised.
-func (c *checker) excuses(peer string, channels ...string) []*record.Window {
-	return slices.Concat(c.windows(record.Stall, channels...), c.absences(peer))
-}
-
-// absences returns the windows in which a peer was away, or may have been taken to have no grant.
-func (c *checker) absences(peer string) []*record.Window {
-	return slices.Concat(c.windows(record.Away, peer), c.lapses(peer))
-}
-
-// touches reports whether a call overlaps any of the windows, or the time allowed to recover from one.
-func (c *checker) touches(call record.Call, windows []*record.Window) bool {
-	return slices.ContainsFunc(windows, func(w *record.Window) bool {
-		return call.Ended.Add(c.slack) >= w.From && call.Began <= w.To.Add(deliveryTime+c.slack)
-	})
-}
-
-// checkCall holds any call to its time and hint, and wants an excuse for any outcome but the one expected.
-func (c *checker) checkCall(what string, call record.Call, want record.Outcome, channels ...string) {
-	away := c.touches(call, c.windows(record.Away, call.Peer))
-	hinted := call.Outcome == record.Refused || call.Outcome == record.Unknown || call.Outcome == record.Unavailable
-	if took := call.Ended.Sub(call.Began); !away && (call.Outcome == record.Hung || hinted && took > answerTime) {
-		c.breach(Answered, "%s through %s at %v was %s after %v", what, call.Peer, call.Began, call.Outcome, took)
-	}
-	if hinted && call.Hint <= 0 {
-		c.breach(Answered, "%s through %s at %v was %s without a retry hint", what, call.Peer, call.Began, call.Outcome)
-	}
-	final := call.Outcome == record.Denied && !c.touches(call, c.lapses(call.Peer)) || call.Outcome == record.KeyReused
-	if call.Outcome != want && call.Outcome != record.Dropped && (final || !c.touches(call, c.excuses(call.Peer, channels...))) {
-		c.breach(Available, "%s through %s from %v to %v was %s: %s", what, call.Peer, call.Began, call.Ended, call.Outcome, call.Detail)
-	}
 }

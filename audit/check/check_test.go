@@ -1,211 +1,13 @@
 package check_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/audit/check"
 	"github.com/shardline/shardline/audit/record"
-	"github.com/shardline/shardline/internal/chain"
 )
-
-var zero = record.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
-
-func at(seconds float64) record.Time { return zero.Add(time.Duration(seconds * float64(time.Second))) }
-
-func call(began float64, outcome record.Outcome) record.Call {
-	return record.Call{Peer: "p", Began: at(began), Ended: at(began + 0.1), Outcome: outcome}
-}
-
-func message(seq uint64, epoch uint32, seconds float64, key string) record.Message {
-	id := chain.NewID(chain.StampAt(at(seconds).Time()), 0, epoch, seq)
-	return record.Message{ID: id.String(), Channel: "c", Seq: seq, Time: record.TimeOf(id.Time()), User: "u", Key: key, Digest: "d"}
-}
-
-// story is a record in which message n is sent, acknowledged and delivered at second n.
-type story struct {
-	record.Record
-	messages []record.Message
-	events   []*record.Event
-	whole    *record.Query
-}
-
-func newStory() *story {
-	s := &story{events: []*record.Event{{Kind: record.EventReady, Asked: at(0), At: at(0.1), Peer: "p"}}}
-	s.Streams = []*record.Stream{{Name: "s", Channels: []string{"c"}, Peer: "p"}}
-	s.whole = &record.Query{Call: call(100, record.OK), Channel: "c", CompleteUntil: at(100)}
-	s.Queries = []*record.Query{s.whole}
-	for n := range uint64(4) {
-		s.save(message(n+1, 0, float64(n+1), fmt.Sprint("k", n+1)))
-	}
-	return s
-}
-
-func (s *story) save(m record.Message) {
-	sent := m.Time.Sub(zero).Seconds()
-	s.Posts = append(s.Posts, &record.Post{
-		User: "u", Channel: "c", Key: m.Key, Digest: "d", Lane: "l", N: len(s.Posts),
-		Attempts: []record.Attempt{{Call: call(sent, record.OK), ID: m.ID, Seq: m.Seq, SavedBy: []string{"a", "b"}}},
-	})
-	s.messages, s.whole.Messages = append(s.messages, m), append(s.whole.Messages[:m.Seq-1], m)
-	s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(sent + 0.2), Message: &m})
-}
-
-func (s *story) ask(q record.Query, seqs ...int) {
-	q.Call, q.Channel = call(50, record.OK), "c"
-	for _, seq := range seqs {
-		q.Messages = append(q.Messages, s.messages[seq-1])
-	}
-	s.Queries = append(s.Queries, &q)
-}
-
-func (s *story) fail(outcome record.Outcome, hint time.Duration) *record.Post {
-	attempt := record.Attempt{Call: call(50, outcome)}
-	attempt.Hint = hint
-	s.Posts = append(s.Posts, &record.Post{User: "u", Channel: "c", Key: "failed", Digest: "d", Attempts: []record.Attempt{attempt}})
-	return s.Posts[len(s.Posts)-1]
-}
-
-func (s *story) window(kind record.WindowKind, from, to float64) *record.Window {
-	s.Windows = append(s.Windows, &record.Window{Kind: kind, From: at(from), To: at(to)})
-	return s.Windows[len(s.Windows)-1]
-}
-
-// fork gives seq 4 to another message in a new epoch, after any resets.
-func (s *story) fork(resets ...uint64) {
-	for _, seq := range resets {
-		s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: seq})
-	}
-	s.save(message(4, 1, 10, "k5"))
-}
-
-// saveAgain repeats the last post when it is old enough to have expired.
-func (s *story) saveAgain() {
-	s.window(record.Retention, 0, 99).Keep = 8 * time.Second
-	s.save(message(5, 0, 20, "k4"))
-	s.Posts[3].Attempts, s.Posts = append(s.Posts[3].Attempts, s.Posts[4].Attempts...), s.Posts[:4]
-}
-
-func (s *story) expire(through uint64) {
-	s.whole.ExpiredThrough, s.whole.Messages = through, s.whole.Messages[through:]
-}
-
-// restoreTwice undoes seq 4 with an older backup. A newer one then brings it back, and the reader
-// gets all that follows a reset at one time.
-func (s *story) restoreTwice(reset uint64, seconds float64) {
-	s.fork(3)
-	s.window(record.Forced, 3.5, 9)
-	s.window(record.Forced, 5, 20)
-	s.window(record.Stall, 19, 20)
-	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(21), Channel: "c", Seq: reset})
-	for _, m := range s.messages[reset:4] {
-		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(seconds), Message: &m})
-	}
-	s.whole.Messages[3] = s.messages[3]
-	s.save(message(5, 2, 30, "k6"))
-}
-
-// restoreInDoubt has a restore at second 30 save a post of second 10, which the reader gets at one time.
-func (s *story) restoreInDoubt(outcome record.Outcome, seconds float64) {
-	s.save(message(5, 1, 10, "k5"))
-	s.Posts[4].Attempts[0].Outcome, s.Posts[4].Attempts[0].Hint, s.events[5].At = outcome, time.Second, at(seconds)
-	s.window(record.Stall, 9, 12)
-	s.window(record.Forced, 9, 30)
-	s.window(record.Stall, 29, 30)
-	s.window(record.Stall, 50, 51)
-}
-
-// restoreRival has a post of second 3.6 fail, and its key go to the fourth. A restore at second 30 saves it as seq.
-func (s *story) restoreRival(outcome record.Outcome, seq uint64) {
-	s.window(record.Stall, 3.5, 3.9)
-	s.window(record.Forced, 3.5, 30)
-	s.window(record.Stall, 29, 30)
-	s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(31), Channel: "c", Seq: seq - 1})
-	m := message(seq, 1, 3.6, "k4")
-	m.Digest = "other"
-	s.save(m)
-	s.events[6].At = at(32)
-	rival := s.Posts[4]
-	rival.Digest, rival.Want, rival.Lane = m.Digest, record.KeyReused, "other"
-	rival.Attempts = []record.Attempt{{Call: record.Call{Peer: "q", Began: at(3.6), Ended: at(5), Outcome: outcome, Hint: time.Second}}}
-}
-
-// breakLate has a peer away from second 10 to 11, and a stream that began at the given time break at 20.
-func (s *story) breakLate(began float64, killed string) {
-	s.window(record.Away, 10, 11)
-	s.window(record.Killed, 10, 10.1).Peers = []string{killed}
-	broken := record.Call{Peer: "p", Began: at(began), Ended: at(20), Outcome: record.Broken}
-	s.events = append(s.events, &record.Event{Kind: record.EventClosed, At: at(20), Call: &broken})
-}
-
-// doubt keeps the fourth send open until second 10, in a window that ends at 11.
-func (s *story) doubt(from, delivered float64) {
-	s.window(record.Doubt, from, 11)
-	s.Posts[3].Attempts[0].Ended, s.events[4].At = at(10), at(delivered)
-}
-
-// stray saves the fourth post again in a new epoch, after its sender's next.
-func (s *story) stray() {
-	s.fork(3)
-	s.window(record.Forced, 3.5, 9)
-	s.save(message(5, 1, 11, "k4"))
-	s.Posts = s.Posts[:5]
-	s.window(record.Stall, 4, 9)
-}
-
-// leaveWith has a device try the fourth post first, and lose the answer.
-func (s *story) leaveWith(peer string) {
-	held := record.Attempt{Call: call(3.9, record.Dropped)}
-	held.Peer = peer
-	s.Posts[3].Attempts = slices.Insert(s.Posts[3].Attempts, 0, held)
-}
-
-func (s *story) tell(seconds float64, kind, state string) {
-	s.events = append(s.events, &record.Event{Kind: kind, At: at(seconds), Channel: "c", State: state})
-}
-
-// cut has the subscriber's peer cut off from second 20 to 30.
-func (s *story) cut(back float64) {
-	w := record.Cut([]string{"p"}, 100*time.Millisecond)
-	w.From, w.To = at(20), at(30)
-	s.Windows = append(s.Windows, &w)
-	s.tell(22, record.EventStatus, "connecting")
-	s.tell(back, record.EventStatus, "connected")
-}
-
-// giveUp has a send begin at second 25, and end unknown at the given time.
-func (s *story) giveUp(ended float64) {
-	attempt := &s.fail(record.Unknown, time.Second).Attempts[0]
-	attempt.Began, attempt.Ended = at(25), at(ended)
-}
-
-// lapse leaves a peer without a grant from second 40 to 60.
-func (s *story) lapse(peer string) {
-	s.window(record.Lapse, 40, 60).Peers = []string{peer}
-	s.tell(40.5, record.EventDenied, "")
-}
-
-// saveThrough has another peer send a fifth post at second 50.
-func (s *story) saveThrough(peer string) {
-	s.save(message(5, 0, 50, "k5"))
-	s.Posts[4].Attempts[0].Peer = peer
-}
-
-// restart has the subscriber's app go on from the client's storage, and get the messages after it again.
-func (s *story) restart(stored uint64) {
-	s.window(record.Away, 20, 21)
-	s.events = append(s.events, &record.Event{Kind: record.EventStored, At: at(21), Channel: "c", Seq: stored})
-	for _, m := range s.messages[stored:] {
-		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(22), Message: &m})
-	}
-}
-
-func (s *story) check() *check.Report {
-	s.Events = map[string][]*record.Event{"s": append(s.events, &record.Event{Kind: record.EventEnd, Due: at(100)})}
-	return check.Check(&s.Record, 0)
-}
 
 type tale struct {
 	name string
@@ -242,6 +44,13 @@ var tales = []tale{
 	{"a time from a wrong clock", check.IDOrder, func(s *story) { s.Posts[3].Attempts[0].Call = call(30, record.OK) }},
 	{"a sender's posts swapped", check.SenderOrder, func(s *story) { s.Posts[1].N, s.Posts[2].N = 2, 1 }},
 	{"refused, yet saved", check.NeverSaved, func(s *story) { s.Posts[1].Attempts[0].Outcome = record.Refused }},
+	{"refused, and delivered before its retry", check.NeverSaved, func(s *story) { s.retry(record.Refused, 4.5) }},
+	{"a send that gets no proper answer in a stall", check.Answered, func(s *story) { s.fail(record.Broken, 0); s.window(record.Stall, 45, 55) }},
+	{"a send that breaks with its peer", "", func(s *story) { s.fail(record.Broken, 0); s.window(record.Away, 45, 55) }},
+	{"a channel that is not read after the last outage", check.Survives, func(s *story) {
+		s.whole.Call, s.whole.CompleteUntil = call(50, record.OK), at(50)
+		s.window(record.Stall, 60, 70)
+	}},
 	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
 	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
 	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},
@@ -266,9 +75,54 @@ var tales = []tale{
 	{"late under one fault", check.OnTime, func(s *story) { s.events[4].At = at(12); s.window(record.Fault, 3, 11) }},
 	{"held up by a stall", "", func(s *story) { s.events[4].At = at(15); s.window(record.Stall, 7, 11) }},
 	{"late even after a stall", check.OnTime, func(s *story) { s.events[4].At = at(17); s.window(record.Stall, 3, 11) }},
-	{"a stream whose reader wakes after its peer was killed", "", func(s *story) { s.breakLate(0, "p") }},
-	{"a stream that breaks after its peer was only frozen", check.Available, func(s *story) { s.breakLate(0, "q") }},
-	{"a stream that began after the kill, and breaks", check.Available, func(s *story) { s.breakLate(10.5, "p") }},
+	{"a stream whose reader wakes after its peer was killed", "", func(s *story) { s.kill("p"); s.tear(0, 20, "open") }},
+	{"a stream that breaks after its peer was only frozen", check.Available, func(s *story) { s.kill("q"); s.tear(0, 20, "open") }},
+	{"a stream that began after the kill, and breaks", check.Available, func(s *story) { s.kill("p"); s.tear(10.5, 20, "open") }},
+	{"a stream that its peer had closed before the kill", check.Available, func(s *story) { s.kill("p"); s.tear(0, 20, "closed") }},
+	{"a tail that outlives the kill, and ends later", check.Available, func(s *story) { s.kill("p"); s.tear(0, 50, "") }},
+	{"a tail that ends at the kill", check.Available, func(s *story) { s.kill("p"); s.tear(0, 10.1, "") }},
+	{"a stream that breaks soon after its peer's restart", check.Available, func(s *story) { s.kill("p"); s.tear(10.5, 12, "new") }},
+	{"a stream that breaks in a stall", check.Available, func(s *story) { s.window(record.Stall, 10, 11); s.tear(0, 10.5, "open") }},
+	{"a stream that breaks in a cut", check.Available, func(s *story) { s.cut(33); s.tear(0, 34, "open") }},
+	{"a message that was not yet due at the kill", "", func(s *story) { s.owe(5.1, 15.9) }},
+	{"a message that was due before the kill", check.OnTime, func(s *story) { s.owe(4.9, 11) }},
+	{"a message that the kill lost", check.ExactlyOnce, func(s *story) { s.owe(5.1, 11); s.events = s.events[:7] }},
+	{"held up with its sender", "", func(s *story) { s.loseSender(record.Away, 30, 34) }},
+	{"late, and acknowledged before its sender left", check.OnTime, func(s *story) { s.loseSender(record.Away, 4.1, 34) }},
+	{"late, and acknowledged before its sender's grant lapsed", check.OnTime, func(s *story) { s.loseSender(record.Lapse, 4.1, 34) }},
+	{"late, and read by another while its sender was away", check.OnTime, func(s *story) {
+		s.loseSender(record.Away, 30, 34)
+		s.ask(record.Query{}, 1, 2, 3, 4)
+		s.Queries[1].Call = call(10, record.OK)
+	}},
+	{"late, and saved by an attempt that ended unknown", check.OnTime, func(s *story) {
+		s.retry(record.Unknown, 12)
+		s.window(record.Stall, 3, 4.1)
+		s.events[4].At = at(16)
+	}},
+	{"late, and sent while its subscriber waited to be ready", check.OnTime, func(s *story) {
+		for _, e := range s.events {
+			e.At = at(9.5)
+		}
+		s.Streams[0].After = "start"
+		s.save(message(5, 0, 20, "k5"))
+	}},
+	{"expired on a subscriber that should have had it", check.OnTime, func(s *story) { s.skip(13) }},
+	{"expired on a subscriber that was away", "", func(s *story) { s.skip(13); s.window(record.Away, 7.5, 12) }},
+	{"an expiry that takes a subscriber back", check.ExactlyOnce, func(s *story) {
+		s.window(record.Retention, 0, 99).Keep = 8 * time.Second
+		s.window(record.Away, 8.5, 20)
+		s.events = append(s.events, &record.Event{Kind: record.EventExpired, At: at(20), Channel: "c", Seq: 3},
+			&record.Event{Kind: record.EventMessage, At: at(20), Message: &s.messages[3]})
+	}},
+	{"the last message missing, which was read and never acknowledged", check.ExactlyOnce, func(s *story) {
+		s.window(record.Away, 4, 5).Peers = []string{"q"}
+		s.Posts[3].Attempts[0].Peer, s.Posts[3].Attempts[0].Outcome, s.events = "q", record.Queued, s.events[:4]
+		s.ask(record.Query{}, 1, 2, 3, 4)
+	}},
+	{"events of a stream that the record does not name", check.Evidence, func(s *story) {
+		s.events = append(s.events, &record.Event{Stream: "other", Kind: record.EventReady})
+	}},
 	{"held up in doubt", "", func(s *story) { s.doubt(4.5, 15) }},
 	{"late even after its doubt", check.OnTime, func(s *story) { s.doubt(4.5, 17) }},
 	{"late, though acknowledged as the doubts began", check.OnTime, func(s *story) {
@@ -292,7 +146,21 @@ var tales = []tale{
 	{"an outage that passes for quiet", check.Status, func(s *story) { s.window(record.Stall, 20, 30).Silent = true }},
 	{"an outage that is told", "", func(s *story) {
 		s.window(record.Stall, 20, 30).Silent = true
-		s.events = append(s.events, &record.Event{Kind: record.EventStatus, At: at(22), State: "stale"})
+		s.tell(22, record.EventStatus, "stale")
+		s.tell(31, record.EventStatus, "connected")
+	}},
+	{"an outage that is told, and then passes for quiet", check.Status, func(s *story) {
+		s.window(record.Stall, 20, 40).Silent = true
+		s.tell(22, record.EventStatus, "stale")
+		s.tell(26, record.EventStatus, "connected")
+	}},
+	{"a subscriber that is told of an outage for ever", check.Status, func(s *story) { s.tell(10, record.EventStatus, "stale") }},
+	{"an outage that only an earlier connection was told of", check.Status, func(s *story) {
+		s.tell(9, record.EventStatus, "stale")
+		s.kill("p")
+		s.tear(0, 10.1, "open")
+		s.window(record.Stall, 20, 30).Silent = true
+		s.tell(31, record.EventStatus, "connected")
 	}},
 
 	{"back from a cut just in time", "", func(s *story) { s.cut(33.29) }},
@@ -300,6 +168,19 @@ var tales = []tale{
 	{"a send that ends in time during a cut", "", func(s *story) { s.cut(33); s.giveUp(37) }},
 	{"a send that ends late during a cut", check.Answered, func(s *story) { s.cut(33); s.giveUp(39) }},
 	{"a send that ends late on a frozen peer", "", func(s *story) { s.window(record.Away, 20, 30); s.giveUp(39) }},
+	{"a send that ends late after its peer has woken", check.Answered, func(s *story) { s.window(record.Away, 20, 30); s.giveUp(43.1) }},
+	{"a send that was overdue before its peer froze", check.Answered, func(s *story) { s.window(record.Away, 38.5, 40); s.giveUp(41) }},
+	{"a send that ends late during a cut whose end is not timed", check.Answered, func(s *story) {
+		s.cut(33)
+		s.Windows[0].Back = 0
+		s.giveUp(39)
+	}},
+	{"a read that is answered after half a minute", check.Answered, func(s *story) { s.whole.Ended = at(130) }},
+	{"heads that come after half a minute", check.Answered, func(s *story) {
+		s.Heads = []*record.Heads{{Call: call(50, record.OK), Channels: []string{"c"}, Heads: s.messages[3:]}}
+		s.Heads[0].Ended = at(80)
+	}},
+	{"a subscription that is ready after half a minute", check.Answered, func(s *story) { s.events[0].Asked = at(-30) }},
 
 	{"denied in a lapse", "", func(s *story) { s.lapse("p"); s.fail(record.Denied, 0) }},
 	{"denied in another peer's lapse", check.Available, func(s *story) { s.lapse("q"); s.fail(record.Denied, 0) }},
@@ -307,6 +188,13 @@ var tales = []tale{
 	{"a delivery in a lapse", check.Access, func(s *story) { s.lapse("p"); s.saveThrough("q") }},
 	{"a read in a lapse", check.Access, func(s *story) { s.lapse("p"); s.ask(record.Query{}, 1, 2, 3, 4) }},
 	{"a lapse that is not told", check.Access, func(s *story) { s.window(record.Lapse, 40, 60) }},
+	{"a channel denied without a lapse", check.Available, func(s *story) { s.tell(40, record.EventDenied, "") }},
+	{"a subscription ended by a lapse that it must outlast", check.Available, func(s *story) {
+		s.tell(39, record.EventStatus, "connecting")
+		s.lapse("p")
+		s.Windows[0].Silent = true
+		s.tell(61, record.EventStatus, "connected")
+	}},
 	{"a subscription without a grant", check.Access, func(s *story) { s.Streams[0].Forbidden = true }},
 
 	{"a phone's stored post lost", check.Outbox, func(s *story) { s.fail(record.Queued, 0); s.window(record.Away, 50, 51) }},
@@ -331,6 +219,14 @@ var tales = []tale{
 		s.ask(record.Query{CompleteUntil: at(61)}, 1, 2, 3, 4)
 		s.save(message(5, 0, 60, "k5"))
 	}},
+	{"a complete_until in the future", check.History, func(s *story) { s.whole.CompleteUntil = at(102) }},
+	{"another channel's message with the same ID", check.History, func(s *story) {
+		s.ask(record.Query{}, 1, 2, 3, 4)
+		s.Queries[1].Messages[3].Channel = "other"
+	}},
+	{"an answer cut short", "", func(s *story) { s.ask(record.Query{}, 1, 2); s.cutShort() }},
+	{"an answer cut short, without its start", check.History, func(s *story) { s.ask(record.Query{}, 2, 3); s.cutShort() }},
+	{"a screenful cut short, without the newest", check.History, func(s *story) { s.ask(record.Query{Descending: true}, 3, 2); s.cutShort() }},
 	{"a stale head", check.Heads, func(s *story) {
 		s.Heads = []*record.Heads{{Call: call(50, record.OK), Channels: []string{"c"}, Heads: s.messages[2:3]}}
 	}},
@@ -344,6 +240,20 @@ var tales = []tale{
 	{"an epoch that nobody forced", check.Reset, func(s *story) { s.fork(3) }},
 	{"a fork without a reset", check.Reset, func(s *story) { s.fork(); s.window(record.Forced, 3.5, 9) }},
 	{"a reset too far", check.Reset, func(s *story) { s.fork(2); s.window(record.Forced, 3.5, 9) }},
+	{"a restore long after its backup", "", func(s *story) { s.restoreLater(62) }},
+	{"a stale answer between a backup and its restore", check.History, func(s *story) {
+		s.restoreLater(62)
+		s.ask(record.Query{}, 1, 2, 3)
+	}},
+	{"a stale head between a backup and its restore", check.Heads, func(s *story) {
+		s.restoreLater(62)
+		s.Heads = []*record.Heads{{Call: call(50, record.OK), Channels: []string{"c"}, Heads: s.messages[2:3]}}
+	}},
+	{"a reset between a backup and its restore", check.Reset, func(s *story) { s.restoreLater(62); s.events[5].At = at(50) }},
+	{"an epoch begun between a backup and its restore", check.Reset, func(s *story) {
+		s.restoreLater(58)
+		s.events[6].At = at(61)
+	}},
 	{"a second restore", "", func(s *story) { s.restoreTwice(3, 24) }},
 	{"a reset to the start, from an abandoned epoch", "", func(s *story) { s.restoreTwice(0, 24) }},
 	{"a reset to neither the fork nor the start", check.Reset, func(s *story) { s.restoreTwice(1, 24) }},

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/audit/record"
@@ -10,15 +9,15 @@ import (
 // reader is what an app holds that obeys a stream's events.
 type reader struct {
 	*record.Stream
-	// ready is when the stream first became so, and connected whether this connection has.
-	ready     record.Time
+	// began is when the first connection that became ready was asked for, and connected whether this one has.
+	began     record.Time
 	connected bool
 	// asked is when this connection was asked for, and via the peer.
 	asked record.Time
 	via   string
 	place map[string]uint64
 	held  map[string][]*saved
-	// had outlasts a reset, after which a post may come again under a new ID.
+	// had is the posts that it got or started after. It outlasts a reset, after which any may come under a new ID.
 	had map[*record.Post]bool
 }
 
@@ -34,8 +33,11 @@ func (c *checker) checkStream(stream *record.Stream) {
 		case record.EventReset:
 			c.takeReset(r, e)
 		case record.EventExpired:
-			c.checkExpiry(r.Name, c.channel(e.Channel), e.Seq, e.At)
-			r.place[e.Channel] = e.Seq
+			c.takeExpiry(r, e)
+		case record.EventDenied:
+			if !c.mayDeny(r.via, e.At) {
+				c.breach(Available, "%s on %s was denied %s at %v, which no lapse of its grant allows", r.Name, r.via, e.Channel, e.At)
+			}
 		case record.EventStored:
 			if e.Seq > r.place[e.Channel] {
 				c.breach(ExactlyOnce, "%s had stored %s up to #%d at %v, and was given only #%d", r.Name, e.Channel, e.Seq, e.At, r.place[e.Channel])
@@ -48,11 +50,7 @@ func (c *checker) checkStream(stream *record.Stream) {
 				c.breach(Position, "%s was told at %v that %s was caught up at #%d, short of its head", r.Name, e.At, e.Channel, r.place[e.Channel])
 			}
 		case record.EventClosed:
-			call := *e.Call
-			if r.connected {
-				call.Began = c.brokeAt(call)
-			}
-			c.checkCall("the stream "+r.Name, call, record.Dropped, r.Channels...)
+			c.checkClose(r, e)
 			r.connected = false
 		case record.EventEnd:
 			c.takeEnd(r, e)
@@ -63,6 +61,7 @@ func (c *checker) checkStream(stream *record.Stream) {
 	}
 	if r.Peer != "" {
 		c.checkStatus(r, events)
+		c.checkRecoveries(r, events)
 		c.checkReturns(r, events)
 		c.checkDenials(r, events)
 	}
@@ -79,14 +78,18 @@ func (r *reader) upTo(channel string, seq uint64) int {
 
 func (c *checker) takeReady(r *reader, e *record.Event) {
 	r.connected, r.asked, r.via = true, e.Asked, e.Peer
-	if r.ready != 0 {
+	c.checkRead("the stream "+r.Name, record.Call{Peer: e.Peer, Began: e.Asked, Ended: e.At, Outcome: record.OK}, record.OK, r.Channels...)
+	if r.began != 0 {
 		return
 	}
-	r.ready = e.At
+	r.began = e.Asked
 	for _, name := range r.Channels {
-		seq := e.Cursors[name]
+		seq, logs := e.Cursors[name], c.channel(name).during(e.Asked, e.At)
 		r.place[name] = seq
-		if !slices.ContainsFunc(c.channel(name).during(e.Asked, e.At), func(l *log) bool { return c.mayStart(r, e, l, seq) }) {
+		for _, skipped := range logs[0].messages[:logs[0].above(seq)] {
+			r.had[skipped.post] = true
+		}
+		if !slices.ContainsFunc(logs, func(l *log) bool { return c.mayStart(r, e, l, seq) }) {
 			c.breach(Position, "%s asked at %v for %s (after %q, last %d), and started after #%d", r.Name, e.Asked, name, r.After, r.Last, seq)
 		}
 	}
@@ -121,61 +124,29 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		c.breach(Access, "%s got %s #%d through %s at %v, which was saved after its grant had expired", r.Name, m.Channel, m.Seq, r.via, e.At)
 	}
 	c.report.Deliveries++
-	if start, deadline, bound := c.deadline(r, m, e.At); bound {
-		if e.At > deadline {
-			c.breach(OnTime, "%s on %s got %s #%d at %v, %v after it was sent through %s and %v late",
-				r.Name, r.Peer, m.Channel, m.Seq, e.At, e.At.Sub(start), m.post.Attempts[0].Peer, e.At.Sub(deadline))
-		}
-		if deadline == start.Add(deliveryTime+c.slack) {
-			c.report.delays = append(c.report.delays, delay{start, e.At.Sub(start)})
-		}
+	if waited, timed := c.checkDeadline(r, m, e); timed {
+		c.report.delays = append(c.report.delays, waited)
 	}
 	r.had[m.post] = true
 }
 
-// brokeAt returns when a connected stream ended. A reader that dozes learns only later that its peer was killed.
-func (c *checker) brokeAt(stream record.Call) record.Time {
-	for _, w := range c.windows(record.Killed, stream.Peer) {
-		if stream.Outcome == record.Broken && stream.Began < w.From && w.From < stream.Ended {
-			return w.From
-		}
+// takeExpiry holds each message that the event skips to its deadline, as if it had come then.
+func (c *checker) takeExpiry(r *reader, e *record.Event) {
+	ch, place := c.channel(e.Channel), r.place[e.Channel]
+	if c.checkExpiry(r.Name, ch, e.Seq, e.At); e.Seq < place {
+		c.breach(ExactlyOnce, "%s was taken back by an expiry in %s, from #%d to #%d at %v", r.Name, e.Channel, place, e.Seq, e.At)
 	}
-	return stream.Ended
-}
-
-// deadline returns when a message was sent, and by when a subscriber that stays connected must have it.
-// The clock starts at the first attempt, or the first after one that failed, and again when an excuse ends.
-// A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
-func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time, bound bool) {
-	if r.Peer == "" || m.post == nil {
-		return 0, 0, false
+	l := ch.final()
+	for _, m := range l.messages[l.above(place):l.above(max(place, e.Seq))] {
+		c.checkDeadline(r, m, e)
 	}
-	again := r.had[m.post] || c.channel(m.Channel).revived(m)
-	excuses := c.excuses(r.Peer, m.Channel)
-	start = m.post.Attempts[0].Began
-	for i, a := range m.post.Attempts {
-		excuses = slices.Concat(excuses, c.absences(a.Peer), c.doubts(m.Channel, a.Call))
-		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(m.post.Attempts) {
-			break
-		}
-		if a.Outcome != record.Dropped {
-			start = m.post.Attempts[i+1].Began
-		}
-	}
-	slices.SortFunc(excuses, func(a, b *record.Window) int { return cmp.Compare(a.From, b.From) })
-	deadline = start.Add(deliveryTime + c.slack)
-	for _, w := range excuses {
-		if w.From <= deadline || again && w.From <= came || c.channel(m.Channel).savedByForce(m, w) {
-			deadline = max(deadline, w.To.Add(deliveryTime+c.slack))
-		}
-	}
-	return start, deadline, start > r.ready
+	r.place[e.Channel] = e.Seq
 }
 
 func (c *checker) takeReset(r *reader, e *record.Event) {
 	ch, held, keep := c.channel(e.Channel), r.held[e.Channel], r.upTo(e.Channel, e.Seq)
 	switch {
-	case !slices.ContainsFunc(c.windows(record.Forced, e.Channel), func(w *record.Window) bool { return w.From <= e.At }):
+	case !slices.ContainsFunc(c.windows(record.Forced, e.Channel), func(w *record.Window) bool { return c.outageOf(w, e.Channel) <= e.At }):
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
 	case e.Seq > r.place[e.Channel]:
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
@@ -187,7 +158,7 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 }
 
 func (c *checker) takeEnd(r *reader, e *record.Event) {
-	if r.ready == 0 {
+	if r.began == 0 {
 		c.breach(Available, "%s never became ready", r.Name)
 		return
 	}
@@ -196,8 +167,8 @@ func (c *checker) takeEnd(r *reader, e *record.Event) {
 		if i := slices.IndexFunc(r.held[name], func(m *saved) bool { return !l.has(m) }); i >= 0 {
 			c.breach(Reset, "%s still holds %s #%d (%s), which is no longer part of it", r.Name, name, r.held[name][i].Seq, r.held[name][i].ID)
 		}
-		if due := l.ackedBefore(e.Due); r.place[name] < due {
-			c.breach(ExactlyOnce, "%s stopped at %s #%d, and #%d was acknowledged", r.Name, name, r.place[name], due)
+		if due := l.knownBefore(e.Due); r.place[name] < due {
+			c.breach(ExactlyOnce, "%s stopped at %s #%d, and #%d was saved", r.Name, name, r.place[name], due)
 		}
 	}
 }

@@ -11,19 +11,22 @@ import (
 func (c *checker) checkQuery(q *record.Query) {
 	what := "a query of " + q.Channel
 	if q.Forbidden {
-		if c.checkCall(what, q.Call, record.Denied, q.Channel); q.Outcome == record.OK || len(q.Messages) > 0 {
+		if c.checkRead(what, q.Call, record.Denied, q.Channel); q.Outcome == record.OK || len(q.Messages) > 0 {
 			c.breach(Access, "%s has no grant, and read %s at %v", q.Peer, q.Channel, q.Began)
 		}
 		return
 	}
-	if c.checkCall(what, q.Call, record.OK, q.Channel); (q.Outcome == record.OK || len(q.Messages) > 0) && c.lapsed(q.Peer, q.Began, q.Ended) {
+	if c.checkRead(what, q.Call, record.OK, q.Channel); (q.Outcome == record.OK || len(q.Messages) > 0) && c.lapsed(q.Peer, q.Began, q.Ended) {
 		c.breach(Access, "%s read %s at %v, after its grant had expired", q.Peer, q.Channel, q.Began)
 	}
 	ch := c.channel(q.Channel)
 	c.checkExpiry(what, ch, q.ExpiredThrough, q.Ended)
+	if q.CompleteUntil > q.Ended.Add(clockError+c.slack) {
+		c.breach(History, "%s through %s ended at %v, and claimed to be complete until %v", what, q.Peer, q.Ended, q.CompleteUntil.Time())
+	}
 	var err error
 	for _, l := range ch.during(q.Began, q.Ended) {
-		if err = answers(q, l, l.ackedBefore(q.Began.Add(-c.slack))); err == nil {
+		if err = c.answers(q, l); err == nil {
 			return
 		}
 	}
@@ -41,9 +44,9 @@ func inRange(q *record.Query, l *log) []*saved {
 	})]
 }
 
-// answers says why a query's answer is wrong for a log in which every seq up to acked was due.
-func answers(q *record.Query, l *log, acked uint64) error {
-	want, got := inRange(q, l), slices.Clone(q.Messages)
+// answers says why a query's answer is wrong for a log.
+func (c *checker) answers(q *record.Query, l *log) error {
+	want, got, acked := inRange(q, l), slices.Clone(q.Messages), l.ackedBefore(q.Began.Add(-c.slack))
 	if q.Descending {
 		slices.Reverse(got)
 	}
@@ -54,14 +57,21 @@ func answers(q *record.Query, l *log, acked uint64) error {
 		first = max(slices.IndexFunc(want, func(m *saved) bool { return m.ID == got[0].ID }), 0)
 	}
 	for i, m := range got {
-		if first+i >= len(want) || want[first+i].ID != m.ID || m.Seq != got[0].Seq+uint64(i) {
+		if first+i >= len(want) || want[first+i].Message != m || m.Seq != got[0].Seq+uint64(i) {
 			return fmt.Errorf("#%d is out of range, out of order, repeated or beside a gap", m.Seq)
 		}
 	}
+	older, newer := want[:first], want[first+len(got):]
 	if !whole {
+		// Its reader asks again from the last message that it got, so it must have begun in the right place.
+		switch {
+		case len(got) > 0 && q.Descending && len(newer) > 0 && newer[0].Seq <= acked:
+			return fmt.Errorf("it was cut short, and began below #%d", newer[0].Seq)
+		case !q.Descending && len(older) > 0 && !c.mayExpire(older[len(older)-1], q.Ended):
+			return fmt.Errorf("it was cut short, and began above #%d", older[len(older)-1].Seq)
+		}
 		return nil
 	}
-	older, newer := want[:first], want[first+len(got):]
 	cut := newer
 	if q.Descending {
 		cut = older
@@ -97,7 +107,7 @@ func (c *checker) checkExpiry(what string, ch *channel, through uint64, at recor
 }
 
 func (c *checker) checkHeads(h *record.Heads) {
-	if c.checkCall("a call for heads", h.Call, record.OK, h.Channels...); h.Outcome != record.OK {
+	if c.checkRead("a call for heads", h.Call, record.OK, h.Channels...); h.Outcome != record.OK {
 		return
 	}
 	if c.lapsed(h.Peer, h.Began, h.Ended) {

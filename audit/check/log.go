@@ -25,6 +25,9 @@ type saved struct {
 	seen record.Time
 }
 
+// known returns when anyone first knew that the message was saved.
+func (m *saved) known() record.Time { return min(m.acked, m.seen) }
+
 // rivals reports whether another message has this one's key and a different payload.
 func (m *saved) rivals(other *saved) bool {
 	return other.User == m.User && other.Key == m.Key && other.Digest != m.Digest
@@ -39,8 +42,9 @@ type log struct {
 	from, to record.Time
 	// begun is when the force or restore that began it was over.
 	begun record.Time
-	// base is the log that it grew from, which had saved all that was acknowledged before from.
-	base *log
+	// base is the log that it grew from. It has all of that which was acknowledged before whole.
+	base  *log
+	whole record.Time
 	// firstAck[i] is the earliest ack of any message from i on.
 	firstAck []record.Time
 }
@@ -55,6 +59,11 @@ type channel struct {
 }
 
 func (ch *channel) final() *log { return ch.logs[len(ch.logs)-1] }
+
+// logOf returns the log of a message's own epoch.
+func (ch *channel) logOf(m *saved) *log {
+	return ch.logs[slices.IndexFunc(ch.logs, func(l *log) bool { return l.epoch == m.epoch })]
+}
 
 // during returns the logs that may have been current at some moment between two times.
 func (ch *channel) during(from, to record.Time) []*log {
@@ -77,9 +86,7 @@ func (ch *channel) revived(m *saved) bool {
 // savedByForce reports whether a post that was never acknowledged lay in the log of a disk, before an outage
 // in which its epoch was begun from that disk.
 func (ch *channel) savedByForce(m *saved, outage *record.Window) bool {
-	return m.Time < outage.From &&
-		slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch == m.epoch && outage.From <= l.begun }) &&
-		!slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK })
+	return m.Time < outage.From && outage.From <= ch.logOf(m).begun && !m.post.Acked()
 }
 
 // at returns the message with a seq, or nil.
@@ -101,6 +108,16 @@ func (l *log) has(m *saved) bool { return l.at(m.Seq) == m }
 func (l *log) ackedBefore(t record.Time) uint64 {
 	if i := sort.Search(len(l.messages), func(i int) bool { return l.firstAck[i] >= t }); i > 0 {
 		return l.messages[i-1].Seq
+	}
+	return 0
+}
+
+// knownBefore returns the highest seq that had been acknowledged or read before a time.
+func (l *log) knownBefore(t record.Time) uint64 {
+	for _, m := range slices.Backward(l.messages) {
+		if m.known() < t {
+			return m.Seq
+		}
 	}
 	return 0
 }
@@ -176,18 +193,23 @@ func (c *checker) buildLogs(ch *channel) {
 	slices.SortFunc(forced, func(a, b *record.Window) int { return cmp.Compare(a.To, b.To) })
 	for i, m := range all {
 		l := ch.final()
-		if i > 0 && m.epoch != all[i-1].epoch {
+		if i == 0 {
+			l.epoch = m.epoch
+		} else if m.epoch != l.epoch {
 			next := &log{epoch: m.epoch, to: never, base: l}
 			if len(ch.logs) > len(forced) {
 				c.breach(Reset, "%s began epoch %d at #%d, and nobody had forced it", ch.name, m.epoch, m.Seq)
 			} else {
-				next.from, l.to = forced[len(ch.logs)-1].From, forced[len(ch.logs)-1].To
-				next.begun = l.to
+				w := forced[len(ch.logs)-1]
+				next.whole, next.from, next.begun, l.to = w.From, c.outageOf(w, ch.name), w.To, w.To
 				// A backup may be older than the epoch that it replaces.
-				next.base = ch.during(next.from, next.from)[0]
+				next.base = ch.during(next.whole, next.whole)[0]
 			}
 			next.messages = slices.Clone(next.base.messages[:next.base.above(m.Seq-1)])
 			l, ch.logs = next, append(ch.logs, next)
+		}
+		if m.known().Add(c.slack) < l.from {
+			c.breach(Reset, "%s #%d was of epoch %d at %v, before the outage that began it", ch.name, m.Seq, m.epoch, m.known())
 		}
 		if twin := l.at(m.Seq); twin != nil {
 			c.breach(OneMessage, "%s #%d is both %s (%s) and %s (%s)", ch.name, m.Seq, twin.ID, twin.Key, m.ID, m.Key)

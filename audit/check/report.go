@@ -36,11 +36,12 @@ type delay struct {
 func newReport(r *record.Record) *Report {
 	report := &Report{Broken: map[Promise][]string{}, Attempts: map[record.Outcome]int{}, record: r}
 	for _, post := range r.Posts {
-		before := report.Attempts[record.OK]
 		for _, a := range post.Attempts {
 			report.Attempts[a.Outcome]++
 		}
-		report.Saved += min(report.Attempts[record.OK]-before, 1)
+		if post.Acked() {
+			report.Saved++
+		}
 	}
 	return report
 }

@@ -12,7 +12,7 @@ func (c *checker) checkChannel(ch *channel) {
 			continue
 		}
 		for _, m := range l.base.messages {
-			if m.acked < l.from && !l.has(m) {
+			if m.acked < l.whole && !l.has(m) {
 				c.breach(Survives, "%s #%d was acknowledged at %v, long before the new epoch, which lacks it", ch.name, m.Seq, m.acked)
 			}
 		}
@@ -20,13 +20,13 @@ func (c *checker) checkChannel(ch *channel) {
 	for _, m := range ch.byID {
 		c.checkOrigin(m)
 	}
-	head := ch.final().ackedBefore(never)
+	head, calm := ch.final().ackedBefore(never), c.lastOutage(ch.name)
 	if head > 0 && !slices.ContainsFunc(c.Queries, func(q *record.Query) bool {
 		unbounded := q.After == "" && q.Before == "" && q.Since == 0 && q.Until == 0 && q.Limit == 0
 		reaches := q.ExpiredThrough >= head || slices.ContainsFunc(q.Messages, func(m record.Message) bool { return m.Seq == head })
-		return q.Channel == ch.name && q.Outcome == record.OK && unbounded && reaches
+		return q.Channel == ch.name && q.Outcome == record.OK && unbounded && reaches && q.Began >= calm
 	}) {
-		c.breach(Survives, "%s was never read whole up to #%d, which was acknowledged", ch.name, head)
+		c.breach(Survives, "%s was not read whole after the last outage up to #%d, which was acknowledged", ch.name, head)
 	}
 }
 
@@ -83,15 +83,15 @@ func (c *checker) checkOrigin(m *saved) {
 	switch margin := clockError + c.slack; {
 	case m.post.Want == record.Denied:
 		c.breach(Access, "%s has no grant, and posted %s #%d", m.User, m.Channel, m.Seq)
-	case m.post.Want == record.KeyReused && !c.keyMayBeFree(m.post, m.Time):
+	case m.post.Want == record.KeyReused && !c.keyMayBeFree(m.post, m.Time, c.channel(m.Channel).logOf(m)):
 		c.breach(OneMessage, "the key %s took a second payload as %s #%d", m.Key, m.Channel, m.Seq)
-	case first < 0:
+	case first < 0 || first > 0 && m.seen.Add(c.slack) < m.post.Attempts[first].Began:
 		c.breach(NeverSaved, "%s was %s at %v, and is %s #%d", m.Key, m.post.Attempts[0].Outcome, m.post.Attempts[0].Ended, m.Channel, m.Seq)
 	case !slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return mayHaveSaved(a) && !c.lapsed(a.Peer, a.Began, m.Time.Add(margin)) }):
 		c.breach(Access, "%s was saved as %s #%d at %v, after its sender's grant had expired", m.Key, m.Channel, m.Seq, m.Time)
-	case m.Time.Add(margin) < m.post.Attempts[first].Began || m.Time.Add(-margin) > m.acked:
-		c.breach(IDOrder, "%s #%d has the time %v, and was sent at %v and acknowledged at %v",
-			m.Channel, m.Seq, m.Time.Time(), m.post.Attempts[first].Began, m.acked)
+	case m.Time.Add(margin) < m.post.Attempts[first].Began || m.Time.Add(-margin) > m.known():
+		c.breach(IDOrder, "%s #%d has the time %v, and was sent at %v and known at %v",
+			m.Channel, m.Seq, m.Time.Time(), m.post.Attempts[first].Began, m.known())
 	}
 }
 
@@ -102,18 +102,16 @@ func (c *checker) tookRivalsPlace(m *saved, a record.Attempt) bool {
 		return false
 	}
 	ch := c.channel(m.Channel)
-	i := slices.IndexFunc(ch.logs, func(l *log) bool { return l.epoch == m.epoch })
-	l := ch.logs[i]
+	l := ch.logOf(m)
 	outages := slices.DeleteFunc(c.windows(record.Stall, m.Channel), func(w *record.Window) bool { return !ch.savedByForce(m, w) })
-	undone := slices.ContainsFunc(ch.logs[:i], func(old *log) bool { return slices.ContainsFunc(old.messages, m.rivals) })
+	undone := slices.ContainsFunc(ch.logs, func(old *log) bool { return old.epoch < l.epoch && slices.ContainsFunc(old.messages, m.rivals) })
 	return undone && !slices.ContainsFunc(l.messages, m.rivals) && len(outages) > 0 &&
 		!slices.ContainsFunc(outages, func(w *record.Window) bool { return m.seen.Add(c.slack) < w.From })
 }
 
-// keyMayBeFree reports whether every other message under a post's key may have expired, or been undone.
-func (c *checker) keyMayBeFree(post *record.Post, at record.Time) bool {
-	ch := c.channel(post.Channel)
-	return slices.ContainsFunc(ch.during(at, at), func(l *log) bool {
+// keyMayBeFree reports whether every other message under a post's key may have expired, or is not in one of the logs.
+func (c *checker) keyMayBeFree(post *record.Post, at record.Time, logs ...*log) bool {
+	return slices.ContainsFunc(logs, func(l *log) bool {
 		return !slices.ContainsFunc(l.messages, func(m *saved) bool { return m.Key == post.Key && m.post != post && !c.mayBeGone(m, at) })
 	})
 }
@@ -129,7 +127,7 @@ func (c *checker) checkPost(post *record.Post) {
 		want := record.OK
 		overloaded := post.Flood || c.touches(a.Call, c.windows(record.Overload, post.Channel))
 		switch {
-		case post.Want == record.KeyReused && a.Outcome == record.OK && c.keyMayBeFree(post, a.Ended):
+		case post.Want == record.KeyReused && a.Outcome == record.OK && c.keyMayBeFree(post, a.Ended, c.channel(post.Channel).during(a.Ended, a.Ended)...):
 			want = record.OK
 		case a.Outcome == record.Refused && overloaded:
 			want = record.Refused
@@ -139,12 +137,7 @@ func (c *checker) checkPost(post *record.Post) {
 			want = post.Want
 		}
 		c.checkCall(what, a.Call, want, post.Channel)
-		retrying := a.Patient && (overloaded || c.touches(a.Call, c.excuses(a.Peer, post.Channel)))
-		// A peer that is only cut off still runs, and must end its sends.
-		halted := slices.DeleteFunc(c.windows(record.Away, a.Peer), func(w *record.Window) bool { return w.Back > 0 })
-		if took := a.Ended.Sub(a.Began); took > sendTime && !retrying && !c.touches(a.Call, halted) {
-			c.breach(Answered, "%s at %v was %s only after %v", what, a.Began, a.Outcome, took)
-		}
+		c.checkSendEnds(what, post, a)
 		if a.Outcome == record.OK {
 			c.checkAck(what, post, a)
 		}
@@ -152,8 +145,7 @@ func (c *checker) checkPost(post *record.Post) {
 			c.breach(Outbox, "%s was in the storage of %s at %v, and was never saved", what, a.Peer, a.Ended)
 		}
 	}
-	if last := post.Attempts[len(post.Attempts)-1]; !post.Flood && post.Want == "" && last.Outcome == record.Dropped &&
-		!slices.ContainsFunc(post.Attempts, func(a record.Attempt) bool { return a.Outcome == record.OK }) {
+	if last := post.Attempts[len(post.Attempts)-1]; !post.Flood && post.Want == "" && last.Outcome == record.Dropped && !post.Acked() {
 		c.breach(Available, "%s, begun at %v, was still not settled at the end", what, post.Attempts[0].Began)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"time"
@@ -193,7 +194,9 @@ func (c *httpClient) connect(ctx context.Context, s *subscriber) (io.ReadCloser,
 }
 
 func (c *httpClient) follow(ctx context.Context, s *subscriber) error {
-	body, err := c.connect(ctx, s)
+	var link string
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { link = got.Conn.LocalAddr().String() }}
+	body, err := c.connect(httptrace.WithClientTrace(ctx, trace), s)
 	if err != nil {
 		return err
 	}
@@ -214,6 +217,9 @@ func (c *httpClient) follow(ctx context.Context, s *subscriber) error {
 			s.take(fields["event"], data, data.message())
 			clear(fields)
 		}
+	}
+	if lines.Err() != nil {
+		s.torn = link
 	}
 	return errors.Join(errCutShort, lines.Err())
 }

@@ -79,6 +79,7 @@ func (l *Load) Crash(p *Phone, after, lasts time.Duration) error {
 	defer l.Out.Note(record.Window{Kind: record.Away, Peers: []string{p.Name}})()
 	l.Burst(p.Peer, l.Channels[0], 100)
 	time.Sleep(after)
+	defer l.Out.Note(record.Window{Kind: record.Killed, Peers: []string{p.Name}, Links: []string{p.process.Load().Link()}})()
 	if err := p.Close(); err != nil {
 		return err
 	}
@@ -222,7 +223,8 @@ func (p *Phone) follow(ctx context.Context, s *subscriber) error {
 		request["cursors"] = own
 	}
 	s.take(record.EventReady, line{Cursors: cursors}, record.Message{})
-	return ask(p.process.Load(), request, func(r reply) {
+	process := p.process.Load()
+	err := ask(process, request, func(r reply) {
 		switch r.Kind {
 		case "messages":
 			for _, m := range r.Messages {
@@ -234,4 +236,8 @@ func (p *Phone) follow(ctx context.Context, s *subscriber) error {
 			s.take(r.Kind, r.line, record.Message{})
 		}
 	})(ctx)
+	if errors.Is(err, phone.ErrGone) {
+		s.torn = process.Link()
+	}
+	return err
 }

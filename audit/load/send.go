@@ -213,6 +213,15 @@ func (l *Load) Burst(peer *Peer, channel string, count int) {
 
 // Flood has a peer of the Go package post at a rate for a time, heeding no hint and repeating nothing.
 func (l *Load) Flood(peer *Peer, channel string, rate, size int, duration time.Duration) {
+	l.pour(peer, channel, rate, size, duration, true)
+}
+
+// Steady is Flood at a rate that is ordinary use, so none of its posts may be refused.
+func (l *Load) Steady(peer *Peer, channel string, rate, size int, duration time.Duration) {
+	l.pour(peer, channel, rate, size, duration, false)
+}
+
+func (l *Load) pour(peer *Peer, channel string, rate, size int, duration time.Duration, flood bool) {
 	l.spawn(&l.talkers, func(random *rand.Rand) {
 		var waiting sync.WaitGroup
 		defer waiting.Wait()
@@ -221,7 +230,7 @@ func (l *Load) Flood(peer *Peer, channel string, rate, size int, duration time.D
 			for due := int(time.Since(began).Seconds() * float64(rate)); lane.count < due; {
 				d := lane.draft(size)
 				wait := lane.launch(d, lane.pipeline())
-				d.Flood, d.payload = true, nil
+				d.Flood, d.payload = flood, nil
 				waiting.Go(func() {
 					wait()
 					l.Out.Write(record.Entry{Post: &d.Post})

@@ -28,6 +28,8 @@ type subscriber struct {
 	asked       record.Time
 	peer        string
 	messages    int
+	// torn is the link under the last connection, if that ended without a goodbye.
+	torn string
 	// afterEvent runs between events, while nothing is read.
 	afterEvent func()
 
@@ -83,10 +85,10 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 }
 
 func (s *subscriber) connect(ctx context.Context, peer *Peer) {
-	s.asked, s.peer = record.Now(), peer.Name
+	s.asked, s.peer, s.torn = record.Now(), peer.Name, ""
 	call := &record.Call{Peer: peer.Name, Began: s.asked}
 	conclude(ctx, call, peer.client.follow(ctx, s))
-	s.write(record.Event{Kind: record.EventClosed, Call: call})
+	s.write(record.Event{Kind: record.EventClosed, Call: call, Link: s.torn})
 	pause(ctx, waitAfter(*call))
 }
 

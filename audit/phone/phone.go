@@ -166,6 +166,9 @@ func (p *Process) Ask(request Request, take func(reply []byte) (last bool, err e
 	}
 }
 
+// Link names the pipes to this process.
+func (p *Process) Link() string { return fmt.Sprint("process ", p.cmd.Process.Pid) }
+
 // Signal sends a signal. It fails if the process has ended.
 func (p *Process) Signal(signal os.Signal) error { return p.cmd.Process.Signal(signal) }
 

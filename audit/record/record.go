@@ -107,6 +107,11 @@ type Post struct {
 	Attempts []Attempt `json:"attempts"`
 }
 
+// Acked reports whether any attempt was acknowledged.
+func (p *Post) Acked() bool {
+	return slices.ContainsFunc(p.Attempts, func(a Attempt) bool { return a.Outcome == OK })
+}
+
 // Message is one that a client read.
 type Message struct {
 	ID      string `json:"id"`
@@ -170,7 +175,7 @@ const (
 	EventStored = "stored"
 	// EventClosed has the Call of one connection.
 	EventClosed = "closed"
-	// EventEnd says that the stream was given the time to get all that was acknowledged before Due.
+	// EventEnd says that the stream was given the time to get all that was acknowledged or read before Due.
 	EventEnd = "end"
 )
 
@@ -189,6 +194,8 @@ type Event struct {
 	Asked Time   `json:"asked,omitempty"`
 	Peer  string `json:"peer,omitempty"`
 	Due   Time   `json:"due,omitempty"`
+	// Link names the socket or pipe under a connection that was torn, as a kill would tear it.
+	Link string `json:"link,omitempty"`
 }
 
 // WindowKind says what a Window changes in the promises.
@@ -202,7 +209,7 @@ const (
 	Stall WindowKind = "stall"
 	// Away is a time in which Peers (or all, if none) were down, frozen or cut off.
 	Away WindowKind = "away"
-	// Killed is a time within an Away in which the processes of Peers were killed.
+	// Killed is a time within an Away in which the processes of Peers were killed, with their Links still open.
 	Killed WindowKind = "killed"
 	// Lapse is a time in which Peers held no current grant.
 	Lapse WindowKind = "lapse"
@@ -226,9 +233,11 @@ type Window struct {
 	To       Time          `json:"to"`
 	Channels []string      `json:"channels,omitempty"`
 	Peers    []string      `json:"peers,omitempty"`
+	Links    []string      `json:"links,omitempty"`
 	Bridge   string        `json:"bridge,omitempty"`
 	Keep     time.Duration `json:"keep,omitempty"`
 	// Silent marks a window in which no news can reach a subscriber, whose status must say so.
+	// Its process runs, and its subscription must outlast the window.
 	Silent bool `json:"silent,omitempty"`
 	// Back, if set, is how soon after an Away its peers must be connected again.
 	Back time.Duration `json:"back,omitempty"`

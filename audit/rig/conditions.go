@@ -72,7 +72,11 @@ func far(r *rig) {
 func (r *rig) suffer(b *node, what string, conditions fault.Conditions, lasts time.Duration) {
 	defer r.label("%s %s", b.Name, what)()
 	b.set(conditions)
-	r.rest(lasts)
+	if conditions.SyncTime == day {
+		r.restWithout(b, lasts)
+	} else {
+		r.rest(lasts)
+	}
 	b.set(fault.Conditions{})
 	r.rest(time.Second)
 }

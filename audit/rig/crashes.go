@@ -17,16 +17,20 @@ func (r *rig) down(b *node, what string, lasts time.Duration, change func()) {
 	defer r.label("%s killed, %s", b.Name, what)()
 	b.kill()
 	change()
-	back := r.note(record.Window{Kind: record.Unwritable, Bridge: b.Name})
-	r.rest(lasts)
-	back()
+	r.restWithout(b, lasts)
 	start(b)
+}
+
+// restWithout rests while a bridge can save nothing, so that no ack may name it.
+func (r *rig) restWithout(b *node, lasts time.Duration) {
+	defer r.note(record.Window{Kind: record.Unwritable, Bridge: b.Name})()
+	r.rest(lasts)
 }
 
 func (r *rig) freeze(b *node, lasts time.Duration) {
 	defer r.label("%s frozen", b.Name)()
 	b.signal(syscall.SIGSTOP)
-	r.rest(lasts)
+	r.restWithout(b, lasts)
 	b.signal(syscall.SIGCONT)
 	r.rest(time.Second)
 	awaitReady(b)
@@ -202,44 +206,4 @@ func quick(r *rig) {
 	b := r.busiest()
 	r.down(b, "disk emptied", outage, b.wipe)
 	r.blackout(func() {})
-}
-
-// away does something to a third of the peer processes. The first is spared, as `tail` reads its folder.
-func (r *rig) away(what string, lasts time.Duration, harm, heal func(*node)) {
-	var chosen []*node
-	var names []string
-	for _, i := range r.random.Perm(len(r.peers) - 1)[:len(r.peers)/3] {
-		chosen, names = append(chosen, r.peers[i+1]), append(names, r.peers[i+1].Name)
-	}
-	defer r.label("%d peers %s", len(chosen), what)()
-	defer r.note(record.Window{Kind: record.Away, Peers: names})()
-	for _, p := range chosen {
-		harm(p)
-	}
-	r.rest(lasts)
-	for _, p := range chosen {
-		heal(p)
-	}
-	awaitReady(chosen...)
-}
-
-func (r *rig) killPeer(p *node) {
-	defer r.note(record.Window{Kind: record.Killed, Peers: []string{p.Name}})()
-	p.kill()
-}
-
-func (r *rig) freezePeers(lasts time.Duration) {
-	r.away("frozen", lasts, func(p *node) { p.signal(syscall.SIGSTOP) }, func(p *node) { p.signal(syscall.SIGCONT) })
-}
-
-func peers(r *rig) {
-	putBack := map[*node]func(){}
-	for _, p := range r.peers {
-		putBack[p] = p.keepCopy()
-	}
-	r.freezePeers(outage)
-	r.away("killed", outage, r.killPeer, (*node).launch)
-	r.away("back with old folders", time.Second, r.killPeer, func(p *node) { putBack[p](); p.launch() })
-	r.away("back with empty folders", time.Second, r.killPeer, func(p *node) { p.wipe(); p.launch() })
-	r.rest(outage)
 }

@@ -63,7 +63,7 @@ func throttled(r *rig) {
 		defer b.set(fault.Conditions{})
 	}
 	eager := r.open("eager", "eager", "audit/", 0).Peer
-	r.load.Flood(eager, r.channels[1], 20, 1000, outage)
+	r.load.Steady(eager, r.channels[1], 20, 1000, outage)
 	r.rest(outage)
 	r.load.Burst(eager, r.channels[1], 1000)
 	r.rest(outage)
