@@ -41,6 +41,7 @@ func Records(records []*record.Record) (*Report, error) {
 	}
 	c.checkPresence(records)
 	c.buildLedgers(records)
+	c.checkAudited(records)
 	figures := record.Figures{StepMS: record.StepMS(run.DurationMS)}
 	for _, r := range records {
 		for _, peer := range r.Peers {
@@ -144,6 +145,23 @@ func (c *checker) buildLedgers(records []*record.Record) {
 	}
 }
 
+// checkAudited wants each channel to have been read whole after its last acknowledgment.
+func (c *checker) checkAudited(records []*record.Record) {
+	audited := map[string]bool{}
+	for _, r := range records {
+		for _, audit := range r.Audits {
+			if audit.From == record.Always && audit.To == record.Never && audit.Asked+c.skew >= c.ledger(audit.Channel).lastAck {
+				audited[audit.Channel] = true
+			}
+		}
+	}
+	for _, channel := range slices.Sorted(maps.Keys(c.ledgers)) {
+		if c.complete && c.ledgers[channel].acked > 0 && !audited[channel] {
+			c.count(&c.report.Broken.MissingRecords, 1, "nobody read channel %q whole after its last post", channel)
+		}
+	}
+}
+
 func (c *checker) enterPosts(peer record.Peer) {
 	broken, sends := &c.report.Broken, &c.report.Sends
 	previous := map[string]uint64{}
@@ -152,7 +170,7 @@ func (c *checker) enterPosts(peer record.Peer) {
 		sends.add(post)
 		const where = "peer %d, channel %q, the post of %d ms"
 		about := []any{peer.Peer, post.Channel, post.Clock}
-		c.count(&broken.Unanswered, int64(post.BadAnswers), "no answer in 15 s, or no retry hint: "+where, about...)
+		c.count(&broken.Unanswered, int64(post.BadAnswers), "no answer in 13 s, or no retry hint: "+where, about...)
 		if post.Outcome == record.Unanswered {
 			c.count(&broken.Unanswered, 1, "never settled: "+where, about...)
 		}
@@ -176,7 +194,8 @@ func (c *checker) checkTimes(machine record.Figures, all *record.Figures) {
 	late := &c.report.Broken.Late
 	for _, slow := range machine.Slow {
 		if post := c.ledger(slow.Channel).post(slow.Seq); post != nil {
-			slow.Clock = post.Clock
+			// A refusal or an absence moves the clock of no post that was already saved.
+			slow.Clock = min(post.Clock, post.Time+groupTimeSlackMS)
 		}
 		took := slow.Arrived - slow.Clock
 		if took >= 0 {

@@ -108,6 +108,7 @@ var verdicts = []struct {
 	{"nothing delivered", func(r *run) { r.stream.Tape = record.Tape{} }, check.Broken{Lost: posts}},
 	{"a backlog not caught up", func(r *run) { r.stream.After = 0 }, check.Broken{Lost: backlog}},
 	{"a duplicate", func(r *run) { r.stream.Tape = tapeOf(4, 5, 6, 6, 7, 8, 9, 10, 11, 12, 13) }, check.Broken{Duplicated: 1}},
+	{"messages from before the cursor", func(r *run) { r.stream.Tape = tapeOf(between(2, 13)...) }, check.Broken{Duplicated: 2}},
 	{"a swap", func(r *run) { r.stream.Tape = tapeOf(4, 5, 7, 6, 8, 9, 10, 11, 12, 13) }, check.Broken{Misordered: 1}},
 	{"another message under the right seq", func(r *run) { r.stream.Spans[0].Digest++ }, check.Broken{Wrong: 1}},
 	{"a garbled payload", func(r *run) { r.stream.Garbled = 1 }, check.Broken{Wrong: 1}},
@@ -125,8 +126,12 @@ var verdicts = []struct {
 	{"a late delivery", func(r *run) { r.arrives(5, postedAt(5)+5001) }, check.Broken{Late: 1}},
 	{"a slow delivery of a post whose clock began later", func(r *run) {
 		r.arrives(5, postedAt(5)+9000)
-		r.posts[1].Clock += 8000
+		r.posts[1].Clock, r.posts[1].Time = r.posts[1].Clock+8000, r.posts[1].Time+8000
 	}, check.Broken{}},
+	{"a late delivery of a post that was saved before its clock was moved", func(r *run) {
+		r.arrives(5, postedAt(5)+9000)
+		r.posts[1].Clock += 8000
+	}, check.Broken{Late: 1}},
 	{"more late deliveries than a record lists", func(r *run) {
 		for i := range int64(700) {
 			r.arrives(5, 8000+100*i)
@@ -143,11 +148,16 @@ var verdicts = []struct {
 	{"a history without its backlog", func(r *run) { r.read.From, r.read.Tape = record.Always, tapeOf(between(4, 11)...) }, check.Broken{BadHistory: 1}},
 	{"a screenful", func(r *run) { r.read.To, r.read.Newest, r.read.Tape = record.Never, 2, tapeOf(12, 13) }, check.Broken{}},
 	{"a stale screenful", func(r *run) { r.read.To, r.read.Newest, r.read.Tape = record.Never, 2, tapeOf(11, 12) }, check.Broken{BadHistory: 1}},
+	{"a screenful past its limit", func(r *run) { r.read.To, r.read.Newest, r.read.Tape = record.Never, 2, tapeOf(11, 12, 13) }, check.Broken{BadHistory: 1}},
 	{"an unanswered query", func(r *run) { r.read.Answered = false }, check.Broken{Unanswered: 1}},
 	{"a saved post gone after the run", func(r *run) { r.sender.Audits[0].Tape = tapeOf(between(1, 12)...) }, check.Broken{BadHistory: 1}},
 
 	{"a missing peer", func(r *run) { r.receiver.Peers = nil }, check.Broken{MissingRecords: 1, Lost: 1}},
 	{"a missing machine", func(r *run) { r.records = r.records[:1] }, check.Broken{MissingRecords: 2, Lost: 1}},
+	{"no audit", func(r *run) { r.sender.Audits = nil }, check.Broken{MissingRecords: 1}},
+	{"an audit before the last post", func(r *run) {
+		r.sender.Audits[0].Asked, r.sender.Audits[0].Tape = 9500, tapeOf(between(1, 12)...)
+	}, check.Broken{MissingRecords: 1}},
 	{"a crashed node", func(r *run) { r.sender.Failures = []string{"bridge-1 ended by itself"} }, check.Broken{NodeFailures: 1}},
 
 	{"a refused post that appears", func(r *run) {

@@ -13,8 +13,9 @@ type ledger struct {
 	backlog uint64
 	// entries follow the backlog, in order of seq.
 	entries []entry
-	// acked is the highest seq that a sender was told of.
-	acked uint64
+	// acked is the highest seq that a sender was told of, and lastAck when the last heard.
+	acked   uint64
+	lastAck int64
 	// sums[i] is the digest of entries[:i], and latestTry[i] the latest Tried in entries[:i+1].
 	sums      []uint32
 	latestTry []int64
@@ -38,7 +39,7 @@ func (l *ledger) seal() (twice, unexplained int64) {
 	head, latest := l.backlog, int64(record.Always)
 	for _, e := range l.entries {
 		if head = e.seq; e.post != nil {
-			l.acked, latest = e.seq, max(latest, e.post.Tried)
+			l.acked, l.lastAck, latest = e.seq, max(l.lastAck, e.post.Acked), max(latest, e.post.Tried)
 		}
 		l.sums = append(l.sums, l.sums[len(l.sums)-1]+e.mark.Term(e.seq))
 		l.latestTry = append(l.latestTry, latest)

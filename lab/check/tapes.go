@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/lab/record"
@@ -49,10 +50,7 @@ func (c *checker) inspect(channel string, tape record.Tape, owed seqs) (found fl
 		covered = union(covered, got)
 		owed = owed.including(got.after + 1).including(got.through)
 	}
-	found.missing = owed.count()
-	for _, got := range covered {
-		found.missing -= got.count()
-	}
+	found.missing = owed.count() - distinct(tape.Spans, owed)
 	return found
 }
 
@@ -70,6 +68,18 @@ func union(ranges []seqs, more seqs) (merged []seqs) {
 	return merged
 }
 
+// distinct returns how many different seqs of a range the spans hold.
+func distinct(spans []record.Span, of seqs) (count int64) {
+	var covered []seqs
+	for _, span := range spans {
+		covered = union(covered, seqs{span.After, span.Through})
+	}
+	for _, got := range covered {
+		count += got.within(of).count()
+	}
+	return count
+}
+
 // checkStream holds a subscription to "each saved message exactly once, in order".
 func (c *checker) checkStream(peer int, stream record.Stream) {
 	ledger := c.ledger(stream.Channel)
@@ -82,6 +92,8 @@ func (c *checker) checkStream(peer int, stream record.Stream) {
 		owed.through = ledger.lastDueBy(stream.Until - c.skew)
 	}
 	found := c.inspect(stream.Channel, stream.Tape, owed)
+	// Its app already holds what lies before its cursor.
+	found.repeated += distinct(stream.Spans, seqs{0, stream.After})
 	const where = "peer %d, channel %q: owed seqs %d to %d, got %s"
 	about := []any{peer, stream.Channel, owed.after + 1, owed.through, spanList(stream.Spans)}
 	c.count(&c.report.Broken.Lost, found.missing, "lost: "+where, about...)
@@ -103,7 +115,8 @@ func (c *checker) checkRead(who string, read record.Read) {
 		}
 		owed.after = owed.through - min(owed.through, uint64(read.Newest))
 	}
-	if found := c.inspect(read.Channel, read.Tape, owed); found != (flaws{}) || read.CutShort {
+	tooMany := read.Newest > 0 && distinct(read.Spans, seqs{0, math.MaxUint64}) > int64(read.Newest)
+	if found := c.inspect(read.Channel, read.Tape, owed); found != (flaws{}) || read.CutShort || tooMany {
 		c.count(&c.report.Broken.BadHistory, 1, "bad history: %s, channel %q at %d ms: owed seqs %d to %d, got %s: %+v",
 			who, read.Channel, read.Asked, owed.after+1, owed.through, spanList(read.Spans), found)
 	}

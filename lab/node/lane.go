@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// answerWithinMS is how long one attempt may go unanswered.
-	answerWithinMS = 15_000
+	// answerWithinMS is how long one attempt may go unanswered, by the promise.
+	answerWithinMS = 13_000
 	// A lane attempts this many waiting posts at once after a failure, and after a return. Each
 	// acknowledgment adds one. A wide window after a refusal would only be refused again.
 	repeatWindow, resumeWindow = 2, 64
@@ -105,7 +105,7 @@ func (l *lane) attemptNext() {
 func (l *lane) attempt(p, ahead *post) {
 	a := l.actor
 	payload := trace.Payload(a.cast.Seed, uint64(p.line.Post), p.line.Bytes)
-	if p.began = a.clock().Now(); p.Refusals > 0 {
+	if p.began = a.clock().Now(); p.turnedAway {
 		p.Clock = p.began
 	}
 	if p.Clock = a.clockAfterAbsence(p.Clock, p.began); !p.doubted {

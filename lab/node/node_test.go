@@ -47,24 +47,30 @@ func TestRecorderNoticesMessagesThatAreWrongInThemselves(t *testing.T) {
 	}
 }
 
-// The peer is away from 20 s to 30 s, and has all that it missed at 38 s.
+// The peer is away from 20 s to 30 s.
 func TestOnlyAnAbsenceExcusesADelivery(t *testing.T) {
-	a := &actor{Script: Script{Absences: []Absence{{20_000, 30_000}}}, returns: []comeback{{firstArrival: 31e6, lastMissed: 38e6}}}
+	caughtUp, deaf := comeback{firstArrival: 31e6, lastMissed: 38e6}, comeback{firstArrival: 90e6}
 	for _, test := range []struct {
+		back    comeback
 		clock   int32
 		arrived int64
 		excused bool
 	}{
-		{1_000, 9_000, false},
-		{19_000, 19_900, false},
-		{14_000, 32_000, false},
-		{16_000, 32_000, true},
-		{25_000, 38_000, true},
-		{31_000, 38_100, true},
-		{38_100, 50_000, false},
+		{caughtUp, 1_000, 9_000, false},
+		{caughtUp, 19_000, 19_900, false},
+		{caughtUp, 14_000, 32_000, false},
+		{caughtUp, 16_000, 32_000, true},
+		{caughtUp, 25_000, 38_000, true},
+		{caughtUp, 31_000, 38_100, true},
+		{caughtUp, 31_000, 43_100, false},
+		{caughtUp, 38_100, 50_000, false},
+		{comeback{firstArrival: 37e6}, 31_000, 37_000, true},
+		{deaf, 31_000, 90_000, false},
+		{deaf, 40_000, 90_000, false},
 	} {
+		a := &actor{Script: Script{Absences: []Absence{{20_000, 30_000}}}, returns: []comeback{test.back}, cast: &cast{Process: &Process{}}}
 		if excused, _ := a.excuse(sample{clock: test.clock, arrivedUS: test.arrived * 1000}); excused != test.excused {
-			t.Errorf("posted at %d ms and delivered at %d: excused = %v", test.clock, test.arrived, excused)
+			t.Errorf("%+v: excused = %v", test, excused)
 		}
 	}
 }

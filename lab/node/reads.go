@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/shardline/shardline"
@@ -54,19 +55,29 @@ func (a *actor) fillScreen(s *session, streams []*stream, at int64) {
 	defer a.busy.Add(-1)
 	var queries sync.WaitGroup
 	for _, shown := range streams {
-		queries.Go(func() {
-			read := &record.Read{Channel: shown.Channel, From: record.Always, To: record.Never, Newest: a.cast.Screenful}
-			if a.query(s, read) {
-				a.mu.Lock()
-				defer a.mu.Unlock()
-				a.reads = append(a.reads, read)
-			}
-		})
+		queries.Go(func() { a.fetchScreenful(s, shown.Channel) })
 	}
 	queries.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if s.ctx.Err() == nil && len(streams) > 0 {
 		a.figures.Screenful.Add(a.clock().NowUS()-at*1000, 1)
+	}
+}
+
+// fetchScreenful is in the record from its start, so that one which hangs counts. It leaves it if its session ends first.
+func (a *actor) fetchScreenful(s *session, channel string) {
+	read := record.Read{Channel: channel, From: record.Always, To: record.Never, Newest: a.cast.Screenful, Asked: a.clock().Now()}
+	kept := new(read)
+	a.mu.Lock()
+	a.reads = append(a.reads, kept)
+	a.mu.Unlock()
+	answered := a.query(s, &read)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if answered {
+		*kept = read
+	} else if s.ctx.Err() != nil {
+		a.reads = slices.DeleteFunc(a.reads, func(other *record.Read) bool { return other == kept })
 	}
 }

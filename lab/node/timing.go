@@ -2,14 +2,20 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/lab/record"
 )
 
-// catchUpAllowanceMS is how long after an absence a peer may still be missing messages, where its
-// stream ends too early to show more.
-const catchUpAllowanceMS = 60_000
+const (
+	// catchUpAllowanceMS is how long after an absence a peer may still be missing messages, where its
+	// stream ends too early to show more.
+	catchUpAllowanceMS = 60_000
+	// A peer is promised to be connected again after reconnectTime and as many round trips.
+	reconnectTime       = 3 * time.Second
+	reconnectRoundTrips = 3
+)
 
 // sample is one delivery. Samples are judged after the run, so a delivery costs only an append.
 type sample struct {
@@ -59,18 +65,20 @@ func (a *actor) noteDelivery(s *stream, message *shardline.Message, key Key) {
 }
 
 // excuse reports whether an absence accounts for a delivery's time, and if so whether the peer was
-// already back. An absence lasts until the peer has all that it missed.
+// already back. An absence lasts until the peer is connected and has all that it missed, and the 5 s start again then.
 func (a *actor) excuse(delivery sample) (excused, back bool) {
-	clock := int64(delivery.clock)
-	due := min(delivery.arrivedUS/1000, clock+record.PromiseMS)
+	const promiseUS = record.PromiseMS * 1000
+	clockUS := int64(delivery.clock) * 1000
+	dueUS := clockUS + promiseUS
+	reconnectUS := (reconnectTime + reconnectRoundTrips*a.cast.Conditions.RoundTrip).Microseconds()
 	for i, absence := range a.Absences {
-		returned := a.returns[i]
-		caughtUp := max(absence.End*1000, returned.ready, returned.firstArrival, returned.lastMissed)
-		if absence.Start <= due && clock*1000 < caughtUp {
-			excused, back = true, clock >= absence.End
+		returned, endUS := a.returns[i], absence.End*1000
+		caughtUp := max(endUS, returned.ready, min(returned.firstArrival, endUS+reconnectUS), returned.lastMissed)
+		if absence.Start*1000 <= min(delivery.arrivedUS, dueUS) && clockUS < caughtUp {
+			excused, back, dueUS = true, clockUS >= endUS, max(dueUS, caughtUp+promiseUS)
 		}
 	}
-	return excused, back
+	return excused && delivery.arrivedUS <= dueUS, back
 }
 
 // reportStream times a stream's deliveries, and says until when it was owed any.

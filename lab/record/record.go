@@ -89,7 +89,7 @@ type Post struct {
 	Clock, Tried, Time, Acked int64
 	Refusals                  int `json:",omitempty"`
 	Unknowns                  int `json:",omitempty"`
-	// BadAnswers counts attempts that took over 15 s, or were refused without a hint.
+	// BadAnswers counts attempts that took over 13 s, or were refused without a hint.
 	BadAnswers int `json:",omitempty"`
 	// Weak is set if the acknowledgment named fewer than two bridges.
 	Weak bool `json:",omitempty"`
