@@ -17,11 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/keyfile"
 )
 
-const (
-	openTime = time.Minute
-	// grantLifetime is short, so that grants are renewed during faults too.
-	grantLifetime = 40 * time.Second
-)
+const openTime = time.Minute
 
 // devices are the peers that `audit load` runs itself. Those of the Go package last as long as the process.
 type devices struct {
@@ -60,7 +56,7 @@ func (d *devices) openAll(ctx context.Context) error {
 }
 
 func (d *devices) backend(user, prefix string) load.Backend {
-	return load.Backend{Issuer: d.key, User: d.Name + "/" + user, Prefix: prefix, Lifetime: grantLifetime}
+	return load.Backend{Issuer: d.key, User: d.Name + "/" + user, Prefix: prefix, Lifetime: load.GrantLifetime}
 }
 
 func (d *devices) grant(name, user string, index int, phone bool) load.GrantFunc {

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// GrantLifetime is short, so that grants are renewed during faults too.
+	GrantLifetime = 40 * time.Second
 	// A lapsing backend issues a few short grants, lets the last expire, and only later answers again.
 	shortGrant      = 8 * time.Second
 	grantsPerLapse  = 3
@@ -33,6 +35,11 @@ type Backend struct {
 // Grant is a peer's callback.
 func (b Backend) Grant(_ context.Context, identity string) (string, error) {
 	return b.sign(identity, time.Now())
+}
+
+// expiry is that of a grant which is signed now. A JWT counts whole seconds.
+func (b Backend) expiry(now time.Time) record.Time {
+	return record.TimeOf(now.Add(b.Lifetime).Truncate(time.Second))
 }
 
 func (b Backend) sign(identity string, now time.Time) (string, error) {
@@ -72,7 +79,7 @@ func (l *Lapsing) Grant(_ context.Context, identity string) (string, error) {
 		l.note(record.TimeOf(now))
 	}
 	if l.issued++; l.issued%grantsPerLapse == 0 && !l.ended {
-		l.lapse.From = record.TimeOf(now.Add(shortGrant).Truncate(time.Second))
+		l.lapse.From = l.backend.expiry(now)
 	}
 	return l.backend.sign(identity, now)
 }

@@ -40,12 +40,23 @@ func (r *rig) cutOff(count int, lasts time.Duration) {
 	for _, d := range chosen {
 		d.faults.Set(fault.Conditions{Mute: everyone, Deaf: everyone, Redial: time.Second})
 		defer d.faults.Set(fault.Conditions{})
+		if d.tether != nil {
+			defer d.tether.Cut()()
+		}
 	}
 	for _, p := range phones {
 		must(p.Cut(true))
 		defer func() { must(p.Cut(false)) }()
 	}
 	r.rest(lasts)
+}
+
+// offlineGrants has every cut outlast the grants. No subscription may end for that, since the backends are willing.
+func offlineGrants(r *rig) {
+	for _, seconds := range []time.Duration{10, 20, 45} {
+		r.cutOff(len(r.devices), seconds*time.Second)
+		r.rest(2 * outage)
+	}
 }
 
 // singleFaults does to bridges what no client may notice.
@@ -75,7 +86,7 @@ func issuers(r *rig) {
 	r.down(r.busiest(), "and misses the new issuer", outage, func() {
 		r.operate("network", "set", "--issuer", oldKey, "--issuer", newKey)
 		r.issueWith(newFile)
-		r.rest(grantLifetime / 2)
+		r.rest(load.GrantLifetime / 2)
 	})
 	// The grants from `up` last for years.
 	for _, p := range r.peers {

@@ -21,6 +21,8 @@ import (
 type device struct {
 	*load.Peer
 	faults fault.Node
+	// tether is nil unless a cut takes the device's backend away too.
+	tether *load.Tethered
 }
 
 func (r *rig) startLoad() {
@@ -39,18 +41,19 @@ func (r *rig) startLoad() {
 	for i := range cmp.Or(r.deviceCount, 8) {
 		// Each user has two devices, in different shards.
 		name, user := fmt.Sprint("device-", i), fmt.Sprint("user-", i/2)
-		grant := r.grants(user, "audit/")
 		if r.lapses && i%4 < 2 {
-			grant = r.lapse(name, user, false)
+			grant := r.lapse(name, user, false)
 			// Their lapses begin at different times.
 			r.rest(time.Second)
+			r.devices = append(r.devices, r.openWith(name, grant, i))
+		} else {
+			r.devices = append(r.devices, r.openMember(name, user, i))
 		}
-		r.devices = append(r.devices, r.openWith(name, grant, i))
 		peers = append(peers, r.devices[i].Peer)
 	}
 	for i := range r.lurkerCount {
 		name := fmt.Sprint("lurker-", i)
-		r.devices = append(r.devices, r.open(name, name, "audit/", i))
+		r.devices = append(r.devices, r.openMember(name, name, i))
 		lurkers = append(lurkers, r.devices[len(r.devices)-1].Peer)
 	}
 	for i := range r.Phones {
@@ -65,6 +68,18 @@ func (r *rig) startLoad() {
 
 func (r *rig) open(name, user, prefix string, index int) *device {
 	return r.openWith(name, r.grants(user, prefix), index)
+}
+
+// openMember starts a device that may use the load's channels.
+func (r *rig) openMember(name, user string, index int) *device {
+	if !r.tethered {
+		return r.open(name, user, "audit/", index)
+	}
+	// Leaves are every third, so each way to fail gets leaves and relays.
+	tether := r.backend(user, "audit/").Tethered(r.out, name, load.Outages[index/2%len(load.Outages)])
+	d := r.openWith(name, tether.Grant, index)
+	d.tether = tether
+	return d
 }
 
 // openWith starts a peer of the Go package. Every third one is a leaf.
@@ -85,7 +100,7 @@ func (r *rig) openWith(name string, grant load.GrantFunc, index int) *device {
 }
 
 func (r *rig) backend(user, prefix string) load.Backend {
-	return load.Backend{Issuer: *r.issuer.Load(), User: user, Prefix: prefix, Lifetime: grantLifetime}
+	return load.Backend{Issuer: *r.issuer.Load(), User: user, Prefix: prefix, Lifetime: load.GrantLifetime}
 }
 
 func (r *rig) issueWith(keyFile string) { r.issuer.Store(new(need(keyfile.Read(keyFile)))) }

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -24,13 +23,7 @@ func strays(r *rig) {
 
 // forceTo returns the command that forces all of a bridge's shards back to its disk.
 func (r *rig) forceTo(survivor *node) []string {
-	m, command := r.netmap(), []string{"network", "force", "--yes", "--survivor", survivor.Name}
-	for shard := range uint32(shards) {
-		if m.HasSeat(survivor.Name, shard) {
-			command = append(command, fmt.Sprint(shard))
-		}
-	}
-	return command
+	return append(r.forceShardsOf(survivor), "--survivor", survivor.Name)
 }
 
 func (r *rig) forceWithStrays(survivor, holder *node) {

@@ -108,19 +108,46 @@ func drain(r *rig) {
 	}
 }
 
+// moves gives one seat of each shard to an added bridge and takes it back, and then retires that bridge.
+func moves(r *rig) {
+	r.stock()
+	added := r.add()
+	for shard := range uint32(shards) {
+		m, holders := r.netmap(), r.others(added)
+		holder := holders[slices.IndexFunc(holders, func(b *node) bool { return m.HasSeat(b.Name, shard) })]
+		end := r.label("%s's seat in shard %d moved and given back", holder.Name, shard)
+		r.operate("network", "move", fmt.Sprint(shard), holder.Name, added.Name)
+		r.rest(2 * time.Second)
+		r.operate("network", "move", fmt.Sprint(shard), added.Name, holder.Name)
+		r.awaitHealth()
+		end()
+	}
+	r.operate("network", "remove", added.Name)
+	added.discard()
+	for _, b := range r.others(added) {
+		r.down(b, "disk emptied", time.Second, b.wipe)
+	}
+}
+
+// forceShardsOf begins the command that forces the shards which seat all of the bridges.
+func (r *rig) forceShardsOf(bridges ...*node) []string {
+	m, command := r.netmap(), []string{"network", "force", "--yes"}
+	for shard := range uint32(shards) {
+		if seatsAll(m, shard, bridges) {
+			command = append(command, fmt.Sprint(shard))
+		}
+	}
+	return command
+}
+
 func force(r *rig) { r.force(syscall.SIGKILL) }
 
 func forceAlive(r *rig) { r.force(syscall.SIGSTOP) }
 
 func (r *rig) force(loss syscall.Signal) {
 	bridges := r.shuffled()
-	lost, m := bridges[:2], r.netmap()
-	channels, command := r.sharedBy(lost...), []string{"network", "force", "--yes"}
-	for shard := range uint32(shards) {
-		if m.HasSeat(lost[0].Name, shard) && m.HasSeat(lost[1].Name, shard) {
-			command = append(command, fmt.Sprint(shard))
-		}
-	}
+	lost := bridges[:2]
+	channels, command := r.sharedBy(lost...), r.forceShardsOf(lost...)
 	defer r.label("%s and %s lost, and their shards forced", lost[0].Name, lost[1].Name)()
 	// A follower may be a moment behind even before it is frozen.
 	forced := r.note(record.Window{Kind: record.Forced, Channels: channels, From: record.Now().Add(-time.Second)})
@@ -184,41 +211,16 @@ func (r *rig) backUpOf(kept []*node, whole record.Time, beforeStart func()) (res
 
 // takeBackups returns the function that leaves the bridges nothing but the backups, and the command that forces from them.
 func (r *rig) takeBackups(kept []*node) (putBack func(), command []string) {
-	folder, command := need(os.MkdirTemp(r.dir, "backup-")), []string{"network", "force", "all", "--yes"}
+	folder := need(os.MkdirTemp(r.dir, "backup-"))
 	for _, b := range kept {
 		r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), filepath.Join(folder, b.Name))
-		command = append(command, "--survivor", b.Name)
 	}
 	return func() {
-		for _, b := range r.bridges {
-			b.wipe()
-		}
+		wipeAll(r.bridges)()
 		for _, b := range kept {
 			must(os.CopyFS(b.Dir, os.DirFS(filepath.Join(folder, b.Name))))
 		}
-	}, command
-}
-
-// unforced starts a backup of every bridge under the old map, and forces the shards only later.
-func unforced(r *rig) {
-	forced := r.note(record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)})
-	putBack, command := r.takeBackups(r.shuffled())
-	r.rest(3 * time.Second)
-	end, stalled := r.label("backups started under the old map"), r.note(record.Window{Kind: record.Stall, Silent: true})
-	signalAll(syscall.SIGKILL)(r.bridges...)
-	discardAll(r.bridges)
-	putBack()
-	for _, b := range r.bridges {
-		b.launch()
-	}
-	r.rest(2 * outage)
-	r.operate(command...)
-	awaitReady(r.bridges...)
-	stalled()
-	end()
-	forced()
-	r.rest(outage)
-	r.load.Touch()
+	}, withSurvivors([]string{"network", "force", "all", "--yes"}, kept)
 }
 
 func restore(r *rig) {

@@ -30,8 +30,6 @@ const (
 	shards = 4
 	// patience bounds every wait for the product.
 	patience = time.Minute
-	// grantLifetime is short, so that grants are renewed during faults too.
-	grantLifetime = 40 * time.Second
 )
 
 // Options are what every scenario of a run shares.

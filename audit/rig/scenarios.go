@@ -23,6 +23,8 @@ type Scenario struct {
 	Phones int
 	// lapses has the grants of half the devices and phones run out again and again.
 	lapses bool
+	// tethered gives the devices and lurkers short grants, from backends that they lose in a cut.
+	tethered bool
 }
 
 // Quick is a small scenario for two cores.
@@ -52,12 +54,16 @@ var Scenarios = []Scenario{
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
+	{Name: "moves", About: "a seat of each shard moved and given back, and a bridge removed", play: moves},
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
 	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
 	{Name: "force-alive", About: "the same, and the two bridges given up for lost wake again", play: forceAlive},
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},
 	{Name: "wrong-backup", About: "an old backup restored by mistake, and then the newer one", play: wrongBackup},
 	{Name: "unforced", About: "backups started under the old map, and forced only later", play: unforced},
+	{Name: "unforced-older", About: "the same with backups from before the last force", play: unforcedOlder},
+	{Name: "two-emptied", About: "two disks of a shard emptied at once, and forced only later", play: twoEmptied},
+	{Name: "all-emptied", About: "every disk emptied at once, and forced only later", play: allEmptied},
 	{Name: "retention", About: "a short retention, with bridges away while the others prune", play: retention},
 	{Name: "strays", About: "shards forced while a bridge holds attempts of posts that the force undoes", play: strays, conditions: true, Phones: 2},
 	{Name: "doubts", About: "a backup and an old disk brought back, with posts in their logs that were turned away later", play: doubts, conditions: true, refuses: true},
@@ -66,6 +72,7 @@ var Scenarios = []Scenario{
 	{Name: "returns", About: "peers, some of them idle, cut off for 6 to 20 s", play: returns, conditions: true, deviceCount: 12, lurkerCount: 24, Phones: 4},
 	{Name: "returns-far", About: "the same over 300 ms round trips", play: returns, conditions: true, deviceCount: 12, lurkerCount: 24, Phones: 4, roundTrip: 300 * time.Millisecond},
 	{Name: "grants", About: "grants renewed, expired and given back while bridges fail and clocks are wrong", play: grants, conditions: true, lapses: true, Phones: 2},
+	{Name: "offline-grants", About: "peers cut off with their backends until their grants have expired", play: offlineGrants, tethered: true, lurkerCount: 6},
 	{Name: "issuers", About: "the grants' issuer changed while bridges fail", play: issuers, conditions: true, Phones: 2},
 	{Name: "phones", About: "TypeScript clients killed in mid-send and suspended, while bridges fail", play: phones, conditions: true, Phones: 4},
 	{Name: "phones-operated", About: "TypeScript clients through a rolling restart, replacements and a rebalance", play: operated, Phones: 4},

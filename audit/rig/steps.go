@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/audit/record"
+	"github.com/shardline/shardline/internal/netmap"
 )
 
 // operate runs an operator's command, which must succeed.
@@ -42,9 +43,11 @@ func (r *rig) label(format string, args ...any) (end func()) {
 // sharedBy returns the channels whose home seats all of the bridges.
 func (r *rig) sharedBy(bridges ...*node) []string {
 	m := r.netmap()
-	return slices.DeleteFunc(slices.Clone(r.channels), func(channel string) bool {
-		return slices.ContainsFunc(bridges, func(b *node) bool { return !m.HasSeat(b.Name, m.Home(channel)) })
-	})
+	return slices.DeleteFunc(slices.Clone(r.channels), func(channel string) bool { return !seatsAll(m, m.Home(channel), bridges) })
+}
+
+func seatsAll(m *netmap.Map, shard uint32, bridges []*node) bool {
+	return !slices.ContainsFunc(bridges, func(b *node) bool { return !m.HasSeat(b.Name, shard) })
 }
 
 // rest waits for a time, and up to half a second more, so that faults fall anywhere among the product's timers.
