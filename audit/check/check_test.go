@@ -87,11 +87,11 @@ var tales = []tale{
 	{"a message that was not yet due at the kill", "", func(s *story) { s.owe(5.1, 15.9) }},
 	{"a message that was due before the kill", check.OnTime, func(s *story) { s.owe(4.9, 11) }},
 	{"a message that the kill lost", check.ExactlyOnce, func(s *story) { s.owe(5.1, 11); s.events = s.events[:7] }},
-	{"held up with its sender", "", func(s *story) { s.loseSender(record.Away, 30, 34) }},
-	{"late, and acknowledged before its sender left", check.OnTime, func(s *story) { s.loseSender(record.Away, 4.1, 34) }},
-	{"late, and acknowledged before its sender's grant lapsed", check.OnTime, func(s *story) { s.loseSender(record.Lapse, 4.1, 34) }},
+	{"held up with its sender", "", func(s *story) { s.loseSender(record.Away, 30) }},
+	{"late, and acknowledged before its sender left", check.OnTime, func(s *story) { s.loseSender(record.Away, 4.1) }},
+	{"late, and acknowledged before its sender's grant lapsed", check.OnTime, func(s *story) { s.loseSender(record.Lapse, 4.1) }},
 	{"late, and read by another while its sender was away", check.OnTime, func(s *story) {
-		s.loseSender(record.Away, 30, 34)
+		s.loseSender(record.Away, 30)
 		s.ask(record.Query{}, 1, 2, 3, 4)
 		s.Queries[1].Call = call(10, record.OK)
 	}},

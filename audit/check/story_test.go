@@ -154,11 +154,11 @@ func (s *story) owe(sent, delivered float64) {
 	s.Posts[4].Attempts[0].Peer, s.events[7].At = "q", at(delivered)
 }
 
-// loseSender has the sender of the fourth post away from second 5 to 30.
-func (s *story) loseSender(kind record.WindowKind, acked, delivered float64) {
+// loseSender has the sender of the fourth post away from second 5.5 to 30, and the post delivered at 34.
+func (s *story) loseSender(kind record.WindowKind, acked float64) {
 	s.window(kind, 5.5, 30).Peers = []string{"q"}
 	attempt := &s.Posts[3].Attempts[0]
-	attempt.Peer, attempt.Ended, s.events[4].At = "q", at(acked), at(delivered)
+	attempt.Peer, attempt.Ended, s.events[4].At = "q", at(acked), at(34)
 }
 
 // retry has an attempt at the fourth post come before the one that is acknowledged at the given time.

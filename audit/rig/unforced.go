@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/audit/record"
@@ -14,8 +13,7 @@ import (
 func (r *rig) forceLate(what string, bridges []*node, change func(), command []string, forced record.Window) {
 	stall := record.Window{Kind: record.Stall, Channels: forced.Channels, Silent: true}
 	end, stalled, over := r.label("%s", what), r.note(stall), r.note(forced)
-	signalAll(syscall.SIGKILL)(bridges...)
-	discardAll(bridges)
+	killAll(bridges...)
 	change()
 	for _, b := range bridges {
 		b.launch()

@@ -129,8 +129,8 @@ var verdicts = []struct {
 		r.posts[1].Clock, r.posts[1].Time = r.posts[1].Clock+8000, r.posts[1].Time+8000
 	}, check.Broken{}},
 	{"a late delivery of a post that was saved before its clock was moved", func(r *run) {
-		r.arrives(5, postedAt(5)+9000)
-		r.posts[1].Clock += 8000
+		r.arrives(6, postedAt(6)+9000)
+		r.posts[2].Clock += 8000
 	}, check.Broken{Late: 1}},
 	{"more late deliveries than a record lists", func(r *run) {
 		for i := range int64(700) {
