@@ -237,7 +237,7 @@ func wrongBackup(r *rig) {
 func retention(r *rig) {
 	const keep = 8 * time.Second
 	defer r.note(record.Window{Kind: record.Retention, Keep: keep})()
-	r.operate("network", "set", "--retention", keep.String())
+	r.operate("network", "set", "--retention", keep.String(), "--yes")
 	r.rest(keep)
 	r.down(r.busiest(), "disk kept", 2*keep, r.stock)
 	b := r.busiest()

@@ -1,6 +1,8 @@
 package rig
 
 import (
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/shardline/shardline/audit/record"
@@ -44,18 +46,58 @@ func unforcedOlder(r *rig) {
 	startOlder()
 }
 
-func twoEmptied(r *rig) {
-	bridges := r.shuffled()
-	lost := bridges[:2]
+// loseTwo changes the disks of two bridges, and forces the shards that they share from the third.
+func (r *rig) loseTwo(what string, lost []*node, change func()) {
 	// A follower may be a moment behind.
 	forced := record.Window{Kind: record.Forced, Channels: r.sharedBy(lost...), From: record.Now().Add(-time.Second)}
-	r.forceLate("two disks emptied at once", lost, wipeAll(lost), withSurvivors(r.forceShardsOf(lost...), bridges[2:]), forced)
+	r.forceLate(what, lost, change, withSurvivors(r.forceShardsOf(lost...), r.others(lost...)), forced)
+}
+
+// loseAll changes every disk to one that has what was acknowledged before a time.
+func (r *rig) loseAll(what string, whole record.Time, change func()) {
+	r.forceLate(what, r.bridges, change, withSurvivors(r.forceShardsOf(), r.bridges), record.Window{Kind: record.Forced, From: whole})
+}
+
+func twoEmptied(r *rig) {
+	lost := r.shuffled()[:2]
+	r.loseTwo("two disks emptied at once", lost, wipeAll(lost))
 }
 
 func allEmptied(r *rig) {
-	// Nothing survives, so the window begins before any post.
-	forced := record.Window{Kind: record.Forced, From: 1}
-	r.forceLate("every disk emptied at once", r.bridges, wipeAll(r.bridges), withSurvivors(r.forceShardsOf(), r.bridges), forced)
+	const beforeAnyPost = 1
+	r.loseAll("every data folder emptied at once", beforeAnyPost, wipeAll(r.bridges))
+	r.awaitHealth()
+	r.loseAll("every host rebuilt at once, with its key and the operator's map", beforeAnyPost, func() {
+		wipeAll(r.bridges)()
+		for _, b := range r.bridges {
+			for _, file := range need(filepath.Glob(r.config(b.Name, ".map*"))) {
+				must(os.Remove(file))
+			}
+			r.copyMapTo(b)
+		}
+	})
+}
+
+// oldDisks puts back copies that `backup` did not make, and so did not mark.
+func oldDisks(r *rig) {
+	lost := r.shuffled()[:2]
+	r.loseTwo("two old disks back at once", lost, r.keepCopies(lost))
+	whole := record.Now().Add(-time.Second)
+	r.loseAll("every disk old at once", whole, r.keepCopies(r.bridges))
+}
+
+// keepCopies copies the folders of bridges in turn, lets the copies age, and returns the function that puts them back.
+func (r *rig) keepCopies(bridges []*node) (putBack func()) {
+	var copies []func()
+	for _, b := range bridges {
+		r.down(b, "disk copied", 0, func() { copies = append(copies, b.keepCopy()) })
+	}
+	r.rest(2 * outage)
+	return func() {
+		for _, back := range copies {
+			back()
+		}
+	}
 }
 
 func wipeAll(bridges []*node) func() {
