@@ -224,3 +224,52 @@ At a41c556, 40 of the 41 scenarios held: 497,837 posts and 12.0 million deliveri
 | 1,136 deliveries were late: at most 5.4 s in the freeze, and 8.8 s after the kill. No send ended unknown, and no election took over 1.5 s. All 114 acks that took over 4.5 s after the kill needed the thawed bridge, so 1 MiB in flight has not ended that cause. | `overload-faults` |
 | A Go peer that was offline past its grant's end still loses its subscriptions if an earlier callback hangs, or the one on its return fails. | Reading e9e373b, then a test |
 | b160eb0 only takes an excuse away. The tests of b160eb0, e9e373b and 551ab12 each fail without their change. | Reading, then undoing each |
+
+## A review of the checker
+
+### A stream and the kill of its peer
+
+The reader that dozes notices a break up to 12 s late. Dating every break by a kill also excused a stream that the peer had dropped
+earlier, which is the fault that this reader is there for, and any later end of `tail`.
+
+| Option | Why not, or why |
+| --- | --- |
+| Date a break by when it is noticed | The first false alarms, and an early drop still passes if the reader wakes near a kill. |
+| Wake the reader before each kill | No peer would die with a reader behind, which changes the workload. |
+| Ask the reader's own socket | The peer's close waits behind the unread data. |
+| Stop the peer, list its open sockets, then kill it (chosen) | Exact, and needs no allowance of time. `tail` has no such socket, so nothing excuses it. |
+
+With that, no other window has to excuse a stream's end: it used to pass in any stall, freeze or cut.
+
+### What else passed
+
+36 planted faults kept every promise under the old checker. They are in `check_test.go`. The widest:
+
+| What passed | Now |
+| --- | --- |
+| Any delay in an acknowledged post, if its sender went away within 5 s | The sender's absence ends where anyone knows that the post is saved. |
+| A stale answer, a reset or a new epoch at any time between a backup and its restore | The new epoch counts from the restore's outage. |
+| A refused post that was delivered, if its retry came within 1 s | A sighting before the retry breaks `refused-never-saved`. |
+| A post that an unknown attempt had saved was timed from the next attempt | From the one that saved it. |
+| `expired` in place of a late message, or one that moved a reader back | `on-time`, `exactly-once` |
+| A call that touched an absence could take any time, and so could any read that succeeded | The limit starts again at the window's end. |
+| An answer that was cut short could begin anywhere | It must begin in the right place. |
+| A subscriber that stayed `stale` for ever met every later `status` check | It must be told of the end. |
+
+Two more lay in the rig. An ack could name a frozen bridge, or one with a stuck disk. And the sender of 20 posts a second in `throttled`
+was marked as a flooder, so it could have been refused throughout.
+
+One tightening was wrong at first. Timing posts from when a subscriber asked, instead of from `ready`, took in a post that it had
+started after, and that a reset to the start brought 18 s later. Such a post now counts as coming again.
+
+### New scenarios
+
+| Scenario | At first, with seed 46 | After the product's mend |
+| --- | --- | --- |
+| `all-emptied` | `one-message` 450 times | Held, with seed 48 |
+| `unforced-older` | `one-message` 1,685 times | Held, with seed 48 |
+| `two-emptied`, `moves` | Held | |
+| `old-disks` | Not run | Held, with seed 48 |
+| `offline-grants` | 63,924 late deliveries, where a call to the backend hung | |
+
+`retention` failed with seed 46, by the old checker too: a Go read ended unavailable because a prune overtook it.

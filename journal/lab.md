@@ -58,3 +58,20 @@ A post behind one that ended unknown still waits in the lab, with its clock runn
   32,000 posts and a p99 of 1,147 ms. Starting again from 2 gave 107,218 and 76 ms.
 - Resident size alone. A peer shows 29 MB, of which about 3 MB is its own and the rest the lab's binary. Both are reported.
 - Fault windows ran up to the next fault's second, and so took in its stall.
+
+## A review of the checker
+
+Each of these was planted in a record or an actor, passed, and is now a test.
+
+| What passed | Now |
+| --- | --- |
+| A peer that came back, had missed nothing, and then heard nothing for a minute. Its absence lasted until its first delivery, and `catch_up_ms` did not count that wait. | The first delivery ends an absence after 3 s and three round trips at most. |
+| A post sent during a catch-up, however long after it it came | It is due 5 s after the catch-up. |
+| A stream that replayed messages from before its cursor | They are duplicates. |
+| A post that was saved, whose sender was then refused or cut off, however late it came | The clock stops moving 1.5 s after the ID's time. |
+| After one refusal, every unknown outcome moved the clock too | Only a refusal does. |
+| A run without its audit, or with one from before the last post | `missing_records` |
+| A screenful that hung, or was too long | `unanswered`, `bad_history` |
+
+An attempt had 15 s, where the promise is 13. A limit on a catch-up was left out: the brief says only "within seconds", and on a
+capped link the time is the link's.
