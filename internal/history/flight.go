@@ -21,13 +21,18 @@ type flight struct {
 	// lastSent holds the readers that may have pages in the network.
 	lastSent map[Reader]time.Time
 	// bytes is what they had at the last count, plus what has been let in since.
-	bytes int
+	bytes     int
+	countedAt time.Time
 }
 
 // enter waits until there is room for a page.
 func (f *flight) enter(to Reader, bytes int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Since(f.countedAt) > flightTime {
+		// Short reads seldom fill it, and only a count lets go of their links.
+		f.count()
+	}
 	for f.bytes >= flightBytes {
 		if f.count(); f.bytes >= flightBytes {
 			time.Sleep(flightPoll)
@@ -38,7 +43,7 @@ func (f *flight) enter(to Reader, bytes int) {
 }
 
 func (f *flight) count() {
-	f.bytes = 0
+	f.bytes, f.countedAt = 0, time.Now()
 	for reader, sent := range f.lastSent {
 		if unacknowledged := reader.Unacknowledged(); unacknowledged > 0 && time.Since(sent) < flightTime {
 			f.bytes += unacknowledged
