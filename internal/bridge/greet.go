@@ -48,12 +48,16 @@ func (b *Bridge) greet(l *link.Link) {
 	}
 }
 
-func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
-	now, known := b.networkTime()
-	if !known {
-		// An operator must be able to look at a bridge that reaches no quorum.
-		now = time.Now()
+// guestClock falls back on the bridge's own, since an operator must be able to look at a bridge that reaches no quorum.
+func (b *Bridge) guestClock() time.Time {
+	if now, known := b.networkTime(); known {
+		return now
 	}
+	return time.Now()
+}
+
+func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
+	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	defer time.AfterFunc(guestTime, l.Close).Stop()
@@ -65,7 +69,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			}
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "dial again")
 		case *wire.Frame_Inspect:
-			if rights.OperateUntil() <= now.UnixMilli() {
+			if rights.OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
 			report, err := json.Marshal(b.Status(kind.Inspect.Channel))
