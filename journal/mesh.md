@@ -60,6 +60,20 @@ instead of 80.1%, and as many as before by its end.
 **Still open.** A relay that lies about its path hides depth and cycles. A relay that ends an edge itself, as after an
 exile, does not wait for that child to hear of it.
 
+## A stall as a frozen bridge thawed
+
+One 50,000-peer run of five had a slowest delivery of 1.64 s, for posts sent just as a bridge thawed after 12 s. **The cause
+is not found.**
+
+- The records rule out the meshes. All 64 machines had their slowest delivery between 1.58 and 1.64 s, and 48% of that
+  second's deliveries were held, which is about the town square's home. The stall began within about 0.1 s of the thaw and ended at one
+  moment. The acknowledgments, which are not kept by the second, fit a stall in saving but do not prove one.
+- The simulator shows nothing: 50,000 peers with churn, a kill and then a 12 s freeze, gave at most 45 ms after the thaw at two
+  seeds. It only models the groups.
+- Nor did 11 such thaws on real processes (200 peers, 8 shards, 6 bridges). At no thaw did another bridge lose its leader.
+
+A failed round of an election takes 1 to 2 s, which would fit. The run kept no bridge's log; the next should.
+
 ## What failed
 
 - The first threshold for a mesh was four members of a channel on one bridge in one shard. A 40-member channel over four
