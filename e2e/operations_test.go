@@ -186,7 +186,7 @@ func TestRetentionSaysWhereHistoryBegins(t *testing.T) {
 	for range 10 {
 		ledger.Post(c.Peers[0], "talk")
 	}
-	c.Operate("network", "set", "--retention", "1s")
+	c.Operate("network", "set", "--retention", "1s", "--yes")
 	cluster.Eventually(t, func() error {
 		history, end := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
 		if uint64(len(history))+end.ExpiredThrough != 10 {

@@ -218,3 +218,20 @@ func TestUpSaysThatEmptiedBridgesNeedAForce(t *testing.T) {
 		t.Errorf("the first post got %+v", post.Ack)
 	}
 }
+
+func TestOnlyARetentionThatKeepsLessNeedsAYes(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	for _, shorter := range []string{"30m", "29m"} {
+		before := c.Map().Signed
+		wantFailure(t, cluster.Try(t, "", "network", "set", "--retention", shorter, "--dir", c.Dir), "delete every message older than "+shorter)
+		if c.Map().Signed != before {
+			t.Errorf("a retention of %s was signed unasked", shorter)
+		}
+		c.Operate("network", "set", "--retention", shorter, "--yes")
+	}
+	c.Operate("network", "set", "--user-message-rate", "100")
+	c.Operate("network", "set", "--retention", "1h")
+	c.Operate("network", "set", "--retention", "0")
+	wantFailure(t, cluster.Try(t, "", "network", "set", "--yes", "--dir", c.Dir), "name a setting")
+}

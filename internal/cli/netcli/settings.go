@@ -94,16 +94,16 @@ func setCommand() *cobra.Command {
 		if !given {
 			return errors.New("name a setting to change (see `shardline network set --help`)")
 		}
-		before := network.Map.Limits
-		err := network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
+		return network.Change(cmd.Context(), func(m *netmap.Map) (err error) {
 			if cmd.Flags().Changed("issuer") {
 				m.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
 			}
-			return errors.Join(err, settings(m))
+			before := m.Limits
+			if err = errors.Join(err, settings(m)); err == nil && !*yes && keepsLess(m.Limits, before) {
+				return fmt.Errorf("nothing was changed: retention is %s, and this would delete every message older than %s "+
+					"from all bridges, for good: if you mean that, repeat this with --yes", describeRetention(before), describeRetention(m.Limits))
+			}
+			return err
 		}, say)
-		if err == nil && !*yes && keepsLess(network.Map.Limits, before) {
-			say("warning: every message older than " + describeRetention(network.Map.Limits) + " is deleted for good")
-		}
-		return err
 	})
 }
