@@ -34,22 +34,50 @@ addressed to processes that had gone (1 of 6,000). A rule against answers given 
 removing it broke nothing, because the first envelope from either seat starts the roll call again. It was deleted.
 
 One run in 10,000 (seed 4835, at 17c695b) ended stalled. A seat was moved and given back, and was cleared while one bridge still had the map
-from before both. That bridge then learnt the middle map and recorded the other holder's claim, and the third lost its disk. Counting a
-clearance by the newer of the two answers' maps would end the stall. But had the third also recorded the claim, the other holder could have
-saved messages, and those would then be lost. So the stall is right, and the simulation now has the operator force such a group, with no loss allowed.
+from before both, which names the same three keys. That bridge then learnt the middle map and recorded the other holder's claim, and the third
+lost its disk. We first argued that the stall was right, and had the simulated operator force it. That looked at the wrong step: the fault was
+the clearance, which told the operator that the group could lose a disk when it could not. Counting it by the newer answer's map would be unsafe.
+So the map now says since when each holder has had its seat, and older answers do not count. With only that change the seed passes, and the
+operator's step is gone. Later changes gave the seed another story, so a script keeps the old one, and stalls at 7b9cc5a.
 
 ## Backups under the old map
 Two backups started without a force passed the roll call, and gave new messages the numbers of lost ones. The manual warned of it, and
 nothing stopped it. A bridge cannot tell an old disk, but `backup` knows that it is making one. So it leaves a mark, and the seats of a
 marked folder start as newcomers. Clearing the copy's own records at once would need a second Pebble, whose failed write never returns.
 
-The audit then showed what this leaves: the same backups restored a second time, without a second force. Disks and map are then just as
-they were at the first, rightful restore, so no bridge can tell. It would take a further map, signed once the epoch has begun, and an
-offline restore has no moment at which to sign it.
+## Beginning an epoch twice
+That left the same backups restored a second time without a second force, and three emptied disks. Data and map are then just as they were at
+the rightful start. With three messages saved, all folders emptied and five more posted, the new ones were #1 to #5 of epoch 0. A connected
+subscriber got none of them and no `reset`, and one that resumed by ID got all five and no `reset`.
+
+| where the knowledge could live | what decided it |
+| --- | --- |
+| The bridge's other shards | They share the emptied folder. |
+| The peer's cursor | It is a `seq` and an epoch, so it cannot tell once the new chain is as long. A hash in it would change three APIs and every stored cursor, and senders would still get used numbers. |
+| A signing time in the map, with a window for founding | A late first start would need a force, and a loss inside the window would pass. |
+| A file beside the bridge's map: the witness | Chosen. It needs no operator, and covers emptying or restoring the data folder. |
+| A later map | Chosen too, for hosts that are rebuilt whole. Only the operator can sign it, so `network check`, which the manual already had after the start, does that once an epoch. The price is a check that can change the map. |
+
+The witness is first written before the epoch's first entry is applied. Any earlier, and one power cut or one lost disk during founding would
+look like a loss; by then two seats have the log.
+
+## Two old disks
+The floor already saves what the third seat holds. What only the two had is gone, and the most that can be done is to stall. The third's
+commit index cannot show it, since one old disk and one seat that lagged look the same: with that rule 40 of 300 random runs fail. What all
+three had synced can, so the leader tells every seat. The witness does the same for data folders, also when all three go back.
+
+One case cannot be told: two whole hosts go back to snapshots, and the third has heard nothing since those were taken. All three disks are then
+bit for bit what a power cut at that moment would have left, from which the group must go on by itself.
+
+## A former seat's data
+Deleting it when the seat moves would take away the way back from a failed replacement. The old bridge cannot ask the three holders how they
+are, so the command that waits for them signs that they are cleared. A bridge that was down could read that map after the shard had since been
+lost, so it also needs a quorum's answer just before it deletes. Data from before a force stays, since nobody else may have it.
 
 ## Evidence
 A run of 30,000 seeds found one more stall (2 runs): a caller that had missed a map ignored a restarted seat's answers for
-ever. It now calls again. After that, 50,000 runs passed, with 11 million entries and 272,000 snapshots.
+ever. It now calls again. After that, 50,000 runs passed, with 11 million entries and 272,000 snapshots. With the witness and the tenures, and no
+operator's step, 20,000 passed at c94e350.
 
 Each step was then removed in a copy of the tree, and `go test ./internal/groupsim` run there. Every removal fails it.
 
@@ -66,14 +94,20 @@ Each step was then removed in a copy of the tree, and `go test ./internal/groups
 | The floor, only for voting; only for standing | 8; 0 | the same |
 | Refusing a handover below the floor | 0 | BelowItsFloorASeatRefusesTheLead |
 | Calling again after 3 s | 0 | AFloorThatHasVanishedIsAskedForAgain |
-| Calling again after another's tenure | 0 | ABridgeThatSleptThroughItsReplacementCallsTheRoll |
+| Calling again after another's tenure | 0 | AnAnswerFromBeforeAnothersTenureDoesNotCount |
 | The count of newcomers | 5 | ASecondReplacementWaitsAndCanBeTakenBack |
 | The claim round | 0 | AFollowerKnowsWhoElseHasHeldASeat |
 | Resigning when a seat changes hands | 32 | ASecondReplacementWaitsAndCanBeTakenBack |
 | The survivor's check that the epoch has not begun | 19 | |
 | The log's sync | 300 | most |
+| Refusing answers from before the tenure | 0 | ASeatGivenBackAndThenALostDiskNeedNoOperator |
+| Calling again when the map shows a new tenure | 0 | ASeatThatSleptThroughAMoveIsNotClearedUnderTheMapFromBefore |
+| The map's word that the epoch has begun | 0 | ThreeRebuiltHostsLearnFromTheMapThatTheEpochHasBegun |
+| A witness against all logs; against its own | 0; 0 | ThreeEmptiedFoldersDoNotBeginTheEpochAgain; TwoWitnessesNoticeTheirOwnOldFolders |
+| What all three had synced | 0 | TheThirdSeatNoticesTwoMachinesThatHaveGoneBack |
+| Doubting an old founder | 0 | AnOldCopyOfTheSurvivorDoesNotFoundTheEpochAgain |
 
-Half of these slip past 300 random runs, so the scripted cases matter. Two of them prove less than the rest: the one for the
+Most of these slip past 300 random runs, so the scripted cases matter. Two of them prove less than the rest: the one for the
 sync checks the answer against the disk, without showing a loss, and the one for the handover forges an order that no leader
 here sends.
 
