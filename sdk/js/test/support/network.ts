@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import { importPKCS8, SignJWT } from "jose";
 import { WebSocket } from "ws";
 import { Client, type Options } from "../../src/index.js";
+import type { Fault, Stage } from "./one-fault.js";
 import { auditProgram, program } from "./program.js";
 
 export const run = promisify(execFile);
@@ -31,18 +32,12 @@ export interface Rights {
   prefix?: string;
 }
 
-/** Which ways a bridge loses, to how many of the other bridges, and whether to clients. */
-export interface Cut {
-  mute?: boolean;
-  deaf?: boolean;
-  bridges?: number;
-  clients?: boolean;
-}
-
 /** A network from `shardline up`: real bridges and one Go peer, each its own process. */
-export class Network {
+export class Network implements Stage {
   private readonly clients: Client[] = [];
   private readonly restarted: ChildProcess[] = [];
+  /** In nanoseconds, as the bridge's conditions take it. */
+  private roundTrip = 0;
 
   private constructor(
     readonly dir: string,
@@ -141,18 +136,22 @@ export class Network {
     this.spawn(this.node(name), program, flags);
   }
 
-  /** Starts every bridge again as one that `cut` works on. */
-  async allowCuts(): Promise<void> {
+  /** Starts every bridge again as one that `fail` works on, with this round trip on every link. */
+  async allowCuts(roundTripMs = 0): Promise<void> {
+    this.roundTrip = roundTripMs * 1e6;
+    const conditions = `--conditions=${JSON.stringify({ RoundTrip: this.roundTrip })}`;
     for (const { name } of this.bridges) await this.kill(name);
-    for (const bridge of this.bridges) this.spawn(bridge, auditProgram, ["--conditions={}"]);
+    for (const bridge of this.bridges) this.spawn(bridge, auditProgram, [conditions]);
     await this.command("network", "check", "--wait=30s");
   }
 
-  async cut(name: string | undefined, { mute, deaf, bridges = 0, clients }: Cut): Promise<void> {
+  async fail(name: string | undefined, fault: Fault): Promise<void> {
+    if (fault === "frozen") return this.signal(name, "SIGSTOP");
+    const { mute, deaf, bridges = 0, clients } = fault;
     const victim = this.node(name);
     const others = this.bridges.filter((bridge) => bridge !== victim).slice(0, bridges);
     const holdUp = async ({ admin }: Node, far: string[], writes?: boolean, reads?: boolean) => {
-      const body = JSON.stringify({ Mute: writes ? far : [], Deaf: reads ? far : [] });
+      const body = JSON.stringify({ Mute: writes ? far : [], Deaf: reads ? far : [], RoundTrip: this.roundTrip });
       if (!(await fetch(`${admin}/conditions`, { method: "POST", body })).ok) throw new Error("the cut was refused");
     };
     // A link obeys only the bridge that dialled it.

@@ -1,0 +1,139 @@
+import { generateKeyPairSync, sign } from "node:crypto";
+import { base64url } from "jose";
+import { utf8, view } from "../../src/bytes.js";
+import type { Run } from "../../src/chain.js";
+import type { Send } from "../../src/gen/wire_pb.js";
+import { PublicKey } from "../../src/identity.js";
+import { Client, type Options, type SocketClass } from "../../src/index.js";
+import { NetworkMap } from "../../src/netmap.js";
+import { sealStatement } from "../../src/statements.js";
+import type { Fault, Stage } from "../support/one-fault.js";
+import { Log } from "./log.js";
+import { BRIDGES, outageMs, SEATS } from "./outages.js";
+import { Session } from "./session.js";
+import { ModelSocket, Way } from "./socket.js";
+import { inVirtualTime } from "./time.js";
+
+/** One key signs for the network, the issuer and every bridge. */
+const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+const key = new PublicKey(publicKey.export({ format: "jwk" }).x ?? "");
+const urlOf = (bridge: string) => `ws://${bridge}.invalid`;
+
+function jwt(claims: object): string {
+  const signed = [{ alg: "EdDSA" }, claims].map((part) => base64url.encode(JSON.stringify(part))).join(".");
+  return `${signed}.${base64url.encode(sign(null, utf8(signed), privateKey))}`;
+}
+
+/** Four shards on four bridges, as a client sees them. The clients are the real ones, and no socket is. */
+export class Model implements Stage {
+  attempts = 0;
+  /** How far the devices' clock is ahead of the network's. */
+  clockErrorMs = 0;
+  private readonly logs = new Map<string, Log>();
+  private readonly sockets: ModelSocket[] = [];
+  private readonly sessions: Session[] = [];
+  private readonly clients: Client[] = [];
+  private failure?: { victim: string; fault: Fault; at: number };
+  private stalled = false;
+  private tunnel = { up: false, down: false };
+
+  private constructor(
+    readonly map: NetworkMap,
+    readonly rttMs: number,
+  ) {}
+
+  /** `rttMs` is the round trip of every link. */
+  static play<T>({ seed = 0, rttMs = 2 }, scene: (model: Model) => Promise<T>): Promise<T> {
+    return inVirtualTime(seed, async () => {
+      const bridges = BRIDGES.map((name) => ({ name, key: key.text, web: urlOf(name) }));
+      const map = { format: 1, version: 1, bridges, shards: SEATS.map((seats) => ({ seats, epoch: 0 })) };
+      const model = new Model(await NetworkMap.parse(jwt({ map }), key), rttMs);
+      return scene(model).finally(() => Promise.all(model.clients.map((client) => client.close())));
+    });
+  }
+
+  get networkMs(): number {
+    return Date.now() - this.clockErrorMs;
+  }
+
+  grant(seconds = 3600): string {
+    const iat = Math.floor(this.networkMs / 1000);
+    return jwt({ iat, exp: iat + seconds, jti: Math.random() });
+  }
+
+  async client(_user: string, options: Partial<Options> = {}): Promise<Client> {
+    const WebSocket = new Proxy(ModelSocket, { construct: (_, [url]) => this.dial(url) }) as unknown as SocketClass;
+    const usual = { network: key.text, bridges: BRIDGES.map(urlOf), grant: () => this.grant(), WebSocket };
+    const client = await Client.open({ ...usual, ...options });
+    this.clients.push(client);
+    return client;
+  }
+
+  async fail(victim: string | undefined, fault: Fault): Promise<void> {
+    this.failure = { victim: victim ?? "", fault, at: performance.now() };
+  }
+
+  /** From now on no home has a quorum. */
+  stall(): void {
+    this.stalled = true;
+  }
+
+  /** Holds up what all clients send and what they are sent, or lets it pass again. */
+  hold({ up = false, down = false }): void {
+    this.tunnel = { up, down };
+    for (const way of this.sockets.flatMap(({ up, down }) => [up, down])) way.flush();
+  }
+
+  outage(bridge: string, home: number): { sinceMs: number; leftMs: number } {
+    if (this.stalled) return { sinceMs: Infinity, leftMs: Infinity };
+    if (!this.failure) return { sinceMs: 0, leftMs: 0 };
+    const { victim, fault, at } = this.failure;
+    const sinceMs = performance.now() - at;
+    return { sinceMs, leftMs: Math.max(outageMs(bridge, home, victim, fault, this.rttMs) - sinceMs, 0) };
+  }
+
+  log(channel: string): Log {
+    const log = this.logs.get(channel) ?? new Log(channel);
+    this.logs.set(channel, log);
+    return log;
+  }
+
+  save(send: Send): number {
+    const seq = this.log(send.channel).save(send);
+    for (const session of this.sessions) session.push(send.channel);
+    return seq;
+  }
+
+  seal(run: Run) {
+    const seal = {
+      signer: view(key.bytes).getUint32(0),
+      signature: sign(null, sealStatement(key, 0, run), privateKey),
+    };
+    return {
+      channel: run.channel,
+      after: BigInt(run.after),
+      previous: run.hashAt(run.after),
+      records: run.bytes,
+      seal,
+    };
+  }
+
+  private dial(url: string): ModelSocket {
+    const bridge = BRIDGES.find((name) => urlOf(name) === url) ?? "";
+    const loses = (way: "mute" | "deaf") => {
+      const fault = this.failure?.victim === bridge ? this.failure.fault : {};
+      return fault === "frozen" || (fault.clients === true && fault[way] === true);
+    };
+    const up = new Way(this.rttMs / 2, () => this.tunnel.up || loses("deaf"));
+    const down = new Way(this.rttMs / 2, () => this.tunnel.down || loses("mute"));
+    const socket = new ModelSocket(up, down);
+    this.sockets.push(socket);
+    const accept = () => {
+      this.sessions.push(new Session(this, bridge, socket));
+      socket.give({ case: "challenge", value: { bridge: key.bytes } });
+    };
+    // Connecting takes a round trip, and then the upgrade request goes.
+    up.carry(() => down.carry(() => up.carry(accept)));
+    return socket;
+  }
+}

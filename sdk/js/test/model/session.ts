@@ -1,0 +1,152 @@
+import { decodeJwt } from "jose";
+import type { Incoming } from "../../src/frames.js";
+import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
+import { idOf } from "./log.js";
+import type { Model } from "./model.js";
+import { SEATS } from "./outages.js";
+import type { FarEnd, ModelSocket } from "./socket.js";
+
+const BEAT_MS = 1000;
+const STALE_MS = 900;
+/** How long a read waits for the bridge's own seat, and for another bridge. */
+const CONFIRM_MS = 1000;
+const CALL_MS = 2500;
+const DENIED = { code: Code.DENIED, detail: "the grant has expired" };
+
+/** A bridge's end of one client's link. An attempt that meets an outage gets no answer. */
+export class Session implements FarEnd {
+  /** How far each joined channel has been pushed. */
+  private readonly joined = new Map<string, number | undefined>();
+  private readonly beats: ReturnType<typeof setInterval>;
+  private role = Role.GUEST;
+  private grantEndMs = 0;
+
+  constructor(
+    private readonly model: Model,
+    private readonly bridge: string,
+    private readonly socket: ModelSocket,
+  ) {
+    socket.far = this;
+    // The period's rounding spreads the links' beats over the second.
+    this.beats = setInterval(() => this.beat(), BEAT_MS + Math.random() * 25);
+  }
+
+  take(frame: Incoming): void {
+    if (frame.case === "hello") {
+      if (frame.value.mapVersion === 0n) this.socket.give({ case: "map", value: this.model.map.signed });
+      this.role = frame.value.role;
+      for (const token of frame.value.grants) this.takeGrant(token);
+      if (this.role !== Role.GUEST && this.expired) this.dismiss();
+      else this.socket.give({ case: "welcome", value: { timeMs: BigInt(this.model.networkMs) } });
+    }
+    if (frame.case === "grant") this.takeGrant(frame.value);
+    if (frame.case === "promote") this.role = Role.PRIMARY;
+    if (frame.case === "ping") this.tell(frame.value.stamp);
+    if (frame.case === "send") this.save(frame.value);
+    if (frame.case === "read") this.read(frame.value);
+    if (frame.case === "leave") for (const channel of frame.value.channels) this.joined.delete(channel);
+    if (frame.case === "join") {
+      for (const { channel, after } of frame.value.wants) {
+        this.joined.set(channel, after === undefined ? undefined : Number(after));
+        this.push(channel);
+      }
+    }
+  }
+
+  end(): void {
+    clearInterval(this.beats);
+    this.joined.clear();
+    this.socket.far = undefined;
+  }
+
+  push(channel: string): void {
+    const waitMs = this.waitMs(channel);
+    if (!this.joined.has(channel) || waitMs === Infinity) return;
+    setTimeout(
+      () => {
+        const [log, after] = [this.model.log(channel), this.joined.get(channel)];
+        if (!this.joined.has(channel) || after === log.head) return;
+        this.socket.give({ case: "run", value: this.model.seal(log.since(after ?? log.head)) });
+        this.joined.set(channel, log.head);
+      },
+      waitMs + this.model.rttMs / 2,
+    );
+  }
+
+  private get expired(): boolean {
+    return this.grantEndMs <= this.model.networkMs;
+  }
+
+  private waitMs(channel: string): number {
+    return this.model.outage(this.bridge, this.model.map.home(channel)).leftMs;
+  }
+
+  private takeGrant(token: string): void {
+    this.grantEndMs = Math.max(this.grantEndMs, (decodeJwt(token).exp ?? 0) * 1000);
+  }
+
+  private beat(): void {
+    if (this.role !== Role.GUEST && this.expired) this.dismiss();
+    else if (this.role === Role.PRIMARY) this.tell(0n);
+  }
+
+  private dismiss(): void {
+    for (const channel of this.joined.keys()) this.socket.give({ case: "joined", value: { channel, problem: DENIED } });
+    this.socket.give({ case: "goodbye", value: DENIED });
+    this.socket.hangUp();
+    this.end();
+  }
+
+  private tell(echo: bigint): void {
+    const stale = [...SEATS.keys()].filter((home) => {
+      const { sinceMs, leftMs } = this.model.outage(this.bridge, home);
+      return leftMs > 0 && sinceMs > STALE_MS + this.model.rttMs;
+    });
+    this.socket.give({ case: "beat", value: { timeMs: BigInt(this.model.networkMs), stale, echo } });
+  }
+
+  private save(send: Send): void {
+    const { attempt, channel } = send;
+    const { rttMs } = this.model;
+    const unlessLost = (step: () => void, afterMs: number) =>
+      this.waitMs(channel) === 0 && setTimeout(() => this.waitMs(channel) === 0 && step(), afterMs);
+    this.model.attempts++;
+    if (this.expired) {
+      this.socket.give({ case: "ack", value: { attempt, problem: DENIED } });
+      return;
+    }
+    unlessLost(() => {
+      const seq = this.model.save(send);
+      const answer = seq > 0 ? { id: idOf(seq) } : { problem: { code: Code.OUT_OF_ORDER } };
+      unlessLost(() => this.socket.give({ case: "ack", value: { attempt, ...answer } }), rttMs / 2);
+    }, 1.5 * rttMs);
+  }
+
+  /** Every range ends at the head. */
+  private read({ id, queries }: Read): void {
+    const { model, socket } = this;
+    const plans = queries.map(({ channel, after, limit }) => {
+      const limitMs = SEATS[model.map.home(channel)]?.includes(this.bridge) ? CONFIRM_MS : CALL_MS;
+      const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE } : undefined;
+      const problem = this.expired ? DENIED : failure;
+      return { log: model.log(channel), after, limit, problem, ms: Math.min(this.waitMs(channel), limitMs) };
+    });
+    const answer = () => {
+      const runs = plans.map(({ log, after, limit }) =>
+        log.since(after ? Number(after.seq) : Math.max(log.head - Number(limit), 0)),
+      );
+      const spans = runs.map((run, i) => ({
+        after: { seq: BigInt(run.after) },
+        through: BigInt(run.through),
+        problem: plans[i]?.problem,
+      }));
+      socket.give({ case: "spans", value: { id, spans } });
+      for (const [query, run] of runs.entries()) {
+        if (plans[query]?.problem || run.through === run.after) continue;
+        socket.give({ case: "page", value: { id, query, run: model.seal(run) } });
+      }
+      socket.give({ case: "readEnd", value: { id } });
+    };
+    setTimeout(answer, Math.max(...plans.map(({ ms }) => ms)) + 2 * model.rttMs);
+  }
+}

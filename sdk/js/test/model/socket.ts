@@ -1,0 +1,62 @@
+import type { Bytes } from "../../src/bytes.js";
+import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "../../src/frames.js";
+import type { Socket } from "../../src/index.js";
+
+/** One way of a connection. As with TCP, a cut loses nothing and lets nothing pass. */
+export class Way {
+  private readonly held: (() => void)[] = [];
+
+  constructor(
+    private readonly delayMs: number,
+    private readonly isCut: () => boolean,
+  ) {}
+
+  carry(arrive: () => void): void {
+    setTimeout(() => {
+      this.held.push(arrive);
+      this.flush();
+    }, this.delayMs);
+  }
+
+  flush(): void {
+    while (this.held.length > 0 && !this.isCut()) this.held.shift()?.();
+  }
+}
+
+export interface FarEnd {
+  take(frame: Incoming): void;
+  end(): void;
+}
+
+/** The client's end of a connection, with the bridge's ways to write to it. */
+export class ModelSocket implements Socket {
+  binaryType = "";
+  far?: FarEnd;
+  private readonly listeners = new Map<string, (event: { data: unknown }) => void>();
+
+  constructor(
+    readonly up: Way,
+    readonly down: Way,
+  ) {}
+
+  addEventListener(type: string, listener: (event: { data: unknown }) => void): void {
+    this.listeners.set(type, listener);
+  }
+
+  send(data: Bytes): void {
+    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame));
+  }
+
+  close(): void {
+    this.up.carry(() => this.far?.end());
+  }
+
+  give(frame: Outgoing): void {
+    const { buffer } = encodeFrame(frame);
+    this.down.carry(() => this.listeners.get("message")?.({ data: buffer }));
+  }
+
+  hangUp(): void {
+    this.down.carry(() => this.listeners.get("close")?.({ data: undefined }));
+  }
+}
