@@ -36,6 +36,8 @@ export class Follower {
   catchUp?: { from: number; through: number };
   /** A read has found the place on the present chain, since the last change of link or epoch. */
   private confirmed = false;
+  /** One has done so in this epoch. */
+  private onChain = false;
   private held: Run[] = [];
   private heldBytes = 0;
 
@@ -48,6 +50,11 @@ export class Follower {
 
   get seq(): number {
     return this.place?.seq ?? 0;
+  }
+
+  /** Whether a live run can be shown to continue the place. Until a read has found it, only its hash can do that. */
+  get trusted(): boolean {
+    return this.onChain || this.place?.hash !== undefined;
   }
 
   get needsRead(): boolean {
@@ -67,7 +74,7 @@ export class Follower {
 
   /** The home's epoch rose: numbers may be reused, so nothing heard before counts. */
   forget(): void {
-    this.confirmed = false;
+    this.confirmed = this.onChain = false;
     this.head = this.heldBytes = 0;
     this.held = [];
     this.catchUp = undefined;
@@ -85,7 +92,7 @@ export class Follower {
     this.head = Math.max(this.head, through);
     if (!this.confirmed || span.resetTo)
       this.catchUp = { from: Math.min(this.catchUp?.from ?? this.seq, this.seq), through };
-    this.confirmed = true;
+    this.confirmed = this.onChain = true;
     this.release();
   }
 
@@ -106,9 +113,7 @@ export class Follower {
 
   /** Takes the held runs that now continue the place. */
   release(): void {
-    // Until a read has confirmed the place, only its hash can show that a run continues it.
-    const trusted = this.confirmed || this.place?.hash;
-    for (let run = this.held[0]; trusted && run && run.after <= this.seq; run = this.held[0]) {
+    for (let run = this.held[0]; this.trusted && run && run.after <= this.seq; run = this.held[0]) {
       if (this.sink.congested) break;
       this.held.shift();
       this.heldBytes -= run.bytes.length;

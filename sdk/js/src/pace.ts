@@ -13,6 +13,9 @@ const CLEAR_BYTES_PER_MS = 20;
 const POST_BYTES = 1 << 10;
 const FIRST_WINDOW_BYTES = 8 << 10;
 const LARGEST_WINDOW_BYTES = 1 << 20;
+/** What quick hedges may take of a phone's link and of the bridges, and how much of that at once. */
+const HEDGE_BYTES_PER_MS = 32;
+const HEDGE_BURST_MS = 1000;
 
 export const weightOf = (payload: Uint8Array) => POST_BYTES + payload.length;
 
@@ -31,6 +34,8 @@ export class Pace {
   /** Beyond the time that the path takes. */
   private slowestMs = 0;
   private forgetAt = 0;
+  /** When the allowance for quick hedges is whole again. */
+  private hedgesPaidAt = 0;
 
   get hasRoom(): boolean {
     return this.flying < this.window;
@@ -44,6 +49,14 @@ export class Pace {
   /** How much longer than `pathMs` to wait for an answer. */
   patienceMs(now: number): number {
     return Math.max(now < this.forgetAt ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS);
+  }
+
+  /** Pays for a quick hedge, unless the allowance is spent or the silence may be a queue. */
+  affordHedge(weight: number, now: number): boolean {
+    const paidAt = Math.max(this.hedgesPaidAt, now) + weight / HEDGE_BYTES_PER_MS;
+    if (paidAt > now + HEDGE_BURST_MS || this.patienceMs(now) >= 2 * QUEUED_MS) return false;
+    this.hedgesPaidAt = paidAt;
+    return true;
   }
 
   /** A channel's home has fallen silent, which may be one shard's fault and no queue at all. */

@@ -10,9 +10,11 @@ const LONGEST_HEDGE_MS = 10_000;
 /** Hedges slow down this much at most, as the Go peer's do, besides the time that a slow link needs for the post. */
 const MAX_SLOWDOWN = 5;
 const SLOW_LINK_BYTES_PER_MS = 16;
+/** How long a stall gets quick hedges, which outlasts an election at round trips of 300 ms. */
+const QUICK_MS = 3500;
 const MAX_FLIGHT = 64;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
-const MAX_OPEN_ATTEMPTS = 16;
+const MAX_OPEN_ATTEMPTS = 32;
 
 export interface Behind {
   key: string;
@@ -74,6 +76,8 @@ export class Pipeline<T extends Draft> {
   private refused = false;
   /** Above 0 while the channel is stalled. */
   private hedges = 0;
+  /** When the present stall began. It outlasts a change of primary, whose failure may have begun an election. */
+  private stalledAt?: number;
   private progressAt = 0;
   /** The home's group time less network time. */
   private skewMs = 0;
@@ -95,8 +99,7 @@ export class Pipeline<T extends Draft> {
 
   /** The weight in flight. A stalled channel's does not count, or it would hold the others back. */
   get flying(): number {
-    if (this.hedges > 0) return 0;
-    return this.slots.slice(0, this.sent).reduce((sum, { post }) => sum + weightOf(post.payload), 0);
+    return this.hedges > 0 ? 0 : this.weightOfFirst(this.sent);
   }
 
   /** `restored`: an earlier run of the program may have sent it. */
@@ -125,14 +128,7 @@ export class Pipeline<T extends Draft> {
   }
 
   tick({ now, networkMs, rttMs }: Moment): void {
-    const firstMs = this.pace.patienceMs(now);
-    const uploadMs = (this.slots[0]?.post.payload.length ?? 0) / SLOW_LINK_BYTES_PER_MS;
-    const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
-    if (this.sent > 0 && now - this.progressAt > patienceMs + this.pace.pathMs(rttMs)) {
-      // A home that stays silent must not keep the other channels' window shut.
-      if (this.hedges++ === 0) this.pace.stalled(rttMs);
-      this.newRound(1, !this.round.viaStandby);
-    }
+    if (this.sent > 0) this.hedge(now, rttMs);
     if (now < this.backoff.notBefore) return;
     if (this.sent === 0) this.progressAt = now;
     for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
@@ -159,7 +155,11 @@ export class Pipeline<T extends Draft> {
     const { code } = ack.problem;
     const error = fromProblem(ack.problem);
     const oldest = slot === this.slots[0];
-    slot.uncertain ||= code === Code.UNKNOWN;
+    if (code === Code.UNKNOWN) {
+      slot.uncertain = true;
+      // The leader has changed or is gone, so the next attempt may well be lost.
+      this.stalledAt ??= now;
+    }
     if (code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - networkMs;
     if (oldest && !error.transient) {
       this.popFailed(slot, error, now);
@@ -173,6 +173,31 @@ export class Pipeline<T extends Draft> {
       this.backoff.fail(now, error.retryAfterMs);
       this.newRound(1, this.round.viaStandby !== elsewhere);
     }
+  }
+
+  /**
+   * Starts a round on the other link if the channel has stalled. Attempts are lost until a bridge hears
+   * of the next leader, so one that waited for each answer would miss that moment by as long. A handful
+   * of posts therefore go again quickly and all together, and of more only the oldest goes, ever more slowly.
+   */
+  private hedge(now: number, rttMs: number): void {
+    const firstMs = this.pace.patienceMs(now);
+    const uploadMs = (this.slots[0]?.post.payload.length ?? 0) / SLOW_LINK_BYTES_PER_MS;
+    const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
+    const overdue = now - this.progressAt > patienceMs + this.pace.pathMs(rttMs);
+    if (overdue || this.hedges > 0) this.stalledAt ??= now;
+    const recent = this.stalledAt !== undefined && now - this.stalledAt < QUICK_MS;
+    const due = recent && !this.refused && now - this.progressAt >= firstMs / 2;
+    const quick = due && this.pace.affordHedge(this.weightOfFirst(MAX_FLIGHT), now);
+    if (!overdue && !quick) return;
+    // A home that stays silent must not keep the other channels' window shut.
+    if (this.hedges === 0) this.pace.stalled(rttMs);
+    if (overdue || this.hedges === 0) this.hedges++;
+    this.newRound(quick ? this.slots.length : 1, !this.round.viaStandby);
+  }
+
+  private weightOfFirst(count: number): number {
+    return this.slots.slice(0, count).reduce((sum, { post }) => sum + weightOf(post.payload), 0);
   }
 
   private attempt(slot: Slot<T>, at: number, expiresMs: number): void {
@@ -219,6 +244,7 @@ export class Pipeline<T extends Draft> {
       this.barrier = undefined;
       this.flight = this.refused && this.hedges === 0 ? Math.min(this.flight + 1, MAX_FLIGHT) : MAX_FLIGHT;
       this.hedges = this.backoff.failures = 0;
+      this.stalledAt = undefined;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);
     }
@@ -229,7 +255,7 @@ export class Pipeline<T extends Draft> {
     const maybeSaved = error.code !== "key_reused" && (slot.uncertain || slot.open.size > 0);
     if (maybeSaved) {
       const { key, salt } = slot.post;
-      this.barrier = { key, salt, lapsesMs: BigInt(slot.expiresMs) };
+      this.barrier = { key, salt, lapsesMs: BigInt(Math.max(slot.expiresMs, Number(this.barrier?.lapsesMs ?? 0))) };
     }
     this.pop();
     this.newRound(1);

@@ -10,7 +10,7 @@ const STEP_MS = 20;
 const FAULTS_END_MS = 30_000;
 
 /** A pipeline against a model of a home, over links that lose, delay and reorder until the faults end. */
-function simulate(seed: number, keys: string[], forceOdds = 0) {
+function simulate(seed: number, keys: string[], forceOdds = 0, strayOdds = 0) {
   const random = seeded(seed);
   const log: string[] = [];
   const outcomes = new Map<string, "saved" | "failed" | "maybe">();
@@ -19,6 +19,8 @@ function simulate(seed: number, keys: string[], forceOdds = 0) {
   const lostIn = new Map<string, number>();
   /** The epoch that the client knew of when each post was reported saved. */
   const savedIn = new Map<string, number>();
+  /** Attempts that only a deposed leader has logged, and those of them that a force has saved. */
+  const [strays, revived]: [string[], string[]] = [[], []];
   let [homeEpoch, knownEpoch] = [0, 0];
   const skewMs = (random() - 0.5) * 60_000;
   let pending: { due: number; happen(): void }[] = [];
@@ -47,7 +49,9 @@ function simulate(seed: number, keys: string[], forceOdds = 0) {
       attempt({ key }, terms) {
         const attempt = ++lastAttempt;
         travel(() => {
-          const code = decide(key, terms);
+          const stray = strayOdds > 0 && terms.epoch === homeEpoch && chance(strayOdds);
+          if (stray && strays.push(key) && chance(0.5)) return;
+          const code = stray ? Code.UNKNOWN : decide(key, terms);
           const ack = create(AckSchema, { attempt, timeMs: BigInt(groupMs()), problem: code ? { code } : undefined });
           travel(() => pipeline.takeAck(ack, moment()));
         });
@@ -72,6 +76,8 @@ function simulate(seed: number, keys: string[], forceOdds = 0) {
     if (forceOdds > 0 && chance(forceOdds)) {
       homeEpoch++;
       for (const lost of log.splice(-1 - Math.floor(random() * 5))) lostIn.set(lost, homeEpoch);
+      // The survivor is the deposed leader, and applies the rest of its log.
+      revived.push(...strays.splice(0));
     }
     if (knownEpoch < homeEpoch && random() < 0.05) {
       knownEpoch = homeEpoch;
@@ -83,7 +89,7 @@ function simulate(seed: number, keys: string[], forceOdds = 0) {
     pace.flying = pipeline.flying;
     pipeline.tick(moment());
   }
-  return { log, outcomes, lostIn, savedIn };
+  return { log, outcomes, lostIn, savedIn, revived };
 }
 
 test("posts settle in order, are saved in order, and their outcomes are true", () => {
@@ -110,6 +116,36 @@ test("across forced epochs posts keep their order, and only a later force loses 
     expect(log, `seed ${seed}`).toEqual(keys.filter((key) => log.includes(key) && outcomes.get(key) !== "failed"));
     expect(missing, `seed ${seed}`).toEqual([]);
   }
+});
+
+test("a force from a deposed leader's disk saves no post that failed for certain", () => {
+  const seen = new Set<string | undefined>();
+  for (let seed = 0; seed < 1000; seed++) {
+    const { outcomes, revived } = simulate(seed, numbered("post", 40), 0.005, 0.1);
+    for (const key of revived) seen.add(outcomes.get(key));
+  }
+  expect(seen).toEqual(new Set(["saved", "maybe"]));
+});
+
+test("posts wait until every attempt of those that failed before them has lapsed", () => {
+  const made: Terms[] = [];
+  let now = 0;
+  const attempt = (_: Draft, terms: Terms) => BigInt(made.push(terms));
+  const pace = new Pace();
+  const pipeline = new Pipeline<Draft>({ attempt, forget() {}, waiting() {}, saved() {}, failed() {} }, pace, 0);
+  const moment = () => ({ now, networkMs: now, rttMs: 10 });
+  const push = (key: string, bytes: number) =>
+    pipeline.push({ channel: "c", key, salt: new Uint8Array(), payload: new Uint8Array(bytes) }, true);
+  push("hedged", 0);
+  push("not hedged", 100_000);
+  for (; now < 3000; now += STEP_MS) pipeline.tick(moment());
+  const lastHedge = made.at(-1);
+  for (const attempt of [1n, 2n])
+    pipeline.takeAck(create(AckSchema, { attempt, problem: { code: Code.DENIED } }), moment());
+  push("next", 0);
+  pace.flying = 0;
+  pipeline.tick(moment());
+  expect(made.at(-1)?.behind?.lapsesMs).toBe(lastHedge?.expiresMs);
 });
 
 test("a post that gets no answer for a minute is still attempted every 2 s", () => {
