@@ -1,74 +1,89 @@
 import { decodeJwt } from "jose";
 import { Backoff } from "./backoff.js";
+import { Deferred } from "./deferred.js";
 import { asError, ShardlineError } from "./errors.js";
 import { checkKind } from "./limits.js";
 
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
 const LEAST_GAP_MS = 500;
+/** A call that is this old when the device's network comes back has probably been lost. */
+const HUNG_MS = 1000;
 const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
 const MARGIN_MS = 500;
 
-interface Grant {
-  token: string;
-  renewAtMs: number;
-  expiresMs: number;
+/** Its times are network time. */
+export interface Grant {
+  readonly token: string;
+  readonly renewAtMs: number;
+  readonly expiresMs: number;
 }
 
-/** Keeps a current grant, renewing it halfway through its life. Times in a grant are network time. */
+export const lapsed = (grant: Grant | undefined, networkMs: number) =>
+  !grant || networkMs + MARGIN_MS >= grant.expiresMs;
+
+function parse(answer: string): Grant {
+  checkKind("its result", typeof answer === "string", "the JWT as a string");
+  const token = answer.trim();
+  const { iat, exp } = decodeJwt(token);
+  if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
+  return { token, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
+}
+
+/** Keeps a current grant, renewing it halfway through its life. */
 export class Grants {
+  current?: Grant;
   /** Why the last request to the application failed, or its grant was given up. */
-  error?: Error;
-  private grant?: Grant;
-  private fetching?: Promise<void>;
+  private error?: Error;
+  /** The calls of the application so far, and the latest that has given a grant. */
+  private calls = 0;
+  private answered = 0;
+  /** While the latest call is open. */
+  private waiting?: { since: number; over: Deferred<void> };
+  private hurried = false;
   private readonly backoff = new Backoff(LONGEST_GAP_MS);
 
   constructor(
     private readonly ask: () => string | Promise<string>,
-    private readonly renewed: (token: string) => void,
+    private readonly networkMs: () => number,
+    private readonly renewed: (grant: Grant) => void,
   ) {}
 
   /** Why no dial can succeed until the application gives another grant. */
   get lack(): Error | undefined {
-    return this.grant ? undefined : this.error;
+    return this.current ? undefined : this.error;
   }
 
   /** Starts a renewal if one is due. */
-  tick(networkMs: number): void {
-    const due = !this.grant || networkMs >= this.grant.renewAtMs;
-    if (due && performance.now() >= this.backoff.notBefore) this.fetching ??= this.fetch();
+  tick(now: number): void {
+    const free = !this.waiting || (this.hurried && now - this.waiting.since > HUNG_MS);
+    if (this.due && free && now >= this.backoff.notBefore) void this.fetch();
   }
 
   /** The grant for a new link. It may look expired by this device's clock, and the bridge decides. */
-  async token(networkMs: number): Promise<string> {
-    if (!this.grant || this.lapsed(networkMs)) await this.fetching;
-    if (!this.grant) throw this.error ?? new ShardlineError("denied", "there is no grant");
-    return this.grant.token;
+  async forLink(): Promise<Grant> {
+    if (lapsed(this.current, this.networkMs())) await this.waiting?.over.promise;
+    if (!this.current) throw this.error ?? new ShardlineError("denied", "there is no grant");
+    return this.current;
   }
 
   /** Asks the application now. A request that is under way may be older than the reason for this one. */
   async refresh(): Promise<void> {
-    await this.fetching;
-    this.fetching ??= this.fetch();
-    await this.fetching;
-    if (this.error) throw this.error;
-  }
-
-  lapsed(networkMs: number): boolean {
-    return !this.grant || networkMs + MARGIN_MS >= this.grant.expiresMs;
+    const error = await this.fetch();
+    if (error) throw error;
   }
 
   /** A bridge turned the grant down. */
   discard(reason: Error): void {
     this.error = reason;
-    this.grant = undefined;
+    this.current = undefined;
   }
 
   /** The grant is over. An issuer that caches it is asked again once the margin has passed. */
   expire(): Error {
     const reason = this.error ?? new ShardlineError("denied", "the grant has expired");
-    if (this.grant) {
+    if (this.current) {
       this.backoff.reset();
       this.backoff.fail(performance.now(), MARGIN_MS);
     }
@@ -76,33 +91,62 @@ export class Grants {
     return reason;
   }
 
-  /** A bridge has taken the grant, or the device's network is back. */
+  /** A bridge has taken the grant. */
   forgetFailures(): void {
     this.backoff.reset();
   }
 
-  private async fetch(): Promise<void> {
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    const late = new Promise<never>((_, reject) => {
-      timer = setTimeout(() => reject(new Error("it gave no answer in 15 s")), FETCH_TIMEOUT_MS);
-    });
+  /** The device's network is back. */
+  hurry(): void {
+    this.hurried = this.waiting !== undefined;
+    this.backoff.reset();
+  }
+
+  private get due(): boolean {
+    return !this.current || this.networkMs() >= this.current.renewAtMs;
+  }
+
+  /** A call that is given up still counts if it answers, or a backend that is always that slow would never do. */
+  private async fetch(): Promise<Error | undefined> {
+    const call = ++this.calls;
+    this.waiting = { since: performance.now(), over: this.waiting?.over ?? new Deferred() };
+    this.hurried = false;
+    const taken = Promise.resolve()
+      .then(() => this.ask())
+      .then((answer) => this.take(call, parse(answer)));
+    const late = new Deferred<never>();
+    const timer = setTimeout(() => late.reject(new Error("it gave no answer in 15 s")), FETCH_TIMEOUT_MS);
+    // In Node the timer would keep a process alive whose client has closed.
+    (timer as { unref?(): void }).unref?.();
     try {
-      const answer = await Promise.race([Promise.resolve().then(this.ask), late]);
-      checkKind("its result", typeof answer === "string", "the JWT as a string");
-      const token = answer.trim();
-      const { iat, exp } = decodeJwt(token);
-      if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
-      const isNew = token !== this.grant?.token;
-      // What replaces a refused grant may be refused too, so only a renewal clears the backoff.
-      if (isNew && this.grant) this.backoff.reset();
-      this.grant = { token, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
-      this.error = undefined;
-      if (isNew) this.renewed(token);
+      await Promise.race([taken, late.promise]);
+      return undefined;
     } catch (thrown) {
-      this.error = new ShardlineError("denied", `the grant callback failed: ${asError(thrown).message}`);
+      const error = new ShardlineError("denied", `the grant callback failed: ${asError(thrown).message}`);
+      if (call === this.calls) this.stopWaiting(error);
+      return error;
+    } finally {
+      clearTimeout(timer);
     }
-    clearTimeout(timer);
+  }
+
+  private take(call: number, grant: Grant): void {
+    if (call < this.answered) return;
+    const last = this.current;
+    this.answered = call;
+    if (grant.token !== last?.token) {
+      this.current = grant;
+      // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
+      if (last && !this.due) this.backoff.reset();
+      this.renewed(grant);
+    }
+    this.stopWaiting(undefined);
+  }
+
+  private stopWaiting(error: Error | undefined): void {
+    this.error = error;
     this.backoff.fail(performance.now(), LEAST_GAP_MS);
-    this.fetching = undefined;
+    this.waiting?.over.resolve();
+    this.waiting = undefined;
   }
 }

@@ -1,6 +1,7 @@
 import { type Bytes, equal } from "./bytes.js";
 import { asError, ShardlineError } from "./errors.js";
 import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "./frames.js";
+import type { Grant } from "./grants.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { proofStatement } from "./statements.js";
 
@@ -46,9 +47,12 @@ export class Link {
   proved = false;
   welcomed = false;
   closed = false;
+  /** The newest grant that has provably reached the bridge. */
+  grant?: Grant;
 
   private readonly socket: Socket;
   private handling = Promise.resolve();
+  private renewal?: { grant: Grant; at: number };
   private unreadBytes = 0;
   private leastMs = Infinity;
 
@@ -75,6 +79,13 @@ export class Link {
     this.pingedAt = performance.now();
     this.askedAt ??= this.pingedAt;
     this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)) } });
+  }
+
+  /** A grant gets no answer, so a ping follows it. */
+  renew(grant: Grant): void {
+    this.send({ case: "grant", value: grant.token });
+    this.ping();
+    this.renewal = { grant, at: this.pingedAt };
   }
 
   close(reason: Error): void {
@@ -106,6 +117,7 @@ export class Link {
       this.askedAt = undefined;
       this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
       this.rttMs = this.leastMs;
+      if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
     }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
     const { bridge, nonce } = frame.value;

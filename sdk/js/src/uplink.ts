@@ -2,7 +2,7 @@ import { Dialler } from "./dialler.js";
 import { asError, fromProblem, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
 import { type Beat, Code, type Problem, Role, type Welcome } from "./gen/wire_pb.js";
-import { Grants } from "./grants.js";
+import { Grants, lapsed } from "./grants.js";
 import type { Identity } from "./identity.js";
 import { PROTOCOL_VERSION } from "./limits.js";
 import { Link, type LinkOwner } from "./link.js";
@@ -52,8 +52,9 @@ export class Uplink implements LinkOwner {
     this.dialler = new Dialler(settings.bridges, identity.key, settings.channels, profile.shard);
     this.grants = new Grants(
       () => settings.grant(identity.key.text),
-      (token) => {
-        for (const link of [this.primary, this.standby]) link?.send({ case: "grant", value: token });
+      () => this.networkMs(),
+      (grant) => {
+        for (const link of [this.primary, this.standby]) link?.renew(grant);
       },
     );
     this.map = profile.map;
@@ -74,12 +75,12 @@ export class Uplink implements LinkOwner {
     this.enabled = enabled;
     if (!enabled) this.dropAll(new ShardlineError("unavailable", "the client is offline"));
     this.dialler.forgetFailures();
-    this.grants.forgetFailures();
+    this.grants.hurry();
   }
 
   tick(now: number): void {
     if (!this.enabled) return;
-    this.grants.tick(this.networkMs());
+    this.grants.tick(now);
     // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
     this.watchdog.ignoredSince = tested && this.client.ignoredSince(tested);
@@ -108,7 +109,8 @@ export class Uplink implements LinkOwner {
       mapVersion: BigInt(this.map?.version ?? 0),
     };
     if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
-    const grants = [await this.grants.token(this.networkMs())];
+    link.grant = await this.grants.forLink();
+    const grants = [link.grant.token];
     if (link.closed) return;
     if (this.standby || this.primary?.target.name === link.target.name) {
       return link.close(new ShardlineError("unavailable", "another dial was answered first"));
@@ -126,9 +128,10 @@ export class Uplink implements LinkOwner {
     if (frame.case === "map") await this.takeMap(frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
-    else if (this.grants.lapsed(this.networkMs() + link.rttMs)) {
-      // The bridge's denials would end posts and subscriptions that only need the next grant.
-      this.dropAll(this.grants.expire());
+    // Once a grant is over, the bridge's denials would end posts and subscriptions that only need the next.
+    else if (lapsed(this.grants.current, this.networkMs() + link.rttMs)) this.dropAll(this.grants.expire());
+    else if (lapsed(link.grant, this.networkMs() + link.rttMs)) {
+      link.close(new ShardlineError("unavailable", `the new grant has not reached ${link.target.name} in time`));
     } else if (frame.case === "beat") this.takeBeat(link, frame.value);
     else if (link === this.primary || link === this.standby) await this.client.received(frame);
     this.client.wake();
@@ -226,7 +229,7 @@ export class Uplink implements LinkOwner {
   private takeGoodbye(link: Link, problem: Problem): void {
     const now = performance.now();
     const error = fromProblem(problem);
-    if (problem.code === Code.DENIED) this.grants.discard(error);
+    if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
     if (problem.code === Code.SHARD_FULL && link === this.primary) {
       this.dialler.shardFull(now, problem.retryMs);
