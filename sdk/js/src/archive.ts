@@ -1,12 +1,14 @@
 import { base64url } from "jose";
 import { bigEndian, concat, view } from "./bytes.js";
-import { type Message, Records, type Run } from "./chain.js";
+import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
+import { damagedError, ifSound } from "./errors.js";
 import type { Cursor } from "./id.js";
 import { type Change, sortable, under } from "./storage.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
 const PRUNE_EVERY = 64;
+const CURSOR_BYTES = 12;
 const RUNS_PER_LOOKUP = 8;
 /** Chromium takes three times as long for each byte of a value over 64 KiB. */
 const ENTRY_BYTES = 60_000;
@@ -38,13 +40,18 @@ export class Archive {
     await this.writer.idle();
     const stored = await this.writer.storage.get(placeKey(channel));
     if (!stored) return undefined;
-    const hash = stored.length > 12 ? stored.subarray(12) : undefined;
+    const hash = stored.length > CURSOR_BYTES ? stored.subarray(CURSOR_BYTES) : undefined;
+    if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0))
+      throw damagedError(`the cursor of ${JSON.stringify(channel)}`);
     return { seq: Number(view(stored).getBigUint64(0)), epoch: view(stored).getUint32(8), hash };
   }
 
-  /** Moves the cursor elsewhere, and drops the messages that no longer lead up to it. */
+  /**
+   * Moves the cursor elsewhere, and drops the messages that no longer lead up to it. It syncs, since a
+   * subscription that lost its first place would start afresh and skip what had come since.
+   */
   jump(channel: string, place: Place, series?: Series): Promise<void> {
-    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)], false, series);
+    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)], true, series);
   }
 
   /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */
@@ -63,22 +70,32 @@ export class Archive {
     return this.writer.write(changes, false, series);
   }
 
-  /** The newest `limit` stored messages, oldest first. */
+  /** The newest `limit` stored messages, oldest first, back to any entry that is damaged or missing. */
   async newest(channel: string, limit: number): Promise<Message[]> {
     await this.writer.idle();
     const runs: Message[][] = [];
-    let range = under(runsPrefix(channel));
-    for (let count = 0; count < limit; ) {
-      const entries = await this.writer.storage.last(range, RUNS_PER_LOOKUP);
-      if (!entries[0]) break;
-      range = { from: range.from, to: entries[0][0] };
-      for (const [key, bytes] of entries.reverse()) {
-        const records = new Records(channel, Number(key.slice(key.lastIndexOf("/") + 1)), bytes);
-        const messages = records.messagesSince(records.through - (limit - count));
-        runs.push(messages);
-        count += messages.length;
-      }
+    let count = 0;
+    for await (const records of this.backward(channel)) {
+      const messages = records.messagesSince(records.through - (limit - count));
+      runs.push(messages);
+      count += messages.length;
+      if (count >= limit) break;
     }
     return runs.reverse().flat();
+  }
+
+  private async *backward(channel: string): AsyncGenerator<Records> {
+    let later: Records | undefined;
+    for (let range = under(runsPrefix(channel)); ; ) {
+      const entries = await this.writer.storage.last(range, RUNS_PER_LOOKUP);
+      if (!entries[0]) return;
+      range = { from: range.from, to: entries[0][0] };
+      for (const [key, bytes] of entries.reverse()) {
+        const records = ifSound(() => new Records(channel, Number(key.slice(key.lastIndexOf("/") + 1)), bytes));
+        if (!records || (later && records.through !== later.after)) return;
+        later = records;
+        yield records;
+      }
+    }
   }
 }

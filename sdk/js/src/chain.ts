@@ -12,7 +12,7 @@ const ID = KIND + 1;
 const SENDER = ID + ID_BYTES;
 const USER = SENDER + KEY_BYTES;
 const KIND_MESSAGE = 1;
-const HASH_BYTES = 32;
+export const HASH_BYTES = 32;
 /** Hash so far | record up to its salt | hash of salt and payload. One buffer hashes faster than three parts. */
 const linkInput = new Uint8Array(2 * HASH_BYTES + USER + 2 * (1 + 255));
 

@@ -10,6 +10,7 @@ export type ErrorCode =
   | "unavailable"
   | "outbox_full"
   | "diverged"
+  | "damaged"
   | "locked"
   | "closed";
 
@@ -46,6 +47,17 @@ export function fromProblem(problem: Problem): ShardlineError {
 
 export function asError(thrown: unknown): Error {
   return thrown instanceof Error ? thrown : new Error(String(thrown));
+}
+
+export const damagedError = (what: string) => new ShardlineError("damaged", `the storage is damaged at ${what}`);
+
+/** What a decoder makes of stored bytes, or undefined if they are damaged. */
+export function ifSound<T>(decode: () => T): T | undefined {
+  try {
+    return decode();
+  } catch {
+    return undefined;
+  }
 }
 
 export const closedError = () => new ShardlineError("closed", "the client is closed");

@@ -22,17 +22,22 @@ function lock(name: string): Promise<() => void> {
   });
 }
 
+const connect = (name: string) => openDB(name, 1, { upgrade: (db) => db.createObjectStore(STORE) });
+
 /** Storage for browsers. One tab at a time can have a database open. */
 export class IndexedDbStorage implements Storage {
+  private reconnecting?: Promise<void>;
+  private closed = false;
+
   private constructor(
-    private readonly db: IDBPDatabase,
+    private db: IDBPDatabase,
     private readonly unlock: () => void,
   ) {}
 
   static async open(name: string): Promise<IndexedDbStorage> {
     const unlock = await lock(name);
     try {
-      return new IndexedDbStorage(await openDB(name, 1, { upgrade: (db) => db.createObjectStore(STORE) }), unlock);
+      return new IndexedDbStorage(await connect(name), unlock);
     } catch (error) {
       unlock();
       throw error;
@@ -40,30 +45,57 @@ export class IndexedDbStorage implements Storage {
   }
 
   get(key: string): Promise<Uint8Array | undefined> {
-    return this.db.get(STORE, key);
+    return this.use((db) => db.get(STORE, key));
   }
 
-  async last(range: KeyRange, limit: number): Promise<Entry[]> {
-    const entries: Entry[] = [];
-    let cursor = await this.db.transaction(STORE).store.openCursor(bounds(range), "prev");
-    for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
-      entries.push([cursor.key as string, cursor.value]);
-    }
-    return entries.reverse();
+  last(range: KeyRange, limit: number): Promise<Entry[]> {
+    return this.use(async (db) => {
+      const entries: Entry[] = [];
+      let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
+      for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
+        entries.push([cursor.key as string, cursor.value]);
+      }
+      return entries.reverse();
+    });
   }
 
-  async write(changes: readonly Change[], sync: boolean): Promise<void> {
-    const { store, done } = this.db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
-    const requests = changes.map((change) =>
-      "put" in change
-        ? store.put(change.value, change.put)
-        : store.delete("clear" in change ? bounds(change.clear) : change.remove),
-    );
-    await Promise.all([done, ...requests]);
+  write(changes: readonly Change[], sync: boolean): Promise<void> {
+    return this.use(async (db) => {
+      const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+      const requests = changes.map((change) =>
+        "put" in change
+          ? store.put(change.value, change.put)
+          : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+      );
+      await Promise.all([done, ...requests]);
+    });
   }
 
   async close(): Promise<void> {
+    this.closed = true;
+    await this.reconnecting?.catch(() => {});
     this.db.close();
     this.unlock();
+  }
+
+  /** A browser may close the connection, as when it loses its storage process. No transaction begins after that. */
+  private async use<T>(work: (db: IDBPDatabase) => Promise<T>): Promise<T> {
+    const { db } = this;
+    try {
+      return await work(db);
+    } catch (error) {
+      if (this.closed || (error as Error).name !== "InvalidStateError") throw error;
+    }
+    if (db === this.db) this.reconnecting ??= this.reconnect();
+    await this.reconnecting;
+    return work(this.db);
+  }
+
+  private async reconnect(): Promise<void> {
+    try {
+      this.db = await connect(this.db.name);
+    } finally {
+      this.reconnecting = undefined;
+    }
   }
 }

@@ -3,12 +3,13 @@ import { join } from "node:path";
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
 import { bigEndian, concat } from "./bytes.js";
-import { ShardlineError } from "./errors.js";
+import { damagedError, ifSound, ShardlineError } from "./errors.js";
 import { lockFolder } from "./folder-lock.js";
 import { type Change, MemoryStorage } from "./storage.js";
 
 // The log is a series of batches: length (4) | CRC-32 (4) | changes.
 const HEADER_BYTES = 8;
+const SECTOR_BYTES = 512;
 const SLACK_BYTES = 1 << 20;
 
 function encode(changes: readonly Change[]): Uint8Array {
@@ -16,13 +17,27 @@ function encode(changes: readonly Change[]): Uint8Array {
   return concat(bigEndian(body.length, 4), bigEndian(crc32(body), 4), body);
 }
 
-/** Stops at a batch that a crash tore. */
-function* decode(log: Buffer): Generator<Change[]> {
-  for (let rest = log; rest.length > HEADER_BYTES; ) {
-    const body = rest.subarray(HEADER_BYTES, HEADER_BYTES + rest.readUInt32BE(0));
-    if (body.length === 0 || crc32(body) !== rest.readUInt32BE(4)) return;
+/** Whether a crash explains a bad batch: the log ends inside it, or one of its sectors was never written. */
+function isTorn(log: Buffer, start: number, end: number): boolean {
+  if (end > log.length) return !ifSound(() => deserialize(log.subarray(start + HEADER_BYTES)));
+  for (let at = start, next = 0; at < end; at = next) {
+    next = (Math.floor(at / SECTOR_BYTES) + 1) * SECTOR_BYTES;
+    if (log.subarray(at, next).every((byte) => byte === 0)) return true;
+  }
+  return false;
+}
+
+/** Stops at a batch that a crash tore. To stop at damage too would lose posts and cursors in silence. */
+function* decode(log: Buffer, path: string): Generator<Change[]> {
+  for (let start = 0; log.length - start > HEADER_BYTES; ) {
+    const end = start + HEADER_BYTES + log.readUInt32BE(start);
+    const body = log.subarray(start + HEADER_BYTES, end);
+    if (body.length === 0 || crc32(body) !== log.readUInt32BE(start + 4)) {
+      if (isTorn(log, start, end)) return;
+      throw damagedError(`byte ${start} of ${path}`);
+    }
     yield deserialize(body);
-    rest = rest.subarray(HEADER_BYTES + body.length);
+    start = end;
   }
 }
 
@@ -43,8 +58,13 @@ export class FileStorage extends MemoryStorage {
   static async open(dir: string): Promise<FileStorage> {
     await mkdir(dir, { recursive: true, mode: 0o700 });
     const storage = new FileStorage(dir, await lockFolder(dir));
-    const log = await readFile(join(dir, "log"), { flag: "a+" });
-    for (const changes of decode(log)) storage.apply(changes);
+    const path = join(dir, "log");
+    try {
+      for (const changes of decode(await readFile(path, { flag: "a+" }), path)) storage.apply(changes);
+    } catch (error) {
+      await storage.close();
+      throw error;
+    }
     return storage;
   }
 

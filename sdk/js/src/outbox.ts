@@ -2,7 +2,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { base64url } from "jose";
 import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
-import { closedError, ShardlineError } from "./errors.js";
+import { closedError, damagedError, ifSound, ShardlineError } from "./errors.js";
 import { exactText } from "./frames.js";
 import { type Ack, SendSchema } from "./gen/wire_pb.js";
 import { epochAt, formatId, seqAt } from "./id.js";
@@ -74,6 +74,8 @@ export class Outbox implements Decisions<Entry> {
   private readonly pipelines = new Map<string, Pipeline<Entry>>();
   private readonly attempts = new Map<bigint, Pipeline<Entry> | undefined>();
   private readonly pace = new Pace();
+  /** Settled posts that the storage has failed to remove. The next client would send them again. */
+  private readonly leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
   private lastAttempt = 0n;
   private lastNumber = 0;
@@ -93,13 +95,9 @@ export class Outbox implements Decisions<Entry> {
   async restore(): Promise<void> {
     for (const [storedAs, stored] of await this.writer.storage.last(under(PREFIX), Infinity)) {
       this.lastNumber = Number(storedAs.slice(PREFIX.length));
-      this.admit(
-        new Entry(
-          storedAs,
-          exactText(() => fromBinary(SendSchema, stored)),
-        ),
-        undefined,
-      );
+      const draft = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
+      if (!draft) throw damagedError("an unsent post");
+      this.admit(new Entry(storedAs, draft), undefined);
     }
     await this.admitting;
   }
@@ -160,6 +158,7 @@ export class Outbox implements Decisions<Entry> {
 
   close(): void {
     for (const entry of this.entries.values()) entry.outcome.reject(closedError());
+    if (this.leftovers.length > 0) void this.erase([], false);
   }
 
   attempt(entry: Entry, terms: Terms, viaStandby: boolean): bigint {
@@ -223,7 +222,17 @@ export class Outbox implements Decisions<Entry> {
   private remove(entry: Entry, sync = false): Promise<void> {
     this.entries.delete(nameOf(entry));
     this.bytes -= entry.payload.length;
-    return this.writer.write([{ remove: entry.storedAs }], sync);
+    return this.erase([entry.storedAs], sync);
+  }
+
+  private erase(storedAs: string[], sync: boolean): Promise<void> {
+    const keys = [...this.leftovers.splice(0), ...storedAs];
+    const written = this.writer.write(
+      keys.map((remove) => ({ remove })),
+      sync,
+    );
+    written.catch(() => this.leftovers.push(...keys));
+    return written;
   }
 
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {

@@ -1,6 +1,6 @@
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { bigEndian, concat, equal, fromUtf8, randomBytes, utf8, view } from "./bytes.js";
-import { ShardlineError } from "./errors.js";
+import { damagedError, ifSound, ShardlineError } from "./errors.js";
 import { type Ticket, TicketSchema } from "./gen/wire_pb.js";
 import { Identity, KEY_BYTES, type PublicKey } from "./identity.js";
 import { NetworkMap } from "./netmap.js";
@@ -25,11 +25,13 @@ export class Profile {
       throw new ShardlineError("incompatible", `the storage belongs to another network than ${network.text}`);
     }
     const seed = stored ?? randomBytes(KEY_BYTES);
+    if (seed.length !== KEY_BYTES) throw damagedError("the device's key");
     if (!stored) await writer.write([{ put: "seed", value: seed }], true);
     const profile = new Profile(writer, await Identity.fromSeed(seed));
-    profile.map = map && (await NetworkMap.parse(fromUtf8(map), network));
-    profile.shard = pass && view(pass).getUint32(0);
-    profile.pass = pass && fromBinary(TicketSchema, pass.subarray(4));
+    // A bridge gives these again, so damage to them must not cost the outbox.
+    profile.map = map && (await NetworkMap.parse(fromUtf8(map), network).catch(() => undefined));
+    profile.shard = pass && ifSound(() => view(pass).getUint32(0));
+    profile.pass = pass && ifSound(() => fromBinary(TicketSchema, pass.subarray(4)));
     return profile;
   }
 

@@ -93,7 +93,10 @@ export class Delivery implements Sink, Subscription {
   }
 
   jumped(kind: "reset" | "expired", place: Place): void {
-    this.enqueue({ kind, cursor: place }, () => this.archive.jump(this.channel, place, this.writes));
+    this.enqueue({ kind, cursor: place }, async () => {
+      await this.archive.jump(this.channel, place, this.writes);
+      this.owner.stored(place.seq);
+    });
   }
 
   caughtUp(): void {

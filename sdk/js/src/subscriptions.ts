@@ -83,6 +83,7 @@ export class Subscriptions {
   }
 
   mapChanged(map: NetworkMap): void {
+    const catchingUp = [...this.channels.values()].some(({ progress }) => progress);
     for (const [name, channel] of this.channels) {
       if (channel.epoch === undefined || channel.epoch === map.epochOf(name)) continue;
       this.cancelReads(channel);
@@ -90,6 +91,7 @@ export class Subscriptions {
       channel.joined = false;
       channel.progress = undefined;
     }
+    if (catchingUp) this.reportProgress();
   }
 
   tick(now: number): void {
@@ -137,7 +139,10 @@ export class Subscriptions {
     if (predecessor) await predecessor;
     this.loading++;
     try {
-      follower.place = await this.archive.place(follower.channel);
+      follower.place = await this.archive.place(follower.channel).catch((error) => {
+        if (after) return undefined;
+        throw error;
+      });
       const open = this.channels.get(follower.channel) === channel;
       if (open && after && (after.seq !== follower.place?.seq || after.epoch !== follower.place.epoch)) {
         follower.place = { seq: after.seq, epoch: after.epoch };
@@ -182,7 +187,7 @@ export class Subscriptions {
       const { follower } = channel;
       channel.joined = true;
       channel.epoch = map.epochOf(follower.channel);
-      const resume = this.promoted && follower.place?.hash && follower.head === follower.seq;
+      const resume = this.promoted && follower.trusted && follower.head === follower.seq;
       return { channel: follower.channel, eager: true, after: resume ? BigInt(follower.seq) : undefined };
     });
     link.send({ case: "join", value: { wants } });

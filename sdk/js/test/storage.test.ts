@@ -1,4 +1,6 @@
-import { mkdtemp, readdir, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
@@ -86,4 +88,59 @@ test("of those who race for a dead process's lock, one wins at most", async () =
   }
   await (await FileStorage.open(dir)).close();
   expect(await readdir(dir)).toEqual(["log"]);
+});
+
+/** The log of three batches, and where the second lies in it. */
+async function threeBatches(): Promise<{ log: Buffer; from: number; to: number }> {
+  const storage = await FileStorage.open(dir);
+  const ends: number[] = [];
+  for (const put of ["a", "b", "c"]) {
+    await storage.write([{ put, value: new Uint8Array(700).fill(1) }], true);
+    ends.push((await stat(join(dir, "log"))).size);
+  }
+  await storage.close();
+  return { log: await readFile(join(dir, "log")), from: ends[0] ?? 0, to: ends[1] ?? 0 };
+}
+
+test("a damaged log is not taken for a shorter one", async () => {
+  const { log, from, to } = await threeBatches();
+  for (let at = from; at < to; at += at < from + 40 ? 1 : 50) {
+    await writeFile(
+      join(dir, "log"),
+      log.map((byte, i) => (i === at ? byte ^ 0x10 : byte)),
+    );
+    await expect(FileStorage.open(dir), `byte ${at}`).rejects.toMatchObject({ code: "damaged" });
+  }
+  expect(await readdir(dir)).toEqual(["log"]);
+});
+
+test("sectors that a power cut left empty end the log", async () => {
+  const { log, from } = await threeBatches();
+  for (const [start, end] of [
+    [from, 1024],
+    [1024, 1536],
+    [1024, log.length],
+  ]) {
+    await writeFile(join(dir, "log"), Buffer.from(log).fill(0, start, end));
+    const storage = await FileStorage.open(dir);
+    expect((await storage.last({ from: "a", to: "z" }, 9)).map(([key]) => key)).toEqual(["a"]);
+    await storage.close();
+  }
+});
+
+test.runIf(process.platform === "linux")("a lock does not pass to a process that got its holder's ID", async () => {
+  const storage = await FileStorage.open(dir);
+  const lock = (await readdir(dir)).find((name) => name.startsWith("lock_")) ?? "";
+  await rename(join(dir, lock), join(dir, lock.replace(`_${process.pid}_`, `_${process.ppid}_`)));
+  await storage.close();
+  await (await FileStorage.open(dir)).close();
+  expect(await readdir(dir)).toEqual(["log"]);
+});
+
+test("a directory that another process has open is locked", async () => {
+  const script = `await (await import("./src/node.ts")).FileStorage.open(process.argv[1]); console.log(); process.stdin.resume()`;
+  const holder = spawn(process.execPath, ["--import=tsx", "--input-type=module", "--eval", script, dir]);
+  onTestFinished(() => void holder.kill());
+  await once(holder.stdout, "data");
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
 });

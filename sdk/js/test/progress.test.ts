@@ -1,0 +1,43 @@
+import { create } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import { Archive } from "../src/archive.js";
+import { SpansSchema } from "../src/gen/wire_pb.js";
+import type { Link } from "../src/link.js";
+import type { NetworkMap } from "../src/netmap.js";
+import { Reads } from "../src/reads.js";
+import { MemoryStorage } from "../src/storage.js";
+import { type Progress, Subscriptions } from "../src/subscriptions.js";
+import { Writer } from "../src/writer.js";
+
+const mapOf = (epoch: number) => ({ epochOf: () => epoch }) as unknown as NetworkMap;
+
+test.each(["retention", "a force"])("a catch-up's progress ends when %s takes the rest away", async (cause) => {
+  let [asked, progress]: [bigint?, Progress?] = [];
+  const send: Link["send"] = (frame) => {
+    if (frame.case === "read") asked = frame.value.id;
+  };
+  const uplink = { primary: { welcomed: true, send } as Link, map: mapOf(0) };
+  const reads = new Reads();
+  const subscriptions = new Subscriptions(uplink, reads, new Archive(new Writer(new MemoryStorage()), 10), {
+    wake() {},
+    progress(report) {
+      progress = report;
+    },
+  });
+  const answer = async (span: object) => {
+    asked = undefined;
+    await expect.poll(() => subscriptions.tick(Infinity) ?? asked).toBeDefined();
+    reads.takeSpans(create(SpansSchema, { id: asked, spans: [span] }));
+    reads.cancelAll("the link was lost");
+  };
+  subscriptions.add("club", () => {}, { start: "beginning" });
+  await answer({ through: 100n });
+  expect(progress).toEqual({ done: 0, total: 100 });
+  if (cause === "retention") await answer({ after: { seq: 100n }, through: 100n, expiredThrough: 100n });
+  else {
+    uplink.map = mapOf(1);
+    subscriptions.mapChanged(uplink.map);
+    await answer({ epoch: 1 });
+  }
+  await expect.poll(() => progress?.done === progress?.total, { timeout: 5000 }).toBe(true);
+});

@@ -1,0 +1,102 @@
+import { expect, test } from "vitest";
+import { type Change, MemoryStorage } from "../src/index.js";
+import { under } from "../src/storage.js";
+import { Model } from "./model/model.js";
+import { sleep, until } from "./support/one-fault.js";
+import { listen, numbered, say, textOf } from "./support/talk.js";
+
+const GARBAGE = new Uint8Array([0xff, 0xff, 0xff]);
+
+/** A storage that has been in use: three stored messages, each in its own entry, and two unsent posts. */
+async function used(model: Model): Promise<MemoryStorage> {
+  const storage = new MemoryStorage();
+  const client = await model.client("owner", { storage });
+  const heard = listen(client, "club");
+  await heard.ready;
+  for (const text of numbered("m", 3)) await Promise.all([say(client, "club", [text]), sleep(100)]);
+  client.disconnect();
+  for (const text of numbered("unsent", 2)) await client.send("club", text);
+  await client.close();
+  return storage;
+}
+
+async function keyAt(storage: MemoryStorage, prefix: string, index = 0): Promise<string> {
+  return (await storage.last(under(prefix), Infinity))[index]?.[0] ?? prefix;
+}
+
+test("a power cut after `ready` does not move a subscription's start", () =>
+  Model.play({}, async (model) => {
+    const durable = new MemoryStorage();
+    const unsynced: Change[] = [];
+    const storage = new (class extends MemoryStorage {
+      override async write(changes: readonly Change[], sync: boolean) {
+        await super.write(changes, sync);
+        unsynced.push(...changes);
+        if (sync) await durable.write(unsynced.splice(0));
+      }
+    })();
+    const before = await model.client("phone", { storage });
+    await listen(before, "club").ready;
+    before.disconnect();
+    await say(await model.client("talker"), "club", ["while it was off"]);
+    const heard = listen(await model.client("phone", { storage: durable }), "club");
+    await until(() => heard.others.length > 0);
+    expect(heard.texts).toEqual(["while it was off"]);
+  }));
+
+test.each(["the next post", "closing"])("a saved post that a full storage kept is removed by %s", (occasion) =>
+  Model.play({}, async (model) => {
+    let full = false;
+    const storage = new (class extends MemoryStorage {
+      override write(changes: readonly Change[]) {
+        return full ? Promise.reject(new Error("the disk is full")) : super.write(changes);
+      }
+    })();
+    const client = await model.client("phone", { storage });
+    const post = await client.send("club", "once");
+    full = true;
+    await Promise.all([post.saved, sleep(1000)]);
+    full = false;
+    await Promise.all([occasion === "closing" ? client.close() : say(client, "club", ["next"]), sleep(1000)]);
+    expect(await storage.last(under("outbox/"), 9)).toEqual([]);
+  }),
+);
+
+test.each(["map", "pass"])("a damaged %s is fetched again", (key) =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    await storage.write([{ put: key, value: GARBAGE }]);
+    const client = await model.client("owner", { storage });
+    await Promise.all(client.outbox.map(({ saved }) => saved));
+    expect(model.log("club").head).toBe(5);
+  }),
+);
+
+test.each(["seed", "outbox/"])("damage to %s is named as such", (prefix) =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    await storage.write([{ put: await keyAt(storage, prefix), value: GARBAGE }]);
+    await expect(model.client("owner", { storage })).rejects.toMatchObject({ code: "damaged" });
+  }),
+);
+
+test("a damaged cursor ends its subscription, until the app says where to go on", () =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    await storage.write([{ put: await keyAt(storage, "cursor/"), value: GARBAGE }]);
+    const client = await model.client("owner", { storage });
+    await expect(listen(client, "club").ready).rejects.toMatchObject({ code: "damaged" });
+    const heard = listen(client, "club", { after: { seq: 2, epoch: 0 } });
+    await until(() => heard.texts.length === 3);
+    expect(heard.texts).toEqual(["m 2", ...numbered("unsent", 2)]);
+  }));
+
+test.each(["damaged", "missing"])("stored messages begin after one that is %s", (harm) =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    const key = await keyAt(storage, "run/", 1);
+    await storage.write([harm === "missing" ? { remove: key } : { put: key, value: GARBAGE }]);
+    const client = await model.client("owner", { storage });
+    expect((await client.stored("club")).map(textOf)).toEqual(["m 2"]);
+  }),
+);
