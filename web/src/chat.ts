@@ -1,5 +1,6 @@
 import type { Client, Message, Progress, Status } from "@shardline/client";
-import { arrange, count, find, html, onSubmit } from "./dom.js";
+import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
+import { recall, remember } from "./memory.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
@@ -10,7 +11,12 @@ const CAUGHT_UP_SHOWN_MS = 4000;
 export function notify(problem: unknown): void {
   const notice = find("#notice");
   notice.hidden = !problem;
-  notice.textContent = problem instanceof Error ? problem.message : "";
+  notice.textContent = problem instanceof Error ? describe(problem) : "";
+}
+
+function parseChannels(text: string): [string, number][] {
+  const channels: [string, number][] = JSON.parse(text);
+  return channels.filter(([name, readSeq]) => typeof name === "string" && Number.isInteger(readSeq));
 }
 
 /** The channel list, the open room and the composer. */
@@ -21,6 +27,8 @@ export class Chat {
   private open?: Room;
   private frame = 0;
   private state?: Status["state"];
+  /** The notice is about the connection, and goes with its cause. */
+  private troubled = false;
   private hideProgress?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -34,8 +42,7 @@ export class Chat {
 
   async start(): Promise<void> {
     const { client } = this;
-    const remembered = localStorage.getItem(this.memoryKey);
-    const channels: [string, number][] = remembered ? JSON.parse(remembered) : Object.entries(FIRST_CHANNELS);
+    const channels = recall(this.memoryKey, parseChannels) ?? Object.entries(FIRST_CHANNELS);
     client.on("status", (status) => this.showStatus(status));
     client.on("progress", (progress) => this.showProgress(progress));
     client.on("post", (post) => {
@@ -46,15 +53,17 @@ export class Chat {
     for (const [i, [name, readSeq]] of channels.entries()) this.join(name, readSeq, stored[i] ?? []);
     this.listen();
     this.showStatus(client.status);
-    await this.enter(new URLSearchParams(location.search).get("channel") ?? channels[0]?.[0] ?? "general");
+    const first = channels[0]?.[0] ?? "general";
+    await this.enter(new URLSearchParams(location.search).get("channel") || first).catch((error) => {
+      notify(error);
+      return this.enter(first);
+    });
   }
 
   private join(name: string, readSeq: number, stored: Message[]): Room {
     const { client } = this;
     const room = new Room(name, readSeq, client, () => this.changed());
-    client.subscribe(name, (event) => (event.kind === "ended" ? notify(event.error) : room.take(event)), {
-      start: { last: SCREENFUL },
-    });
+    room.follow();
     for (const post of client.outbox) if (post.channel === name) room.posts.set(post.key, post);
     room.merge(stored);
     this.rooms.set(name, room);
@@ -108,14 +117,15 @@ export class Chat {
     notify(undefined);
     find("#scroller").scrollTop = 0;
     this.client.send(this.open.name, text).catch((error) => {
-      input.value ||= text;
+      input.value = input.value === "" ? text : `${text}\n${input.value}`;
       notify(error);
     });
   }
 
   private showStatus({ state, error }: Status): void {
     if (state === "connecting" && this.state !== state) void this.showNewest();
-    if (error || this.state === "connecting") notify(error);
+    if (error || this.troubled) notify(error);
+    this.troubled = error !== undefined;
     this.state = state;
     const label = find("#state");
     label.textContent = label.dataset.state = state;
@@ -153,7 +163,7 @@ export class Chat {
     if (!open) return;
     open.readSeq = open.head;
     const rooms = [...this.rooms.values()];
-    localStorage.setItem(this.memoryKey, JSON.stringify(rooms.map(({ name, readSeq }) => [name, readSeq])));
+    remember(this.memoryKey, JSON.stringify(rooms.map(({ name, readSeq }) => [name, readSeq])));
     arrange(
       find("#channels"),
       rooms.map((room) => this.tab(room)),

@@ -40,4 +40,7 @@ export function onSubmit(selector: string, handle: () => void): void {
   });
 }
 
+/** Some of the browser's errors have only a name. */
+export const describe = (error: Error) => error.message || error.name;
+
 export const count = (n: number, noun: string) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;

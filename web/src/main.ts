@@ -1,6 +1,7 @@
 import { Client, IndexedDbStorage } from "@shardline/client";
 import { Chat, notify } from "./chat.js";
 import { find, onSubmit } from "./dom.js";
+import { recall, remember } from "./memory.js";
 import { NetworkView } from "./network.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
@@ -12,8 +13,8 @@ async function ask<T>(path: string, body?: object): Promise<T> {
 /** Each name has its own key and storage, so two tabs under two names can talk to each other. */
 function chooseUser(): string {
   const named = new URLSearchParams(location.search).get("user");
-  const user = named || localStorage.getItem("user") || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
-  if (!named) localStorage.setItem("user", user);
+  const user = named || recall("user", String) || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
+  if (!named) remember("user", user);
   const input = find<HTMLInputElement>("#rename input");
   input.value = user;
   onSubmit("#rename", () => {

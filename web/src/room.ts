@@ -3,6 +3,7 @@ import type { ChannelEvent, Client, Message, Post } from "@shardline/client";
 export const SCREENFUL = 50;
 /** A room that is not being scrolled back holds this many messages. */
 const USUAL_LENGTH = 200;
+const RESUBSCRIBE_MS = 2000;
 
 /** One channel as the page shows it: a stretch of its log with no gap, then this device's posts. */
 export class Room {
@@ -12,7 +13,10 @@ export class Room {
   readonly savedBy = new Map<string, readonly string[]>();
   /** The reader has scrolled up, so old messages must stay. */
   browsing = false;
-  private expiredThrough = 0;
+  /** The last seq that retention has removed, as far as the page has seen. */
+  expiredThrough = 0;
+  /** Why no new messages come. */
+  stopped?: Error;
   private loading = false;
 
   constructor(
@@ -31,14 +35,23 @@ export class Room {
     return (this.messages[0]?.seq ?? 0) > this.expiredThrough + 1;
   }
 
+  follow(): void {
+    this.client.subscribe(this.name, (event) => this.take(event), { start: { last: SCREENFUL } });
+  }
+
   take(event: ChannelEvent): void {
+    if (event.kind === "ended") {
+      this.stopped = event.error;
+      setTimeout(() => this.follow(), RESUBSCRIBE_MS);
+    }
+    if (event.kind === "caught-up") this.stopped = undefined;
     if (event.kind === "messages") this.merge(event.messages);
     if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
       this.readSeq = Math.min(this.readSeq, event.cursor.seq);
-      this.changed();
     }
+    this.changed();
   }
 
   track(post: Post): void {
@@ -56,6 +69,9 @@ export class Room {
     const [first, last] = [batch[0]?.seq, batch.at(-1)?.seq];
     if (first === undefined || last === undefined) return;
     for (const { sender, key } of batch) if (sender === this.client.identity) this.posts.delete(key);
+    const undone = batch.find(({ seq, id }) => (this.at(seq)?.id ?? id) !== id);
+    // A force sends no reset for messages that were shown ahead of the subscription's cursor.
+    if (undone) this.messages = this.messages.filter(({ seq }) => seq < undone.seq);
     const start = this.messages[0]?.seq ?? first;
     if (first > this.head + 1) this.messages = [...batch];
     else if (last >= start - 1) {
@@ -64,6 +80,10 @@ export class Room {
     }
     if (!this.browsing) this.messages = this.messages.slice(-USUAL_LENGTH);
     this.changed();
+  }
+
+  private at(seq: number): Message | undefined {
+    return this.messages[seq - (this.messages[0]?.seq ?? 0)];
   }
 
   async loadEarlier(): Promise<void> {

@@ -1,5 +1,5 @@
 import type { Message, Post } from "@shardline/client";
-import { arrange, find, html } from "./dom.js";
+import { arrange, count, describe, find, html } from "./dom.js";
 import type { Room } from "./room.js";
 
 const COLOURS = 6;
@@ -66,7 +66,13 @@ export class Timeline {
     });
     arrange(find("#messages"), [...saved, ...pending]);
     find("#earlier").hidden = !room.hasEarlier;
-    find("#beginning").hidden = room.hasEarlier;
+    const beginning =
+      room.expiredThrough > 0
+        ? `${count(room.expiredThrough, "earlier message")} expired.`
+        : "This is the beginning of the channel.";
+    Object.assign(find("#beginning"), { hidden: room.hasEarlier, textContent: beginning });
+    const stopped = room.stopped ? `New messages are held up: ${describe(room.stopped)}` : "";
+    Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
   }
 
   private rowOf(item: Message | Post, build: () => HTMLElement): HTMLElement {

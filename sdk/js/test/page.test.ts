@@ -116,3 +116,65 @@ test("a second tab under one name is told why it cannot start", async () => {
   await visit("twin");
   await shown(await visit("twin", "starting"), "#notice").toEqual([expect.stringContaining("another tab")]);
 });
+
+test("a room whose storage fails says so, and goes on when there is room again", async () => {
+  const [page, neighbour] = [await visit("hoarder"), await network.client("neighbour")];
+  await say(neighbour, "general", ["before"]);
+  await shown(page).toEqual(["before"]);
+  await page.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (...args) {
+      if (document.body.dataset.full) throw new DOMException("", "QuotaExceededError");
+      return put.apply(this, args);
+    };
+    document.body.dataset.full = "yes";
+  });
+  await say(neighbour, "general", ["full"]);
+  await shown(page, "#stopped").toEqual([expect.stringContaining("QuotaExceededError")]);
+  await page.evaluate(() => {
+    const text = document.querySelector("textarea") as HTMLTextAreaElement;
+    text.value = "first";
+    text.form?.requestSubmit();
+    text.value = "second";
+  });
+  await shown(page, "#notice").toEqual(["QuotaExceededError"]);
+  expect(await page.inputValue("#composer textarea")).toBe("first\nsecond");
+  await page.evaluate(() => delete document.body.dataset.full);
+  await say(neighbour, "general", ["after"]);
+  await shown(page).toEqual(["before", "full", "after"]);
+  await shown(page, "#stopped:visible").toEqual([]);
+});
+
+test("talk goes on after the browser has closed the database", async () => {
+  const page = await visit("sleeper");
+  const session = await browser.newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: network.page, storageTypes: "indexeddb" });
+  await type(page, "awake");
+  await shown(page, '[data-state="saved"] .text').toEqual(["awake"]);
+});
+
+test.each([
+  ["is damaged", () => Object.assign(Storage.prototype, { getItem: () => '[["general",0],[7' })],
+  ["names no channel", () => Object.assign(Storage.prototype, { getItem: () => "[[null]]" })],
+  ["is full", () => Object.assign(Storage.prototype, { setItem: () => atob("this throws!") })],
+])("the page works though localStorage %s", async (_, harm) => {
+  await browser.addInitScript(harm);
+  const page = await visit("forgetful");
+  await type(page, "hello");
+  await shown(page, '[data-state="saved"] .text').toEqual(["hello"]);
+});
+
+test("an address with a bad channel name opens the first channel", async () => {
+  const page = await visit("mistyped");
+  await page.goto(`${page.url().replace(/&channel=.*/, "")}&channel=${"x".repeat(129)}`);
+  await shown(page, '#channels [aria-current="true"]').toEqual(["general"]);
+  await shown(page, "#notice").toEqual([expect.stringContaining("129 bytes")]);
+});
+
+test("what retention has removed does not pass for the channel's beginning", async () => {
+  await network.command("network", "set", "--retention=1s", "--yes");
+  const neighbour = await network.client("neighbour");
+  await say(neighbour, "general", numbered("gone", 3));
+  await expect.poll(async () => (await neighbour.history("general")).expiredThrough).toBe(3);
+  await shown(await visit("latecomer"), "#beginning:visible").toEqual(["3 earlier messages expired."]);
+});
