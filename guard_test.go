@@ -3,6 +3,8 @@ package shardline_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
@@ -199,5 +202,28 @@ func TestABridgeThatCannotStoreAMapDoesNotBlameThePeer(t *testing.T) {
 	l.Send(wire.SignedMap(must(netmap.Sign(draft, network.Key))(t).Signed))
 	if problem := answer(t, l, (*wire.Frame).GetGoodbye); problem.Permanent() {
 		t.Errorf("the bridge said %v", problem)
+	}
+}
+
+func TestANeighboursWelcomeDoesNotMakeAPeerWriteItsFolder(t *testing.T) {
+	t.Parallel()
+	network, listener, dir := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), testnet.Listen(t), t.TempDir()
+	peer := network.Peer(t, func(o *shardline.Options) { o.Listener, o.Dir = listener, dir })
+	cache := filepath.Join(dir, "network.json")
+	testnet.Eventually(t, "the peer has stored its pass, and has its standby", func() bool {
+		text, _ := os.ReadFile(cache)
+		return strings.Contains(string(text), "signature") && peer.Status().Standby != ""
+	})
+	must(0, os.Remove(cache))(t)
+	l := must(must(link.NewEndpoint(identity.Generate(), nil))(t).Dial(t.Context(), listener.Addr().String(), identity.Key{}))(t)
+	t.Cleanup(l.Close)
+	l.Send(&wire.Hello{Version: wire.Version, Network: network.Map.Network[:], Role: wire.Role_ROLE_NEIGHBOUR, MapVersion: network.Map.Version})
+	l.Send(&wire.Welcome{Pass: &wire.Ticket{}})
+	// Whatever answers this has come after the Welcome was handled.
+	l.Send(&wire.Graft{Channel: "club"})
+	must(l.ReadWithin(testnet.Patience))(t)
+	must(0, peer.Close())(t)
+	if _, err := os.Stat(cache); err == nil {
+		t.Error("the peer wrote its folder")
 	}
 }

@@ -16,7 +16,13 @@ import (
 // readPatience is how long a read goes on without progress before it fails.
 const readPatience = 12 * time.Second
 
-var errLoopEnded = errors.New("the loop has ended")
+// overtakenTries bounds how often a read begins, on a channel whose oldest messages keep expiring.
+const overtakenTries = 3
+
+var (
+	errLoopEnded = errors.New("the loop has ended")
+	errOvertaken = fmt.Errorf("%w: retention overtook the read", ErrUnavailable)
+)
 
 // Query is a range of one channel. Every bound is optional.
 type Query struct {
@@ -83,13 +89,20 @@ func (h *History) End() End { return h.end }
 // of a bridge. An error is yielded last, and means that the answer is cut short.
 func (h *History) Messages() iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
-		if err := h.read(yield); err != nil && !errors.Is(err, errLoopEnded) {
+		err, begun := errOvertaken, false
+		for tries := 0; errors.Is(err, errOvertaken) && !begun && tries < overtakenTries; tries++ {
+			err = h.read(func(message Message) bool {
+				begun = true
+				return yield(message, nil)
+			})
+		}
+		if err != nil && !errors.Is(err, errLoopEnded) {
 			yield(Message{}, publicError(err))
 		}
 	}
 }
 
-func (h *History) read(yield func(Message, error) bool) error {
+func (h *History) read(yield func(Message) bool) error {
 	if err := checkChannels([]string{h.query.Channel}); err != nil {
 		return err
 	}
@@ -111,7 +124,7 @@ func (h *History) read(yield func(Message, error) bool) error {
 			case span.Epoch != first.Epoch:
 				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
 			case span.ExpiredThrough != 0 && !h.query.Descending:
-				return fmt.Errorf("%w: retention overtook the read", ErrUnavailable)
+				return errOvertaken
 			}
 			h.end.ExpiredThrough = max(h.end.ExpiredThrough, min(span.ExpiredThrough, unread))
 			return nil
@@ -125,7 +138,7 @@ func (h *History) read(yield func(Message, error) bool) error {
 				if h.query.Descending {
 					seq = run.Through() - i
 				}
-				if !yield(messageOf(h.query.Channel, run.Record(seq)), nil) {
+				if !yield(messageOf(h.query.Channel, run.Record(seq))) {
 					return errLoopEnded
 				}
 			}

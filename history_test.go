@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,8 +202,7 @@ func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
 		time.Sleep(keep)
 		testnet.Eventually(t, "retention to remove every message", func() bool {
 			for _, err := range peer.History(t.Context(), shardline.Query{Channel: "club", Limit: 1}).Messages() {
-				// Retention may overtake this read too, which then fails.
-				if err != nil && (!errors.Is(err, shardline.ErrUnavailable) || !strings.Contains(err.Error(), "retention overtook the read")) {
+				if err != nil {
 					t.Fatal(err)
 				}
 				return false
@@ -214,5 +212,31 @@ func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
 	}
 	if expired := history.End().ExpiredThrough; expired == 0 || expired+1 != oldest {
 		t.Errorf("the answer goes back to #%d, and says that up to #%d has expired", oldest, expired)
+	}
+}
+
+func TestAHistoryThatRetentionOvertakesBeforeItsFirstMessageBeginsAgain(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 100 * time.Millisecond
+	config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: roundTrip, Limits: func(l *netmap.Limits) { l.RetentionSeconds = 8 }}
+	// The cut falls, in one of these, between the range and its first page.
+	for cut := roundTrip / 2; cut < 4*roundTrip; cut += roundTrip / 2 {
+		testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+			home := network.Map.Home("club")
+			var reader *shardline.Peer
+			for shard := 0; reader == nil || network.Map.HasSeat(reader.Status().Bridge, home); shard++ {
+				reader = network.Peer(t, inShard(shard%4), func(o *shardline.Options) { o.Dial = network.Cables.Dial("reader") })
+			}
+			writer := network.Peer(t)
+			post(t, writer, "club", 1, 3)
+			time.Sleep(time.Second)
+			time.AfterFunc(cut, func() { network.Cables.Cut(func(_, to string) bool { return to == "reader" }) })
+			time.AfterFunc(6*time.Second, func() { writer.SendAsync("club", nil) })
+			time.AfterFunc(10*time.Second, network.Cables.Heal)
+			history := reader.History(t.Context(), shardline.Query{Channel: "club", Limit: 1})
+			if got := seqs(t, history); len(got) != 1 || got[0] != history.End().ExpiredThrough+1 {
+				t.Errorf("cut at %v: got %v and %+v", cut, got, history.End())
+			}
+		})
 	}
 }

@@ -216,3 +216,28 @@ func TestAGrantAddedByHandBringsBackAChannelThatWaitsForTheBackend(t *testing.T)
 		}
 	})
 }
+
+func TestAReadAtAReturnWaitsForTheBackend(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+		p.beAway(t, 5*time.Minute, failing)
+		p.setBackend(slow(time.Second, p.renew))
+		if heads := must(p.Heads(t.Context(), []string{"club"}))(t); heads[0].Seq != 3 {
+			t.Errorf("the heads are %v", heads)
+		}
+	})
+}
+
+func TestASubscribeThatOutlastsALapseIsNotDenied(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		p.setBackend(failing)
+		// Until its standby has dismissed the peer too, a Subscribe is denied outright.
+		time.Sleep(phoneGrantLife + 2*time.Second)
+		next(t, p.subscription, shardline.EventDenied)
+		// By then the bridges have denied the new subscription's channel, while its positions still wait.
+		time.AfterFunc(9*time.Second, func() { _ = p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "club")) })
+		again := subscribe(t, p.Peer, "club", shardline.Now())
+		post(t, p.writer, "club", 1, 1)
+		expect(t, again, "club", 1, 1)
+	})
+}

@@ -12,6 +12,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/identity"
@@ -130,9 +133,27 @@ func (o *Options) check() error {
 		return fmt.Errorf("there is no shard %d", *o.Shard)
 	}
 	for _, address := range o.Bridges {
-		if _, _, err := net.SplitHostPort(address); err != nil {
+		if err := checkAddress(address); err != nil {
 			return fmt.Errorf("bridge %w", err)
 		}
+	}
+	for _, channel := range o.Channels {
+		if err := chain.CheckChannel(channel); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	switch number, badPort := strconv.ParseUint(port, 10, 16); {
+	case err != nil:
+		return err
+	case strings.ContainsFunc(address, unicode.IsSpace):
+		return fmt.Errorf("address %q has a space in it", address)
+	case badPort != nil || number == 0:
+		return fmt.Errorf("address %s: the port is not a number from 1 to 65535", address)
 	}
 	return nil
 }

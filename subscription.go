@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/crowd"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/wire"
@@ -78,6 +79,11 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 	if err := checkChannels(channels); err != nil {
 		return err
 	}
+	for _, channel := range channels {
+		if c := from[channel].cursor; c != nil && (c.Seq > chain.MaxSeq || c.Epoch > chain.MaxEpoch) {
+			return invalid(fmt.Errorf("no message has seq %d and epoch %d, the cursor for %q", c.Seq, c.Epoch, channel))
+		}
+	}
 	lanes, err := s.open(channels)
 	if err != nil {
 		return err
@@ -99,6 +105,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 			if err != nil {
 				s.remove(live, l)
 			} else {
+				s.watchAgain(live, l)
 				s.place(l, from[l.channel], spans[i], early.Begun())
 			}
 		}
@@ -107,6 +114,13 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		}
 	})
 	return err
+}
+
+// watchAgain undoes a denial that came while Add waited, since a bridge has allowed the read that placed the lane.
+func (s *Subscription) watchAgain(live *peer.Live, l *lane) {
+	if l.denied != nil && !l.removed.Load() && live.Watch(watcher{s}, []string{l.channel}) == nil {
+		l.denied = nil
+	}
 }
 
 // isScreenful reports whether the positions are known to lead to a few messages only. Those are asked

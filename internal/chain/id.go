@@ -15,7 +15,7 @@ import (
 const (
 	MaxShards = 1 << 12
 	MaxEpoch  = 1<<12 - 1
-	maxSeq    = 1<<40 - 1
+	MaxSeq    = 1<<40 - 1
 )
 
 // Stamp is group time: Unix milliseconds in the high 48 bits and 1/65536 ms in the low 16.
@@ -109,7 +109,7 @@ func (id ID) Shard() uint32 { return uint32(binary.BigEndian.Uint64(id[8:]) >> 5
 func (id ID) Epoch() uint32 { return uint32(binary.BigEndian.Uint64(id[8:])>>40) & MaxEpoch }
 
 // Seq returns the message's number in its channel.
-func (id ID) Seq() uint64 { return binary.BigEndian.Uint64(id[8:]) & maxSeq }
+func (id ID) Seq() uint64 { return binary.BigEndian.Uint64(id[8:]) & MaxSeq }
 
 // CursorAt returns the place just after the message.
 func CursorAt(id ID) *wire.Cursor { return &wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()} }

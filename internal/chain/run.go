@@ -32,7 +32,7 @@ type mark struct {
 // It keeps records without copying.
 func NewRun(after uint64, previous Hash, records []byte) (Run, error) {
 	run := Run{after: after, previous: previous, records: records}
-	if after > maxSeq {
+	if after > MaxSeq {
 		return Run{}, fmt.Errorf("a run after seq %d is out of range", after)
 	}
 	run.marks = make([]mark, 0, len(records)/1024)

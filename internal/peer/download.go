@@ -20,7 +20,7 @@ const (
 )
 
 // ErrUnavailable ends a download that ran out of patience.
-var ErrUnavailable = errors.New("shardline: no bridge could answer")
+var ErrUnavailable = errors.New("no bridge could answer")
 
 // Download is a request for ranges of channels. It outlives links and bridges, by going on from
 // where each range had got to. Its callbacks get a query's index, and end it by returning an error.
@@ -103,7 +103,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case d.isFinal(problem):
+		case problem.Permanent():
 			return problem
 		case time.Until(deadline) < wait && overloaded:
 			return problem
@@ -124,10 +124,6 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		}
 	}
 	return nil
-}
-
-func (d *download) isFinal(problem *wire.Problem) bool {
-	return problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || !d.OutlastsDenial)
 }
 
 func (p *Peer) whyUnavailable(last error) error {
@@ -198,7 +194,10 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err error) {
 	for i, span := range spans {
 		t := d.parts[i]
-		if span.Problem != nil && !d.isFinal(span.Problem) {
+		if span.Problem.GetCode() == wire.Code_CODE_DENIED && !d.endsOnDenial(t.query.Channel) {
+			span.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", span.Problem)
+		}
+		if span.Problem != nil && !span.Problem.Permanent() {
 			setback, t.through = span.Problem, t.after
 			continue
 		}
@@ -218,6 +217,12 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		}
 	}
 	return setback, nil
+}
+
+func (d *download) endsOnDenial(channel string) bool {
+	now := d.peer.hub.Lock()
+	defer d.peer.hub.Unlock()
+	return !d.OutlastsDenial && d.peer.renewal.ReadDenied(now, channel)
 }
 
 func (d *download) setAside(spans []*wire.Span) error {

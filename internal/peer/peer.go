@@ -26,7 +26,7 @@ import (
 )
 
 // ErrClosed is the error of a call on a peer that has been closed.
-var ErrClosed = errors.New("shardline: closed")
+var ErrClosed = errors.New("the peer or subscription is closed")
 
 // door is ample for a relay's children and a bridge's call back.
 var door = hub.Door{PerSecond: 200, Burst: mesh.MaxInbound, Handshakes: 32}
@@ -198,13 +198,13 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	}
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	if frame.GetRun() == nil && !p.core.Mesh.Owns(id) {
-		p.renewal.Heard(now, wallTime())
+	if frame.GetRun() != nil || !p.hub.Has(id) || p.core.Mesh.Owns(id) {
+		p.core.Receive(now, id, frame)
+		return nil
 	}
+	p.renewal.Heard(now, wallTime())
 	p.core.Receive(now, id, frame)
 	switch kind := frame.Kind.(type) {
-	case *wire.Frame_Run:
-		return nil
 	case *wire.Frame_Welcome:
 		p.remember(kind.Welcome.Pass != nil)
 		p.signal()

@@ -58,10 +58,19 @@ func (r *Renewal) Review(now time.Duration) {
 	}
 }
 
+// ReadDenied takes a bridge's denial of a read, and reports whether that is final.
+func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
+	if now >= r.endAt() && !r.backendHasSpoken(now) {
+		r.Appeal(now)
+		return false
+	}
+	return now >= r.saidUntil || !r.peer.MayRead(now, channel)
+}
+
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
-	// The peer has been in touch, and so asking, from when the renewal fell due to about the grant's end.
-	sawItEnd := r.backAt < r.renewAt() && r.heardAt >= max(r.renewAt(), r.endAt()-awayTime)
+	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
+	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
 	return now < r.saidUntil || sawItEnd || r.heardAt-r.appealedAt >= appealTime
 }
 

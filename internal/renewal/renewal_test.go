@@ -116,3 +116,15 @@ func TestTheDevicesOwnClockDoesNotMoveTheRenewal(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceThatSleptDoesNotTakeItsStaleClockForTheGrantsEnd(t *testing.T) {
+	d := newDevice(0)
+	d.Granted(0, d.trueTime().Add(20*time.Second), true)
+	d.stayInTouch(10 * time.Second)
+	d.slept, d.denied, d.expires = day, true, 20*time.Second
+	d.stayInTouch(time.Second)
+	d.deny()
+	if d.stayInTouch(appealTime - 2*time.Second); d.ended+d.joined != 0 {
+		t.Error("the appeal ended early")
+	}
+}
