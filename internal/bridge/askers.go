@@ -4,17 +4,23 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/feed"
 	"github.com/shardline/shardline/internal/group"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/wire"
 )
 
+// maxPassing of the largest sends fill a trunk's queue.
+const maxPassing = trunkQueueBytes / chain.MaxPayloadBytes
+
 // asker is another bridge's link to this one's seats.
 type asker struct {
 	*Bridge
 	link *link.Link
 	ctx  context.Context
+	// passing has a place for each attempt that waits to be passed on.
+	passing chan struct{}
 }
 
 // Send leaves the write to another goroutine, which gathers a batch's frames and keeps system
@@ -29,7 +35,7 @@ func (b *Bridge) serveAsker(l *link.Link) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	l.SetQueueLimit(trunkQueueBytes)
-	a := &asker{Bridge: b, link: l, ctx: ctx}
+	a := &asker{Bridge: b, link: l, ctx: ctx, passing: make(chan struct{}, maxPassing)}
 	b.hub.Lock()
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
@@ -49,7 +55,7 @@ func (b *Bridge) serveAsker(l *link.Link) {
 func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Send:
-		a.save(id, kind.Send)
+		a.take(id, kind.Send)
 	case *wire.Frame_Probe:
 		a.confirm(kind.Probe)
 	case *wire.Frame_Follow:
@@ -76,23 +82,28 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	return nil
 }
 
-// passOn sends an attempt on to the leader, and reports whether there is a link to it.
-func (a *asker) passOn(from wire.LinkID, leader string, send *wire.Send) bool {
-	a.hub.Lock()
-	defer a.hub.Unlock()
-	trunk := a.trunkTo(leader, wire.Role_ROLE_FEED)
-	if trunk != 0 {
-		send.Via = uint64(from)
-		a.hub.Send(trunk, send)
-	}
-	return trunk != 0
-}
-
-func (a *asker) save(from wire.LinkID, send *wire.Send) {
-	attempt, route, via, shard := send.Attempt, send.Route, send.Via, a.netmap.Load().Home(send.Channel)
-	if leader := a.host.Leader(shard); via == 0 && leader != a.name && a.passOn(from, leader, send) {
+// take saves an attempt here, or passes it on if it is the first seat to get it and reaches the leader.
+func (a *asker) take(from wire.LinkID, send *wire.Send) {
+	shard := a.netmap.Load().Home(send.Channel)
+	leader := a.host.Leader(shard)
+	if send.Via != 0 || leader == a.name {
+		a.save(shard, send)
 		return
 	}
+	a.passing <- struct{}{}
+	a.soon(func(time.Duration) {
+		<-a.passing
+		if trunk := a.trunkTo(leader, wire.Role_ROLE_FEED); trunk != 0 {
+			send.Via = uint64(from)
+			a.passAttempt(trunk, send)
+		} else {
+			a.save(shard, send)
+		}
+	})
+}
+
+func (a *asker) save(shard uint32, send *wire.Send) {
+	attempt, route, via := send.Attempt, send.Route, send.Via
 	a.host.Save(shard, send, func(ack *wire.Ack) {
 		a.Send(&wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,

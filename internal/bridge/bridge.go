@@ -75,8 +75,9 @@ type Bridge struct {
 	callBacks chan struct{}
 	// checkers leaves a quarter of the processors free of signature checks.
 	checkers chan struct{}
-	// checked counts the sends whose signatures have been checked.
-	checked   atomic.Uint64
+	// sendTally counts the sends of all links.
+	sendTally sendTally
+	errands   errands
 	failed    context.Context
 	fail      context.CancelCauseFunc
 	closeOnce func() error

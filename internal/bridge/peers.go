@@ -95,13 +95,16 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		return s.receiveMap(s.link, kind.Map)
 	case *wire.Frame_Grant:
 		s.takeGrant(id, kind.Grant)
+	case *wire.Frame_Ping, *wire.Frame_Promote:
+		// The link's sends wait behind these, so they must not wait behind a crowd.
+		s.standby = s.standby && frame.GetPromote() == nil
+		s.await(func(now time.Duration) { s.roster.Receive(now, id, frame) })
 	default:
 		if join := frame.GetJoin(); join != nil {
 			if err := s.joins.WaitN(s.ctx, len(join.Wants)); err != nil {
 				return err
 			}
 		}
-		s.standby = s.standby && frame.GetPromote() == nil
 		now := s.hub.LockBehind()
 		defer s.hub.Unlock()
 		s.roster.Receive(now, id, frame)

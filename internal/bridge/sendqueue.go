@@ -29,16 +29,19 @@ type sendQueue struct {
 	// doubtsPaidAt is when the link's allowance for them is whole again.
 	doubtsPaidAt time.Time
 	// bytes includes the sends that are being dealt with, so one goroutine runs while it is above 0.
-	bytes   int
-	checked atomic.Uint64
+	bytes int
+	tally sendTally
 }
+
+// sendTally counts the sends that have entered a queue, and those that have left it.
+type sendTally struct{ entered, left atomic.Int64 }
 
 type queuedSend struct {
 	*wire.Send
 	hedge   bool
 	arrived time.Time
-	// others is othersChecked when the send arrived.
-	others uint64
+	// others is how many sends had left other links' queues when it arrived.
+	others int64
 	// frameBytes stay in memory with the send, whatever they are filled with.
 	frameBytes int
 }

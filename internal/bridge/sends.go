@@ -13,62 +13,95 @@ import (
 // Without a queue they would wait unseen in the socket until they had expired.
 const (
 	sendQueueTime = 700 * time.Millisecond
-	// ordinaryChecks is more than a burst and its hedge. A send that waited for fewer of other links'
-	// was held up by its own link's, or by a pause of the bridge, and neither is an overload.
-	ordinaryChecks = 2500
+	// ordinarySends is more than a burst and its hedge. A send that has shared its wait with fewer of
+	// other links' was held up by its own link's, or by a pause of the bridge, and neither is an overload.
+	ordinarySends = 2500
+	// sweepEvery is how often a link that waits for its turn looks for overdue sends.
+	sweepEvery = 100 * time.Millisecond
 )
 
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
-	queued := queuedSend{send, s.standby, time.Now(), s.othersChecked(), s.link.FrameBytes()}
-	s.mu.Lock()
 	q := &s.sends
+	s.mu.Lock()
+	queued := queuedSend{send, s.standby, time.Now(), s.sendTally.left.Load() - q.tally.left.Load(), s.link.FrameBytes()}
 	full := q.full()
-	if !full && q.put(queued) {
-		go s.workSends(id)
+	if !full {
+		s.sendTally.entered.Add(1)
+		if q.tally.entered.Add(1); q.put(queued) {
+			go s.workSends(id)
+		}
 	}
 	s.mu.Unlock()
 	if full {
-		s.hub.LockBehind()
-		defer s.hub.Unlock()
-		s.refuseSend(id, queued)
+		s.await(func(time.Duration) { s.refuseSends(id, queued) })
 	}
 }
 
-func (s *session) refuseSend(id wire.LinkID, send queuedSend) {
-	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
-	s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second)).WithPause()})
-}
-
-func (s *session) othersChecked() uint64 {
-	// The link's count goes up last and is read first, so it is never ahead of the bridge's.
-	own := s.sends.checked.Load()
-	return s.checked.Load() - own
+// refuseSends needs the lock.
+func (s *session) refuseSends(id wire.LinkID, sends ...queuedSend) {
+	for _, send := range sends {
+		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
+		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second)).WithPause()})
+	}
 }
 
 func (s *session) overdue(send queuedSend) bool {
-	return time.Since(send.arrived) > sendQueueTime && s.othersChecked() > send.others+ordinaryChecks
+	return time.Since(send.arrived) > sendQueueTime && s.sendTally.entered.Load()-s.sends.tally.entered.Load() > send.others+ordinarySends
+}
+
+func (s *session) noteLeft(sends []queuedSend) []queuedSend {
+	s.sendTally.left.Add(int64(len(sends)))
+	s.sends.tally.left.Add(int64(len(sends)))
+	return sends
+}
+
+func (s *session) refuseOverdue(id wire.LinkID) []queuedSend {
+	s.mu.Lock()
+	overdue := s.noteLeft(s.sends.takeOverdue(s.overdue))
+	s.mu.Unlock()
+	if len(overdue) > 0 {
+		s.soon(func(time.Duration) { s.refuseSends(id, overdue...) })
+	}
+	return overdue
+}
+
+// awaitTurn takes a place among the checkers, and returns the sends that it refused meanwhile. A
+// refusal that waited for the turn would come after the peer had taken the attempt for lost.
+func (s *session) awaitTurn(id wire.LinkID) (refused []queuedSend) {
+	select {
+	case s.checkers <- struct{}{}:
+		return s.refuseOverdue(id)
+	default:
+	}
+	turn, sweep := make(chan struct{}), time.NewTicker(sweepEvery)
+	defer sweep.Stop()
+	go func() {
+		s.checkers <- struct{}{}
+		close(turn)
+	}()
+	for {
+		select {
+		case <-turn:
+			return append(refused, s.refuseOverdue(id)...)
+		case <-sweep.C:
+			refused = append(refused, s.refuseOverdue(id)...)
+		}
+	}
 }
 
 // workSends empties the queue. It picks a turn's sends only when the turn has come, so that none
 // is checked that has grown overdue meanwhile.
 func (s *session) workSends(id wire.LinkID) {
 	for q, busy := &s.sends, true; busy; {
-		s.checkers <- struct{}{}
+		refused := s.awaitTurn(id)
 		s.mu.Lock()
-		overdue, turn := q.takeOverdue(s.overdue), q.takeTurn()
+		turn := s.noteLeft(q.takeTurn())
 		s.mu.Unlock()
 		signed := signedBy(s.link.Remote, s.notary.Network, turn)
 		<-s.checkers
-		s.checked.Add(uint64(len(turn)))
-		q.checked.Add(uint64(len(turn)))
-		now := s.hub.LockBehind()
-		for _, send := range overdue {
-			s.refuseSend(id, send)
-		}
-		s.passSends(now, id, turn, signed)
-		s.hub.Unlock()
+		s.await(func(now time.Duration) { s.passSends(now, id, turn, signed) })
 		s.mu.Lock()
-		busy = q.done(overdue, turn)
+		busy = q.done(refused, turn)
 		s.mu.Unlock()
 	}
 }
@@ -111,8 +144,8 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSen
 	}
 }
 
-// forward passes an attempt to the home's leader. The bridge keeps nothing of it: the route
-// comes back in the ack, and the peer repeats what gets lost.
+// forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
+// repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, user string) *wire.Problem {
 	shard := s.netmap.Load().Home(send.Channel)
 	seat := s.feeds.Route(shard, s.host.Leader(shard), send.hedge, func(seat string) bool { return s.hears(now, seat) })
@@ -125,7 +158,7 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	if behind != nil {
 		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
 	}
-	s.hub.Send(via, &wire.Send{
+	s.passAttempt(via, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),

@@ -20,6 +20,8 @@ const (
 	// sooner than TCP's own retries.
 	trunkSilence = 3 * time.Second
 	redialWait   = 100 * time.Millisecond
+	// lostHint is time for the election that follows a leader's death.
+	lostHint = 50 * time.Millisecond
 )
 
 // trunks are the links over which this bridge asks other bridges, and itself. They are dialled
@@ -45,7 +47,11 @@ type trunk struct {
 	up bool
 	// calls are the requests that wait for their one answer.
 	calls map[uint64]chan *wire.Frame
+	// attempts are those that it has carried, until they are answered.
+	attempts map[attemptName]struct{}
 }
+
+type attemptName struct{ attempt, route, via uint64 }
 
 func newTrunks() trunks {
 	return trunks{byName: map[trunkName]*trunk{}, byLink: map[wire.LinkID]*trunk{}}
@@ -62,7 +68,7 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	if to == nil {
 		return 0
 	}
-	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}}
+	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: map[attemptName]struct{}{}}
 	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if bridge == b.name {
 			l = b.dialSelf()
@@ -112,6 +118,11 @@ func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
 		close(answer)
 	}
 	clear(t.calls)
+	// Silence would leave their senders to guess whether they are lost or queued.
+	lost := wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost its link to %s", b.name, t.bridge).WithRetry(lostHint)
+	for name := range t.attempts {
+		b.returnAck(t, &wire.Ack{Attempt: name.attempt, Route: name.route, Via: name.via, Problem: lost})
+	}
 	if t.role == wire.Role_ROLE_FEED {
 		b.feeds.LinkDown(now, t.bridge)
 	}
@@ -124,6 +135,14 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		return b.receiveMap(trunkSender{b, t}, kind.Map)
 	case *wire.Frame_Goodbye:
 		return errors.New(kind.Goodbye.Detail)
+	case *wire.Frame_Ack:
+		b.soon(func(now time.Duration) {
+			if t.heard, t.up = now, true; t.link != 0 {
+				b.feeds.NoteLeader(kind.Ack.Shard, kind.Ack.Leader)
+				b.returnAck(t, kind.Ack)
+			}
+		})
+		return nil
 	case *wire.Frame_Run:
 		if run, err = chain.ParseRun(kind.Run); err != nil {
 			return err
@@ -144,8 +163,6 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		if b.roster.Chased() {
 			b.history.Hurry()
 		}
-	case *wire.Frame_Ack:
-		b.returnAck(kind.Ack)
 	default:
 		if id := frame.AnswerTo(); t.calls[id] != nil {
 			t.calls[id] <- frame
@@ -155,9 +172,14 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	return nil
 }
 
+func (b *Bridge) passAttempt(over wire.LinkID, send *wire.Send) {
+	b.trunks.byLink[over].attempts[attemptName{send.Attempt, send.Route, send.Via}] = struct{}{}
+	b.hub.Send(over, send)
+}
+
 // returnAck sends an ack one step back along the way that its attempt came.
-func (b *Bridge) returnAck(ack *wire.Ack) {
-	b.feeds.NoteLeader(ack.Shard, ack.Leader)
+func (b *Bridge) returnAck(from *trunk, ack *wire.Ack) {
+	delete(from.attempts, attemptName{ack.Attempt, ack.Route, ack.Via})
 	if asker := wire.LinkID(ack.Via); asker != 0 {
 		ack.Via = 0
 		b.hub.Send(asker, ack)

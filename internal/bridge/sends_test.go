@@ -1,0 +1,125 @@
+package bridge
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardline/shardline/internal/hub"
+	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/roster"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+type idleDriver struct{ hub.Driver }
+
+func (idleDriver) Deadline() time.Duration { return wire.Never }
+
+// bareBridge has links and one checker, but no seats or feeds.
+func bareBridge(t *testing.T) *Bridge {
+	b := &Bridge{
+		hub: hub.New(idleDriver{}), checkers: make(chan struct{}, 1), trunks: newTrunks(), roster: roster.New(roster.Config{}, nil),
+	}
+	b.metrics = newMetrics(b)
+	t.Cleanup(b.hub.Shutdown)
+	return b
+}
+
+// bareSession is a link to the bridge, and the acks that have come over it.
+type bareSession struct {
+	*session
+	id   wire.LinkID
+	acks chan *wire.Ack
+}
+
+func attach(b *Bridge) bareSession {
+	near, far := link.Pipe(identity.Key{})
+	s := bareSession{session: &session{Bridge: b, link: near}, acks: make(chan *wire.Ack, 2*ordinarySends)}
+	b.await(func(time.Duration) { s.id = b.hub.Add(near) })
+	go func() {
+		_ = far.Serve(func(frame *wire.Frame) error {
+			s.acks <- frame.GetAck()
+			return nil
+		})
+	}()
+	return s
+}
+
+func TestOverdueSendsAreRefusedWithoutATurnAtTheCheck(t *testing.T) {
+	for name, c := range map[string]struct{ own, others, refused int }{
+		"many others wait":      {10, ordinarySends + 1, 10},
+		"few others wait":       {10, ordinarySends, 0},
+		"only its own are many": {ordinarySends + 1, 10, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := bareBridge(t)
+			b.checkers <- struct{}{}
+			s, other := attach(b), attach(b)
+			for range c.own {
+				s.queueSend(s.id, &wire.Send{})
+			}
+			for range c.others {
+				other.queueSend(other.id, &wire.Send{})
+			}
+			time.Sleep(sendQueueTime)
+			synctest.Wait()
+			early := len(s.acks)
+			time.Sleep(sweepEvery)
+			synctest.Wait()
+			if early > 0 || len(s.acks) != c.refused {
+				t.Errorf("%s: %d were refused early and %d in all, want %d", name, early, len(s.acks), c.refused)
+			}
+			for len(s.acks) > 0 {
+				if problem := (<-s.acks).Problem; problem.GetCode() != wire.Code_CODE_OVERLOADED || problem.PauseMs == 0 {
+					t.Errorf("%s: the answer is %v", name, problem)
+				}
+			}
+			<-b.checkers
+			synctest.Wait()
+		})
+	}
+}
+
+func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bareBridge(t)
+		peer, asker := attach(b), attach(b)
+		over := &trunk{link: attach(b).id, attempts: map[attemptName]struct{}{}}
+		b.await(func(now time.Duration) {
+			b.trunks.byLink[over.link] = over
+			b.passAttempt(over.link, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
+			b.passAttempt(over.link, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
+			b.passAttempt(over.link, &wire.Send{Attempt: 1, Route: uint64(peer.id), Via: uint64(asker.id)})
+			b.returnAck(over, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
+			b.endTrunk(now, over, nil)
+		})
+		synctest.Wait()
+		if len(peer.acks) != 2 || len(asker.acks) != 1 {
+			t.Fatalf("the peer has %d answers, and the bridge that asked %d", len(peer.acks), len(asker.acks))
+		}
+		saved, lost, passedOn := <-peer.acks, <-peer.acks, <-asker.acks
+		if saved.Problem != nil || lost.Attempt != 2 || lost.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+			t.Errorf("the peer was told %v and %v", saved, lost)
+		}
+		if passedOn.Route != uint64(peer.id) || passedOn.Via != 0 || passedOn.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+			t.Errorf("the bridge that asked was told %v", passedOn)
+		}
+	})
+}
+
+func TestErrandsThatWaitShareOneTurnAtTheLockInOrder(t *testing.T) {
+	b := bareBridge(t)
+	var order []int
+	var turns []time.Duration
+	b.hub.Lock()
+	for i := range 100 {
+		b.soon(func(now time.Duration) { order, turns = append(order, i), append(turns, now) })
+	}
+	b.hub.Unlock()
+	b.await(func(time.Duration) {})
+	if turns = slices.Compact(turns); len(order) != 100 || !slices.IsSorted(order) || len(turns) != 1 {
+		t.Errorf("%d turns did %v", len(turns), order)
+	}
+}
