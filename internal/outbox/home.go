@@ -22,6 +22,8 @@ type homeNews struct {
 	term, reached uint64
 	// electedBy is the attempt whose answer told of the last change of leader.
 	electedBy uint64
+	// vacant is set from a sign that the leader is gone until a leader answers.
+	vacant bool
 	// link brought the last answer.
 	link   wire.LinkID
 	scouts []*lane
@@ -29,6 +31,7 @@ type homeNews struct {
 	scoutAt time.Duration
 	// held are the lanes that wait for the scouts, and some that no longer do.
 	held []*lane
+	silence
 }
 
 func (o *Outbox) newsOf(l *lane) *homeNews {
@@ -44,16 +47,20 @@ func (o *Outbox) newsOf(l *lane) *homeNews {
 func (o *Outbox) retryOrHold(now time.Duration, l *lane) {
 	news, latest := o.newsOf(l), l.latest()
 	primary, standby := o.uplink.Links()
+	// A send in doubt cannot be refused. If it is in no queue either, it waits for the scouts only briefly.
+	_, unanswered := o.attempts[latest]
+	waits := latest > news.reached && (unanswered || len(l.queue[0].open) == 0 || l.heldFor == 0)
 	switch {
-	case news.enlist(l) || latest > news.reached && now >= news.scoutAt:
+	case news.enlist(l) || waits && now >= news.scoutAt:
 		// Taking the links in turn would spend every other round on the one that is broken.
 		o.retry(now, l, primary, true)
 		news.scoutAt = now + hedgeAfter + ackRoundTrips*o.uplink.RTT()
-	case latest > news.reached:
+	case waits:
 		if l.heldFor == 0 {
 			news.held = append(news.held, l)
 		}
 		l.heldFor, l.retryAt = latest, news.scoutAt
+		o.noteSilence(news)
 		o.release(now, news)
 	case news.link == standby:
 		o.retry(now, l, standby, false)
@@ -71,12 +78,16 @@ func (n *homeNews) enlist(l *lane) bool {
 	return true
 }
 
-// hear takes an answer, if it came from the home's leader.
+func fromLeader(ack *wire.Ack) bool { return ack.Term != 0 || ack.Problem == nil }
+
+// hear takes what an answer shows of the home's leader.
 func (o *Outbox) hear(now time.Duration, l *lane, link wire.LinkID, ack *wire.Ack) {
-	if ack.Term == 0 && ack.Problem != nil {
+	news := o.newsOf(l)
+	if code := ack.Problem.GetCode(); !fromLeader(ack) {
+		news.vacant = news.vacant || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_UNAVAILABLE
 		return
 	}
-	news := o.newsOf(l)
+	news.vacant = false
 	elected := news.term != 0 && ack.Term > news.term
 	news.term, news.reached, news.link = cmp.Or(ack.Term, news.term), max(news.reached, ack.Attempt), link
 	if elected {
@@ -89,7 +100,6 @@ func (o *Outbox) hear(now time.Duration, l *lane, link wire.LinkID, ack *wire.Ac
 			}
 		}
 	}
-	o.release(now, news)
 }
 
 func (o *Outbox) release(now time.Duration, news *homeNews) {

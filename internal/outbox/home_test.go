@@ -96,3 +96,32 @@ func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestSendsThatABridgeCallsLostDoNotWaitForTheNextLeadersQueue(t *testing.T) {
+	r := busyRig()
+	lost := r.sent
+	r.sent = nil
+	for _, a := range lost {
+		r.Ack(0, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+	}
+	r.pass(hedgeAfter + 2*setbackWait)
+	for _, a := range lost {
+		if attempts := r.attemptsIn(a.Channel); attempts == 0 || len(r.sent) > manyLanes+50 {
+			t.Fatalf("channel %s was repeated %d times, in %d attempts", a.Channel, attempts, len(r.sent))
+		}
+	}
+}
+
+func TestNoSendInDoubtWaitsForRoom(t *testing.T) {
+	r := newRig(0, true)
+	for range 10 {
+		r.post("c")
+	}
+	for _, a := range r.sent {
+		r.Ack(0, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+	}
+	r.limit, r.sent = 1, nil
+	if r.pass(2 * setbackWait); len(r.sent) != 20 {
+		t.Errorf("ten sends in doubt had %d attempts over two links", len(r.sent))
+	}
+}

@@ -51,6 +51,8 @@ type lane struct {
 	stalledAt time.Duration
 	// heldFor is the attempt that the home must reach before the next round, or 0.
 	heldFor uint64
+	// parkedUntil is when it looks again whether its home is silent, or wire.Never.
+	parkedUntil time.Duration
 	// stall is the last answer, if that was that the home cannot save.
 	stall *wire.Problem
 
@@ -72,7 +74,7 @@ func (o *Outbox) deadline(l *lane) time.Duration {
 	case len(l.queue) == 0:
 		return l.forgetAt
 	case l.sent == 0:
-		return l.giveUpAt()
+		return min(l.giveUpAt(), l.parkedUntil)
 	}
 	return min(l.giveUpAt(), max(l.retryAt, o.holdUntil(l.queue[0])))
 }
@@ -140,16 +142,20 @@ func (o *Outbox) fill(now time.Duration, l *lane) (wantsRoom bool) {
 	if l.sent == 0 {
 		l.failed = false
 	}
+	o.unpark(l)
 	links := o.routes(l)
 	for len(links) > 0 && !l.failed && l.sent < min(len(l.queue), l.window) {
+		send := l.queue[l.sent]
+		if len(send.attempts) == 0 && o.park(now, l) {
+			return false
+		}
 		// A send in doubt cannot be refused, so it must not wait for room.
-		if o.flying >= o.limit && (l.sent > 0 || len(l.queue[0].open) == 0) {
+		if o.flying >= o.limit && (len(send.open) == 0 || l.sent > 0 && !o.inDoubt(now, send)) {
 			return true
 		}
 		if l.sent == 0 {
 			l.retryAt = now + o.hedgeTime(now, l)
 		}
-		send := l.queue[l.sent]
 		for _, link := range links {
 			o.attempt(now, l, send, link)
 		}
@@ -179,9 +185,6 @@ func (o *Outbox) attempt(now time.Duration, l *lane, send *Send, link wire.LinkI
 		Attempt: o.lastAttempt, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt,
 		Payload: send.Frame.Payload, Signature: send.Frame.Signature, Epoch: l.Epoch, Term: o.newsOf(l).term,
 		InDoubt: o.inDoubt(now, send),
-	}
-	if frame.InDoubt && !send.doubted {
-		send.doubted, o.doubted = true, o.doubted+send.bytes()
 	}
 	if !o.onlyAsks(now, send) {
 		frame.ExpiresMs = o.uplink.NetworkMs(now+lifetime+2*o.uplink.RTT()) + l.skewMs
@@ -254,9 +257,6 @@ func (o *Outbox) finish(send *Send, ack *wire.Ack) {
 		delete(o.attempts, attempt)
 	}
 	o.land(send)
-	if send.doubted {
-		o.doubted -= send.bytes()
-	}
 	o.sends--
 	o.bytes -= send.bytes()
 	send.stake.unsettled -= send.bytes()

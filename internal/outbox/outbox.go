@@ -51,8 +51,6 @@ type Send struct {
 	open      []attempt
 	expiresMs int64
 	flying    bool
-	// doubted is set from its first attempt in doubt.
-	doubted bool
 	// unvouched is set once the home has been asked about the open attempts, and could not tell.
 	unvouched bool
 }
@@ -91,14 +89,16 @@ type Outbox struct {
 	schedule    schedule
 	attempts    map[uint64]attempt
 	lastAttempt uint64
-	// sends and bytes count what is unsettled, and doubted the bytes of it that are in doubt.
-	sends, bytes, doubted int
+	// sends and bytes count what is unsettled.
+	sends, bytes int
 	pace
 	// pauses are the homes that have lately refused this user, by shard.
 	pauses map[uint32]pause
 	stakes map[uint32]*stake
 	homes  map[Home]*homeNews
 	seen   linkState
+
+	standbySilentUntil time.Duration
 }
 
 type linkState struct {
@@ -120,6 +120,7 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 	primary, _ := o.uplink.Links()
 	for l := range o.lanes.All {
 		if home := homeOf(l.channel); home != l.Home {
+			o.unpark(l)
 			// The ghost is in the new epoch from its beginning, or never.
 			l.Home, l.forgetAt, l.rounds = home, 0, 0
 			o.restart(l, primary)
@@ -206,6 +207,9 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	o.endTurn(l)
 	o.feed(now)
 	o.advance(now, l)
+	if fromLeader(ack) {
+		o.breakSilence(now, o.newsOf(l), made.link)
+	}
 }
 
 // befallsAll reports whether a permanent problem must also befall the attempts still open.
@@ -241,7 +245,7 @@ func (o *Outbox) Tick(now time.Duration) {
 		case now < o.deadline(l) || len(l.queue) == 0:
 		case now >= l.giveUpAt():
 			o.giveUp(now, l)
-		default:
+		case l.sent > 0:
 			o.retryOrHold(now, l)
 		}
 		o.advance(now, l)

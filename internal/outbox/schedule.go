@@ -40,7 +40,7 @@ func (s schedule) next() time.Duration {
 func (o *Outbox) openLane(channel string) *lane {
 	l := o.lanes.Get(channel)
 	if l == nil {
-		l = &lane{channel: channel, Home: o.homeOf(channel), window: fullWindow, due: wire.Never}
+		l = &lane{channel: channel, Home: o.homeOf(channel), window: fullWindow, parkedUntil: wire.Never, due: wire.Never}
 		o.lanes.Put(channel, l)
 		heap.Push(&o.schedule, l)
 	}

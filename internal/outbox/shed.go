@@ -30,9 +30,6 @@ func (o *Outbox) Refusal(now time.Duration, frame *wire.Send) *wire.Problem {
 		return (&wire.Problem{Code: paused.Code, Detail: paused.Detail}).WithRetry(max(paused.Retry(), o.book(now, bytes)))
 	case now < o.congestedUntil && o.bytes-o.flying > max(o.perSecond(now), o.limit), o.overstakes(now, o.homeOf(frame.Channel)):
 		return tooSlow(o.book(now, bytes))
-	case o.doubted > o.perSecond(now)/4 && o.congested(now, o.homeOf(frame.Channel)):
-		// Sends in doubt are on time only if they go before new ones, which can still be refused.
-		return tooSlow(o.book(now, bytes))
 	case o.sends >= maxSends || o.bytes+bytes > maxBytes:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)
 	}
@@ -77,11 +74,14 @@ func (o *Outbox) strained(now time.Duration, home Home) bool {
 	return paused && now < p.until+slowTime
 }
 
-// onlyAsks reports whether a send is too late for an attempt, and so should learn what became of
-// its earlier ones.
+// onlyAsks reports whether a send should learn what became of its earlier attempts. Under
+// congestion a new one is worth making only if they are lost, and it would be on time.
 func (o *Outbox) onlyAsks(now time.Duration, send *Send) bool {
-	return o.congested(now, send.lane.Home) && now-send.addedAt > lateAge+ackRoundTrips*o.uplink.RTT() &&
-		!send.unvouched && len(send.open) > 0 && o.homeCanVouch(send.lane, send.open[0])
+	l := send.lane
+	if !o.congested(now, l.Home) || len(send.open) == 0 || send.unvouched || o.newsOf(l).vacant || !o.homeCanVouch(l, send.open[0]) {
+		return false
+	}
+	return now-send.addedAt > lateAge+ackRoundTrips*o.uplink.RTT() || !o.lost(l, send.open[len(send.open)-1])
 }
 
 // book returns a hint that queues behind the earlier ones, so that a backlog comes back little

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -162,5 +163,38 @@ func TestUnsettledSendsPastTheirNumberAreRefusedWithAHint(t *testing.T) {
 	r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt})
 	if outcome := *r.post("another"); outcome != nil {
 		t.Errorf("with room for one again, a send came to %v", outcome)
+	}
+}
+
+// A second attempt that could be saved would turn the first one's refusal into a late ack.
+func TestASendThatMayBeQueuedAtAStrainedHomeOnlyAsks(t *testing.T) {
+	r := strainedRig(func(r *rig) { r.post("a") })
+	r.sent = nil
+	r.pass(time.Second)
+	if len(r.sent) == 0 || slices.ContainsFunc(r.sent, func(a sentAttempt) bool { return a.ExpiresMs != 0 }) {
+		t.Errorf("its attempts were %v", r.sent)
+	}
+}
+
+func TestALateSendDoesNotAskALeaderThatIsGone(t *testing.T) {
+	r := strainedRig(func(r *rig) { r.post("a") })
+	r.pass(lateAge + time.Second)
+	r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE}})
+	if r.pass(2 * setbackWait); r.last().ExpiresMs == 0 {
+		t.Error("it asks, though no later leader can tell")
+	}
+}
+
+func TestAPeerStakesLittleOnHomesThatAreSlowAndRefuseNothing(t *testing.T) {
+	const ackTime = 2 * time.Second
+	r := newRig(0, true)
+	for next := 0; r.limit == flightBytes && r.now < Patience; r.pass(5 * time.Millisecond) {
+		r.post("c")
+		for ; next < len(r.sent) && r.sent[next].at+ackTime <= r.now; next++ {
+			r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt})
+		}
+	}
+	if refusal := (*r.post("new")).GetProblem(); refusal.Retry() == 0 {
+		t.Errorf("at %v, with a narrowed window and %d unsettled, a send came to %v", r.now, r.sends, refusal)
 	}
 }

@@ -40,9 +40,10 @@ func (o *Outbox) stakeIn(home Home) *stake {
 	return s
 }
 
-// overstakes reports whether a strained home already has all that it will soon save for this peer.
+// overstakes reports whether a home that is strained, or among slow ones, already has all that it
+// will soon save for this peer.
 func (o *Outbox) overstakes(now time.Duration, home Home) bool {
-	if !o.strained(now, home) {
+	if narrowed := now < o.congestedUntil && o.limit < flightBytes; !narrowed && !o.strained(now, home) {
 		return false
 	}
 	s, horizon := o.stakeIn(home), stakeTime+ackRoundTrips*o.uplink.RTT()

@@ -35,6 +35,8 @@ type Effects interface {
 	Follows(home uint32) bool
 	// Sending reports whether a send is unsettled.
 	Sending() bool
+	// StandbySilentUntil returns until when many sends are known to wait in vain on the standby too.
+	StandbySilentUntil() time.Duration
 	// ShutOut says that the bridges accept none of the peer's grants.
 	ShutOut(now time.Duration, problem *wire.Problem)
 }

@@ -16,6 +16,9 @@ const (
 	probeEvery = 500 * time.Millisecond
 	// graceTime is how much longer than the standby a stale primary may take to answer.
 	graceTime = 200 * time.Millisecond
+	// overloadGrace is how much longer a primary may be silent while the standby saves nothing
+	// either. Both are then overloaded, and a move would put every open attempt in doubt.
+	overloadGrace = 2 * time.Second
 	// deadTime is when a doubted primary is closed although no standby has answered.
 	deadTime = 10 * time.Second
 	maxRTT   = 600 * time.Millisecond
@@ -26,7 +29,11 @@ func (u *Uplink) doubtAt() time.Duration {
 	if !u.primary.welcomed {
 		return wire.Never
 	}
-	return min(u.primary.heard+silenceTime+u.rtt, u.overdueAt(&u.primary))
+	silent := min(u.primary.heard+silenceTime+u.rtt, u.overdueAt(&u.primary))
+	if u.doubting {
+		return silent
+	}
+	return min(max(silent, u.Effects.StandbySilentUntil()), silent+overloadGrace)
 }
 
 func (u *Uplink) overdueAt(c *conn) time.Duration {
