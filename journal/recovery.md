@@ -61,6 +61,10 @@ subscriber got none of them and no `reset`, and one that resumed by ID got all f
 The witness is first written before the epoch's first entry is applied. Any earlier, and one power cut or one lost disk during founding would
 look like a loss; by then two seats have the log.
 
+The first witness was itself a way to lose a bridge. A garbled file kept it from starting, and a folder that it could not write ended it at its
+first entry. One wrong digit, or another bridge's file under a shared map, made a sound seat ask for an operator. A witness that is missing only
+proves less, so now a bridge believes nothing but its own intact file, and logs the rest.
+
 ## Two old disks
 The floor already saves what the third seat holds. What only the two had is gone, and the most that can be done is to stall. The third's
 commit index cannot show it, since one old disk and one seat that lagged look the same: with that rule 40 of 300 random runs fail. What all

@@ -52,6 +52,8 @@ type node struct {
 	cut     atomic.Bool
 	rebuilt atomic.Int64
 	fatal   chan error
+	// witnessFile is on the real disk. Without one, nothing is witnessed across a restart.
+	witnessFile string
 
 	mu      sync.Mutex
 	applied map[string]chain.Run
@@ -196,7 +198,7 @@ func (c *cluster) publish(change func(*netmap.Map)) {
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint, Lag: c.lag,
+		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint, Lag: c.lag, WitnessFile: n.witnessFile,
 		Clock:  func() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) },
 		Logger: slog.New(slog.NewTextHandler(c.logOutput(), nil)).With("bridge", n.name),
 		Applied: func(_, _ uint32, runs []ChannelRun) {

@@ -68,18 +68,15 @@ func Open(config Config) (*Host, error) {
 	if config.Served == nil {
 		config.Served = func(uint32) bool { return false }
 	}
-	witness, err := store.OpenWitness(config.WitnessFile, config.Map.Network)
-	if err != nil {
-		return nil, err
-	}
 	folder, err := store.Lock(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
 	}
 	h := &Host{
-		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder, witness: witness,
+		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
 		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
 	}
+	h.witness = store.OpenWitness(config.WitnessFile, config.Map.Network, h.self, config.Logger)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if config.Lag == nil {
 		h.config.Lag = startLagProbe(h.ctx.Done()).lag
@@ -146,16 +143,14 @@ func (h *Host) supervise() {
 	}
 }
 
-// keepWitness saves the witness now and then, and at the end. One that is behind only proves less.
+// keepWitness saves the witness now and then, and at the end.
 func (h *Host) keepWitness() {
 	for h.ctx.Err() == nil {
 		select {
 		case <-h.ctx.Done():
 		case <-time.After(witnessInterval):
 		}
-		if err := h.witness.Save(); err != nil {
-			h.config.Logger.Warn("the witness is out of date", "error", err)
-		}
+		h.witness.Save()
 	}
 }
 

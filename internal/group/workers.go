@@ -102,9 +102,7 @@ func (s *seat) run(job stateJob, sweep *sweeper) error {
 		close(job.rebuilt)
 		return nil
 	}
-	if err := s.host.witness.Note(s.shard, job.apply.Witness()); err != nil {
-		return err
-	}
+	s.host.witness.Note(s.shard, job.apply.Witness())
 	changes, err := s.disk.Apply(job.apply)
 	if err != nil {
 		return err

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,9 +15,15 @@ import (
 	"github.com/shardline/shardline/internal/replica"
 )
 
+var witnessNetwork, witnessBridge = identity.Key{1}, identity.Key{2}
+
+func openWitness(path string) *Witness {
+	return OpenWitness(path, witnessNetwork, witnessBridge, slog.New(slog.DiscardHandler))
+}
+
 func TestTheWitnessHasAnEpochsFirstEntryAtOnceAndNeverGoesBack(t *testing.T) {
-	path, owner := filepath.Join(t.TempDir(), "witness"), identity.Key{1}
-	w := must(OpenWitness(path, owner))
+	path := filepath.Join(t.TempDir(), "witness")
+	w := openWitness(path)
 	for _, step := range []struct{ noted, stored replica.Witnessed }{
 		{replica.Witnessed{Index: 7}, replica.Witnessed{Index: 7}},
 		{replica.Witnessed{Index: 8}, replica.Witnessed{Index: 7}},
@@ -22,21 +31,57 @@ func TestTheWitnessHasAnEpochsFirstEntryAtOnceAndNeverGoesBack(t *testing.T) {
 		{replica.Witnessed{Epoch: 1, Index: 5}, replica.Witnessed{Epoch: 1, Index: 3}},
 		{replica.Witnessed{Epoch: 1, Index: 4}, replica.Witnessed{Epoch: 1, Index: 3}},
 	} {
-		ok(w.Note(2, step.noted))
-		if got := must(OpenWitness(path, owner)).Of(2); got != step.stored {
+		w.Note(2, step.noted)
+		if got := openWitness(path).Of(2); got != step.stored {
 			t.Errorf("after %v the file has %v", step.noted, got)
 		}
 	}
-	ok(w.Save())
-	if got := must(OpenWitness(path, owner)).Of(2); got.Index != 5 {
-		t.Errorf("the file has %v", got)
+	if w.Save(); openWitness(path).Of(2).Index != 5 {
+		t.Errorf("the file has %v", openWitness(path).Of(2))
 	}
-	if got := must(OpenWitness(path, identity.Key{2})).Of(2); got.Index != 0 {
-		t.Errorf("another network takes %v for its own", got)
+}
+
+func TestOnlyABridgesOwnIntactWitnessIsBelieved(t *testing.T) {
+	path, entry := filepath.Join(t.TempDir(), "witness"), replica.Witnessed{Epoch: 1, Index: 345}
+	openWitness(path).Note(2, entry)
+	ignores := func(network, bridge identity.Key) bool {
+		var log strings.Builder
+		w := OpenWitness(path, network, bridge, slog.New(slog.NewTextHandler(&log, nil)))
+		return len(w.noted) == 0 && strings.Contains(log.String(), path)
+	}
+	if !ignores(identity.Key{9}, witnessBridge) || !ignores(witnessNetwork, identity.Key{9}) {
+		t.Error("another network or bridge takes the file for its own")
+	}
+	intact := must(os.ReadFile(path))
+	for bit := range 8 * len(intact) {
+		flipped := slices.Clone(intact)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		ok(os.WriteFile(path, flipped, 0o600))
+		// JSON's field names ignore case, so some flips change nothing.
+		if !ignores(witnessNetwork, witnessBridge) && !maps.Equal(openWitness(path).noted, reached{2: entry}) {
+			t.Errorf("%s is believed", flipped)
+		}
 	}
 	ok(os.WriteFile(path, []byte("{"), 0o600))
-	if _, err := OpenWitness(path, owner); err == nil || !strings.Contains(err.Error(), path) {
-		t.Errorf("a garbled file gives %v", err)
+	if !ignores(witnessNetwork, witnessBridge) {
+		t.Error("a file that is cut short goes unremarked")
+	}
+	if openWitness(path).Note(2, entry); openWitness(path).Of(2) != entry {
+		t.Error("a damaged file was not replaced")
+	}
+}
+
+func TestAWitnessThatCannotBeWrittenSaysSoOnceAndCatchesUp(t *testing.T) {
+	var log strings.Builder
+	path := filepath.Join(t.TempDir(), "missing", "witness")
+	w := OpenWitness(path, witnessNetwork, witnessBridge, slog.New(slog.NewTextHandler(&log, nil)))
+	w.Note(2, replica.Witnessed{Index: 7})
+	if w.Save(); strings.Count(log.String(), "cannot be written") != 1 {
+		t.Errorf("logged %q", &log)
+	}
+	ok(os.Mkdir(filepath.Dir(path), 0o700))
+	if w.Save(); openWitness(path).Of(2).Index != 7 {
+		t.Errorf("the file has %v", openWitness(path).Of(2))
 	}
 }
 
