@@ -216,7 +216,6 @@ func TestADescendingHistoryReportsAsExpiredOnlyWhatItLacks(t *testing.T) {
 }
 
 func TestAHistoryThatRetentionOvertakesBeforeItsFirstMessageBeginsAgain(t *testing.T) {
-	t.Parallel()
 	const roundTrip = 100 * time.Millisecond
 	config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: roundTrip, Limits: func(l *netmap.Limits) { l.RetentionSeconds = 8 }}
 	// The cut falls, in one of these, between the range and its first page.

@@ -35,7 +35,6 @@ type phone struct {
 }
 
 func withPhone(t *testing.T, test func(*testing.T, *phone)) {
-	t.Parallel()
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
 		p := &phone{network: network, writer: network.Peer(t), renew: network.Grant("ada", access.Everything(), phoneGrantLife)}
 		p.setBackend(p.renew)
@@ -117,6 +116,7 @@ func TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews(t *testing.T) {
 		for _, absence := range []struct{ from, lasts time.Duration }{{0, 5 * time.Minute}, {36 * time.Second, 26 * time.Second}} {
 			for _, added := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/away %v/added grant %v", name, absence.lasts, added), func(t *testing.T) {
+					t.Parallel()
 					withPhone(t, func(t *testing.T, p *phone) {
 						if added {
 							// Bridges then welcome the peer, and deny only its channel.
@@ -159,6 +159,7 @@ func TestAReturningPeerIsDeniedOnceItsBackendHasHadItsSay(t *testing.T) {
 		}, 0, 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			withPhone(t, func(t *testing.T, p *phone) {
 				p.beAway(t, 5*time.Minute, failing)
 				p.setBackend(c.backend(p))
@@ -178,6 +179,7 @@ func TestAPeerInTouchIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
 	for name, backend := range map[string]grantFunc{"fails": failing, "hangs": hanging} {
 		for _, cut := range []time.Duration{-3 * time.Second, -time.Second, 0, time.Minute} {
 			t.Run(fmt.Sprintf("the backend %s/the primary is cut off at %v", name, cut), func(t *testing.T) {
+				t.Parallel()
 				withPhone(t, func(t *testing.T, p *phone) {
 					p.setBackend(backend)
 					end, primary := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time, p.Status().Bridge

@@ -10,8 +10,8 @@ every time, and its backend would renew. A suspended user hears the same, and mu
 | The same, and a denial wakes the callback. | A call that hung, two failures or a slow backend still lost them. So did any added grant that was still current: the bridge then welcomed the peer and denied its channels at once. A backend that signed with an unknown key was called every second, and no `denied` came. |
 | **A denial starts an appeal** (`internal/renewal`). | |
 
-Of the 24 returns in `TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews`, the third rule lost the subscription in 22.
-The appeal loses none.
+Of the 24 returns in `TestAReturningPeerKeepsItsSubscriptionsIfItsBackendRenews`, the third rule lost the subscription or was late in 22.
+The appeal passes all.
 
 **One wait for all would not do.** To report a lapse within 5 s it could be 3 s at most. So a peer that was in touch when its
 renewal fell due waits no longer, since its backend has had a quarter of the grant's life or more. Any other gets 30 s.

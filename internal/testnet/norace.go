@@ -1,0 +1,7 @@
+//go:build !race
+
+package testnet
+
+import "testing"
+
+func spareRaceDetector(*testing.T) {}
