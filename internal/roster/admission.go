@@ -39,13 +39,7 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 		r.dismiss(older, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the same identity has connected again").WithRetry(time.Second))
 	}
 	if problem == nil && len(r.members) >= r.netmap.Limits.BridgeLinks {
-		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name).WithRetry(standbyWait)
-		if primary && r.standbys.Len() > 0 {
-			r.dismiss(r.standbys.Values()[0], problem)
-			problem = nil
-		} else if primary {
-			problem = problem.WithRetry(time.Second)
-		}
+		problem = r.shedStandby(primary)
 	}
 	if problem != nil {
 		r.Effects.Close(link, problem)
@@ -60,6 +54,20 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 	} else {
 		r.Effects.Send(link, &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User})
 	}
+}
+
+// shedStandby makes room for a primary on a bridge that is at its limit of links, or says why not.
+func (r *Roster) shedStandby(primary bool) *wire.Problem {
+	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name)
+	switch {
+	case !primary:
+		return problem.WithRetry(standbyWait)
+	case r.standbys.Len() == 0:
+		return problem.WithRetry(time.Second)
+	}
+	// Its Promote may be on the way, and the peer would then be without a primary for the whole wait.
+	r.dismiss(r.standbys.Values()[0], problem.WithRetry(0))
+	return nil
 }
 
 func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {

@@ -102,6 +102,17 @@ func TestAFullBridgeShedsStandbysFirst(t *testing.T) {
 	}
 }
 
+// In a failover the peer may have made that link its primary already.
+func TestAStandbyThatIsShedNeedNotWait(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 1})
+	r.admit(1, false, true)
+	r.admit(2, true, true)
+	r.admit(3, false, true)
+	if shed, turnedAway := r.closed[1], r.closed[3]; shed == nil || shed.Retry() > time.Millisecond || turnedAway.Retry() != standbyWait {
+		t.Errorf("the standby that was shed got %v, and the next %v", shed, turnedAway)
+	}
+}
+
 func TestAMembershipEndsWithItsGrant(t *testing.T) {
 	r := newRig(netmap.DefaultLimits())
 	r.admit(1, true, false)
