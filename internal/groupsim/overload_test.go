@@ -53,7 +53,8 @@ func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 		c.slowness = 0
 		expect(3*time.Second, false, "has caught up")
 		c.slowness = 1500 * ms
-		expect(25*time.Second, false, "stays slow")
+		expect(15*time.Second, true, "is still working it off")
+		expect(10*time.Second, false, "stays slow")
 		c.slowness = 0
 		expect(3*time.Second, false, "has caught up")
 		c.slowness = 5 * time.Second
