@@ -268,8 +268,10 @@ started after, and that a reset to the start brought 18 s later. Such a post now
 | --- | --- | --- |
 | `all-emptied` | `one-message` 450 times | Held, with seed 48 |
 | `unforced-older` | `one-message` 1,685 times | Held, with seed 48 |
-| `two-emptied`, `moves` | Held | |
+| `two-emptied`, `moves` | Held | Held, with seed 49 |
 | `old-disks` | Not run | Held, with seed 48 |
-| `offline-grants` | 63,924 late deliveries, where a call to the backend hung | |
+| `offline-grants` | 63,924 late deliveries, where a call to the backend hung | Held, with seeds 46 and 50 |
 
 `retention` failed with seed 46, by the old checker too: a Go read ended unavailable because a prune overtook it.
+Every scenario has since held under the new checker, with one or more of seeds 46 to 50, or seed 1 for `quick`. The machine was
+shared, and no delivery was late. That `retention` held with seeds 48 and 50 proves no mend, since its fault needs a coincidence.
