@@ -32,6 +32,12 @@ that an ordinary burst needs.
 - **Save light users ahead of floods in doubt.** The floods' posts would be the late ones instead.
 - **Answer `/readyz` with 503 while a seat trails.** The audit would have put off its kill, and nothing would have become faster.
 
+## A follower that keeps falling behind
+
+Each time that it trailed counted as fresh strain, and so kept the ceiling in force for the next. In the group's simulation, with a disk that
+was slow one second in three, one report of backlog left a user of 15 posts a second with 86 of about 150 refused a minute later. Room is now made
+for 20 s from the first trailing after an overload, and none of them is refused.
+
 ## What is left
 
 A fault in the flood's first second meets no ceiling and no pause. With the audit's freeze moved to 0.1 and 0.9 s after the flood began, and a

@@ -11,6 +11,9 @@ const (
 	relapseTime = 10 * time.Second
 	// quietTime without a refusal is longer than the hints, so nobody is waiting to come back.
 	quietTime = 4 * time.Second
+	// roomTime bounds the room made for trailing seats after one overload. Otherwise a seat that kept
+	// falling behind would hold the ceiling down for ever.
+	roomTime = 20 * time.Second
 )
 
 // ceiling is the most load that one user or channel may have. It falls while the shard is
@@ -21,6 +24,8 @@ type ceiling struct {
 	heaviest, safe float64
 
 	adjustedAt, strainedAt, refusedAt time.Duration
+	// roomUntil is 0 until a seat has trailed since the last overload.
+	roomUntil time.Duration
 }
 
 func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime} }
@@ -50,10 +55,12 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	}
 	// A short queue that is slow may be a stall, unless the shard has just been overloaded.
 	slow := strain.Delay > strainedDelay && (strain.Bytes >= ordinaryBytes || calm < relapseTime)
-	// An overloaded shard leaves a trailing seat no room to catch up, unless it makes some.
-	crowdsOut := strain.Trailing && c.inForce()
+	overloaded := slow || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2
+	if overloaded {
+		c.roomUntil = 0
+	}
 	switch {
-	case slow || crowdsOut || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2:
+	case overloaded || strain.Trailing && c.makesRoom(now):
 		if calm > quietTime {
 			c.safe = c.heaviest / 3
 		}
@@ -67,6 +74,14 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 		c.load *= math.Exp(passed.Seconds() * (0.05 + calm.Minutes()/2))
 	}
 	c.adjustedAt, c.heaviest = now, c.heaviest*math.Exp(-passed.Seconds())
+}
+
+// makesRoom is for a trailing seat, which an overloaded shard would leave no room to catch up.
+func (c *ceiling) makesRoom(now time.Duration) bool {
+	if c.roomUntil == 0 {
+		c.roomUntil = now + roomTime
+	}
+	return c.inForce() && now < c.roomUntil
 }
 
 // refusesUser lets a user who has been quiet post at any size.

@@ -65,3 +65,28 @@ func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 		expect(2*time.Second, false, "is dead")
 	})
 }
+
+func TestAFollowerThatStuttersDoesNotProlongAnOverloadForEver(t *testing.T) {
+	script(t, fair, func(w *world, a, _, c *bridge) {
+		// refusedIn counts the refusals of 15 posts a second, while c's disk is slow one second in three.
+		refusedIn := func(span time.Duration) (refused int) {
+			for end := w.now + span; w.now < end; {
+				if c.slowness = 0; w.now%(3*time.Second) < time.Second {
+					c.slowness = 1200 * ms
+				}
+				refused += 5 - w.burst(a, 5)
+				w.run(33 * ms)
+			}
+			return refused
+		}
+		if refused := refusedIn(10 * time.Second); refused > 0 {
+			broken("%d were refused for the follower alone", refused)
+		}
+		a.process.core.ReportBacklog(2 * time.Second)
+		refusedIn(time.Minute)
+		if refused := refusedIn(10 * time.Second); refused > 0 {
+			broken("%d were still refused a minute after the strain", refused)
+		}
+		c.slowness = 0
+	})
+}
