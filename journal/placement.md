@@ -62,6 +62,18 @@ of a full shard leaves, newcomers take the places, and all the members return in
 | 2 ms | 9,501 | 11,816 | 10,041 | 4.8 s | 4.8 s |
 | 300 ms | 9,744 | 11,997 | 10,751 | 17.1 s | 16.8 s |
 
+**Members without a standby.** The allowance for a failed seat was reckoned from failovers. But with every shard full, the default
+limits leave three members in ten without a standby, and those dial afresh. So a seat now leaves out the whole count of one whose link has
+ended. And a full bridge sheds standbys just when they are promoted, so the 30 s that it told them to wait could fall on a primary. It now
+asks for no wait. With 6,000 peers in one shard on three bridges of 3,400 links, simulated with seed 2:
+
+| fault | round trip | displaced before | after | slowest delivery before | after |
+| --- | --- | --- | --- | --- | --- |
+| kill | 2 ms | 238 | 0 | 6.3 s | 0.3 s |
+| kill | 100 ms | 205 | 0 | 8.0 s | 1.2 s |
+| drain | 100 ms | 0 | 0 | 27.2 s | 1.5 s |
+| power cut | 2 ms | 0 | 0 | 3.4 s | 3.4 s, over the target of 2.5 |
+
 **Still open.** What the seats admit before they hear of each other comes on top of the 5%, and grows with the round trip
 between them. A member whose first seat is silent comes in by its hedge, and is not checked. A member that returns when every
 shard is 5% over its cap stays out, as does one that is pinned to such a shard.

@@ -25,6 +25,11 @@ func (d driver) Tick(now time.Duration) {
 
 func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
 	d.roster.LinkDown(id)
+	if key, asks := d.askers[id]; asks {
+		if from := d.netmap.Load().WithKey(key); from != nil {
+			d.roster.BridgeDown(from.Name)
+		}
+	}
 	delete(d.askers, id)
 	if t := d.trunks.byLink[id]; t != nil {
 		d.endTrunk(now, t, err)

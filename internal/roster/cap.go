@@ -29,7 +29,8 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 		count.failovers = append(count.failovers, now)
 	case peer.Returning:
 		// When a seat fails, each of the others takes about as many, and all those are counted twice.
-		if total-(netmap.Seats-1)*len(count.failovers) >= ceiling {
+		// Members without a standby show as no failover, so a dead seat's whole count is left out.
+		if total-max((netmap.Seats-1)*len(count.failovers), count.vacated(now)) >= ceiling {
 			// It has all its other choices still to try, so it need not wait.
 			return shardFull(peer.Shard, limit).WithRetry(0)
 		}

@@ -50,6 +50,26 @@ func TestMembersThatAreCountedTwiceDisplaceNobody(t *testing.T) {
 	}
 }
 
+func TestADeadSeatsPlacesAreForItsMembersThatHaveNoStandby(t *testing.T) {
+	r := newCappedRig()
+	r.Census(0, "b", &wire.Census{Members: 50})
+	r.Census(0, "c", &wire.Census{Members: 50})
+	r.BridgeDown("b")
+	if r.admit(100, true, false); r.closed[100].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Error("a newcomer took one")
+	}
+	for link := range wire.LinkID(50) {
+		r.admit(link+1, true, true)
+	}
+	if r.Links() != 50 {
+		t.Errorf("%d of 50 were let back", r.Links())
+	}
+	r.Census(0, "b", &wire.Census{Members: 50})
+	if r.admit(51, true, true); r.closed[51].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Error("a seat that has reported again is still taken for dead")
+	}
+}
+
 func TestAMemberThatIsCutOffHoldsNoPlace(t *testing.T) {
 	r := newCappedRig()
 	r.admit(1, true, true)

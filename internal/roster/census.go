@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/netmap"
@@ -34,6 +35,8 @@ type headcount struct {
 type report struct {
 	members int
 	at      time.Duration
+	// cutOff is set once the link that brought it has ended.
+	cutOff bool
 }
 
 func (r *Roster) count(shard uint32) *headcount {
@@ -88,9 +91,29 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 	}
 	for seat, name := range r.netmap.Shards[census.Shard].Seats {
 		if name == bridge {
-			r.count(census.Shard).others[seat] = report{int(census.Members), now}
+			r.count(census.Shard).others[seat] = report{members: int(census.Members), at: now}
 		}
 	}
+}
+
+// BridgeDown reports the end of another bridge's link. If it has died, its members are about to dial
+// the other seats, and must not find their places taken by its last count.
+func (r *Roster) BridgeDown(bridge string) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		if seat := slices.Index(r.netmap.Shards[shard].Seats[:], bridge); seat >= 0 {
+			r.count(shard).others[seat].cutOff = true
+		}
+	}
+}
+
+// vacated returns the places that are still counted for seats whose links have ended.
+func (c *headcount) vacated(now time.Duration) (places int) {
+	for _, other := range c.others {
+		if other.cutOff && now-other.at < censusLife {
+			places += other.members
+		}
+	}
+	return places
 }
 
 func (r *Roster) tellCounts(now time.Duration) {
@@ -103,7 +126,7 @@ func (r *Roster) tellCounts(now time.Duration) {
 
 func (r *Roster) tellCount(now time.Duration, shard uint32) {
 	count := r.count(shard)
-	count.told = report{count.present(), now}
+	count.told = report{members: count.present(), at: now}
 	for _, name := range r.netmap.Shards[shard].Seats {
 		if name != r.Name {
 			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present())})

@@ -70,6 +70,7 @@ func (b *bridge) linkDown(e *end) {
 	if !e.inbound {
 		b.endTrunk(b.trunks.byName.Get(e.far.host.name))
 	} else if e.role == wire.Role_ROLE_FEED {
+		b.roster.BridgeDown(e.far.host.name)
 		for s := range b.seats.All {
 			s.Unfollow(e, nil)
 		}

@@ -100,6 +100,17 @@ func TestAFaultDisplacesNoMemberOfAFullShard(t *testing.T) {
 	}
 }
 
+// With every shard full, the default limits too leave room for only seven standbys in ten.
+func TestAKillDisplacesNoMemberThatHasNoStandby(t *testing.T) {
+	report := run(t, sim.Config{
+		Scenario: "bridge-killed", Seed: 2, Peers: 900, Shards: 1, Bridges: 3, Full: true, LinkLimit: 510,
+		RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: time.Minute,
+	})
+	if len(report.Violations) > 0 || report.Between(0, 2*time.Minute).Displaced > 0 {
+		t.Error(report)
+	}
+}
+
 func runFar(t *testing.T, scenario string, seed int64, peers int) {
 	t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
 		t.Parallel()

@@ -37,6 +37,8 @@ type Config struct {
 	Regions int
 	// Full lowers the cap to the size of the largest shard as the posting begins.
 	Full bool
+	// LinkLimit, if set, replaces the map's default limit, so that a small network can run short of standbys.
+	LinkLimit int
 }
 
 // quietTime follows the last post, so that every delivery can end and the traffic die away.
@@ -130,6 +132,7 @@ func (w *world) build() error {
 
 	first := netmap.Map{Limits: netmap.DefaultLimits(), DialRanges: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
 	first.Limits.ShardPeers = max(min(first.Limits.ShardPeers, 5*w.Peers/(4*w.Shards)), w.Peers/w.Shards+1)
+	first.Limits.BridgeLinks = cmp.Or(w.LinkLimit, first.Limits.BridgeLinks)
 	for range w.Bridges {
 		first.Bridges = append(first.Bridges, w.addBridge())
 	}
