@@ -243,3 +243,58 @@ func TestASubscribeThatOutlastsALapseIsNotDenied(t *testing.T) {
 		expect(t, again, "club", 1, 1)
 	})
 }
+
+func TestAShortGrantThatEndsALongLapseIsRenewedInTime(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		p.setBackend(failing)
+		time.Sleep(4 * phoneGrantLife)
+		p.setBackend(p.network.Grant("ada", access.Everything(), 20*time.Second))
+		for calls := p.calls.Load(); p.calls.Load() == calls; {
+			time.Sleep(time.Second)
+		}
+		again := subscribe(t, p.Peer, "club", shardline.Now())
+		time.Sleep(time.Minute)
+		post(t, p.writer, "club", 1, 1)
+		expect(t, again, "club", 1, 1)
+	})
+}
+
+// The old link is still open at the return, with the bridge's denials of the old grant in it.
+func TestAPeerThatRenewedWhileAwayDoesNotWaitForItsBackend(t *testing.T) {
+	for _, added := range []bool{false, true} {
+		withPhone(t, func(t *testing.T, p *phone) {
+			if added {
+				must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+			}
+			end := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time
+			p.setBackend(func(ctx context.Context, identity string) (string, error) {
+				return slow(time.Until(end)-2*time.Second, p.renew)(ctx, identity)
+			})
+			time.Sleep(time.Until(end) - 4*time.Second)
+			p.beAway(t, 7*time.Second, failing)
+			back := time.Now()
+			if expect(t, p.subscription, "club", 1, 3); time.Since(back) > 5*time.Second {
+				t.Errorf("added grant %v: the messages came %v after the return", added, time.Since(back))
+			}
+		})
+	}
+}
+
+func TestAPeerThatStartsOfflineAsksItsBackendOnceItGetsAMap(t *testing.T) {
+	for _, away := range []grantFunc{failing, hanging} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+			p := &phone{network: network, writer: network.Peer(t)}
+			p.setBackend(away)
+			network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+			p.Peer = network.Peer(t, func(o *shardline.Options) {
+				o.Dial, o.NoWait = network.Cables.Dial(phoneHost), true
+				o.Grant = func(ctx context.Context, identity string) (string, error) { return (*p.backend.Load())(ctx, identity) }
+			})
+			p.beAway(t, 100*time.Second, away)
+			p.setBackend(network.Grant("ada", access.Everything(), phoneGrantLife))
+			if time.Sleep(4 * time.Second); p.Status().Bridge == "" {
+				t.Error("it has no bridge 4 s after its return")
+			}
+		})
+	}
+}

@@ -24,3 +24,12 @@ they cannot run out in a tunnel.
 grant was renewed. It tries again until the peer ends the channel.
 
 **A hanging call is cancelled, not raced.** Token sources often hold a lock through a call, so a second would wait behind it.
+
+**What the first appeal got wrong.** Each has a test.
+
+| fault | now |
+| --- | --- |
+| A peer that renewed while it was cut off found old denials in its link, and waited for a backend that was down: 30.5 s without messages, on a current grant. | A channel that a grant names is tried once before the backend's say. |
+| The grant that ended a long lapse kept the appeal's 30 s gap, so one of 20 s lapsed again. | The gap ends with the appeal. |
+| Any frame between a last try and its denial ended the appeal. The denial then began another, until the renewal fell due. | A denial within 10 s of the last try is final. |
+| A peer that started offline learned nothing from its return. | Its first map counts as a return. One with a stored map dials nobody, and still waits for its next call. |

@@ -230,6 +230,10 @@ func (p *Peer) receiveMap(from wire.LinkID, signed string) error {
 		p.setTrouble(err, p.core.Map == nil)
 		return err
 	}
+	if p.core.Map == nil {
+		// A peer without a grant dials no seat, so this is its only sign that it is online.
+		p.renewal.Heard(now, wallTime())
+	}
 	if p.remember(p.core.SetMap(now, m)); m.Version < p.core.Map.Version {
 		p.hub.Send(from, wire.SignedMap(p.core.Map.Signed))
 	}

@@ -41,21 +41,46 @@ func (r *Renewal) Review(now time.Duration) {
 	for _, d := range r.unseen {
 		// Only a peer that has a bridge knows the time well enough to call its grant current.
 		leftOut := r.peer.Answering() && now < r.endAt() && !r.peer.MayRead(now, d.channel)
-		if leftOut || d.problem.GetCode() != wire.Code_CODE_DENIED {
+		if leftOut || d.problem.GetCode() != wire.Code_CODE_DENIED || r.retriedWithin(now, d.channel, sayTime) {
 			r.end(d)
-		} else {
-			r.held.Put(d.channel, d)
+		} else if r.held.Put(d.channel, d); !r.checked[d.channel] || !r.peer.Answering() {
+			r.unchecked = append(r.unchecked, d.channel)
 		}
 	}
 	r.unseen = nil
+	spoken := r.backendHasSpoken(now)
+	if !spoken && r.peer.Answering() {
+		r.check(now)
+	}
 	switch {
-	case r.held.Len() > 0 && r.backendHasSpoken(now):
+	case r.held.Len() > 0 && spoken:
 		r.settle(now)
 	case r.held.Len() > 0:
 		r.Appeal(now)
 	case r.appealing() && r.peer.Answering() && now < r.renewAt():
-		r.appealedAt, r.retry = wire.Never, firstRetry
+		// The appeal's next call may have been put off beyond a short grant's end.
+		r.appealedAt, r.retry, r.retryAt = wire.Never, firstRetry, min(r.retryAt, now+firstRetry)
 	}
+}
+
+// check tries a channel without waiting for the backend, if a grant names it. The denial may have
+// waited in a link while that grant came.
+func (r *Renewal) check(now time.Duration) {
+	var channels []string
+	for _, channel := range r.unchecked {
+		if r.Holds(channel) && r.peer.MayRead(now, channel) {
+			r.held.Delete(channel)
+			r.checked[channel], channels = true, append(channels, channel)
+		}
+	}
+	if r.unchecked = nil; len(channels) > 0 {
+		r.peer.Join(channels)
+	}
+}
+
+func (r *Renewal) retriedWithin(now time.Duration, channel string, span time.Duration) bool {
+	at, retried := r.retriedAt[channel]
+	return retried && now < at+span
 }
 
 // ReadDenied takes a bridge's denial of a read, and reports whether that is final.
@@ -77,12 +102,13 @@ func (r *Renewal) backendHasSpoken(now time.Duration) bool {
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
 func (r *Renewal) settle(now time.Duration) {
 	for d := range r.held.All {
-		if now < r.retriedUntil[d.channel] || !r.peer.MayRead(now, d.channel) {
+		if r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
 			r.end(d)
 		} else {
-			r.retriedUntil[d.channel] = now + appealTime
+			r.retriedAt[d.channel] = now
 		}
 	}
+	r.unchecked = nil
 	r.Rejoin(now)
 }
 
@@ -109,5 +135,6 @@ func (r *Renewal) Holds(channel string) bool { return r.held.Get(channel) != den
 // Forget drops a channel that nobody watches any more.
 func (r *Renewal) Forget(channel string) {
 	r.held.Delete(channel)
-	delete(r.retriedUntil, channel)
+	delete(r.retriedAt, channel)
+	delete(r.checked, channel)
 }

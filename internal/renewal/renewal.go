@@ -64,14 +64,18 @@ type Renewal struct {
 	appealedAt time.Duration
 	unseen     []denial
 	held       ordered.Map[string, denial]
-	// retriedUntil is how long a channel's next denial is its second.
-	retriedUntil map[string]time.Duration
+	// unchecked are the held channels to try once a bridge answers, and checked those that have been.
+	unchecked []string
+	checked   map[string]bool
+	// retriedAt is when a channel was last tried after the backend's say.
+	retriedAt map[string]time.Duration
 }
 
 // New returns a renewal that asks on its first Tick.
 func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
 	return &Renewal{
-		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never, retriedUntil: map[string]time.Duration{},
+		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
+		checked: map[string]bool{}, retriedAt: map[string]time.Duration{},
 	}
 }
 
@@ -117,6 +121,7 @@ func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
 	if fresh && !r.appealing() {
 		r.retry = firstRetry
 	}
+	clear(r.checked)
 	r.endCall(now)
 }
 
@@ -137,7 +142,8 @@ func (r *Renewal) Heard(now time.Duration, wall time.Time) {
 	if silence <= awayTime || r.appealing() && silence <= deniedAwayTime {
 		return
 	}
-	clear(r.retriedUntil)
+	clear(r.retriedAt)
+	clear(r.checked)
 	if r.backAt, r.saidUntil = now, 0; r.appealing() {
 		r.appealedAt = now
 	}

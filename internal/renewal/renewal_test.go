@@ -128,3 +128,23 @@ func TestADeviceThatSleptDoesNotTakeItsStaleClockForTheGrantsEnd(t *testing.T) {
 		t.Error("the appeal ended early")
 	}
 }
+
+// Bridges welcome the device for an added grant, and reject the other, whose issuer has been dropped.
+func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
+	d := newDevice(0)
+	d.stayInTouch(time.Minute)
+	began := d.now
+	for denials := 0; d.ended == 0; d.stayInTouch(time.Second) {
+		if denials == d.joined {
+			d.Review(d.now)
+			d.deny()
+			denials++
+		}
+		if d.now-began > appealTime+sayTime {
+			t.Fatal("the channel is still held")
+		}
+	}
+	if d.now-began < appealTime {
+		t.Errorf("the backend had only %v", d.now-began)
+	}
+}
