@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/e2e/cluster"
 )
+
+// realReadLimit is the promise for a delivery. It catches a wait on a socket or disk, which virtual time cannot.
+const realReadLimit = 5 * time.Second
 
 func TestOneBridgesFaultFailsNoRead(t *testing.T) {
 	audit := cluster.Build(t, cluster.AuditProgram)
@@ -20,7 +24,7 @@ func TestOneBridgesFaultFailsNoRead(t *testing.T) {
 				options.Shard = shard
 				return c.Open(options)
 			}}
-			s.readAround(t, func() {
+			slowest := s.readAround(t, func() {
 				if cut == nil {
 					victim.Pause()
 					t.Cleanup(victim.Kill)
@@ -28,6 +32,9 @@ func TestOneBridgesFaultFailsNoRead(t *testing.T) {
 					c.Cut(victim, *cut)
 				}
 			})
+			if slowest > realReadLimit {
+				t.Errorf("a read took %v", slowest)
+			}
 		})
 	}
 }
