@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -238,4 +239,50 @@ func TestAHistoryThatRetentionOvertakesBeforeItsFirstMessageBeginsAgain(t *testi
 			}
 		})
 	}
+}
+
+func TestAStalledDownloadKeepsLittleAndStillEndsWhole(t *testing.T) {
+	const photos, stallAt, readers = 200, 130, 8
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		peer := network.Peer(t)
+		for range photos {
+			must(peer.Send(t.Context(), "club", make([]byte, shardline.MaxPayloadBytes)))(t)
+			time.Sleep(200 * time.Millisecond)
+		}
+		heapAfterAMinute := func() int64 {
+			var memory runtime.MemStats
+			time.Sleep(time.Minute)
+			runtime.GC()
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			return int64(memory.HeapAlloc)
+		}
+		read := func(stall func()) {
+			var seq uint64
+			for message, err := range peer.History(t.Context(), shardline.Query{Channel: "club"}).Messages() {
+				if seq++; err != nil || message.Seq != seq {
+					t.Errorf("got message %d for %d: %v", message.Seq, seq, err)
+					return
+				} else if seq == stallAt {
+					stall()
+				}
+			}
+			if seq != photos {
+				t.Errorf("the download ended at message %d", seq)
+			}
+		}
+		// The first read fills the bridge's caches.
+		read(func() {})
+		var downloads sync.WaitGroup
+		before, resume := heapAfterAMinute(), make(chan struct{})
+		for range readers {
+			downloads.Go(func() { read(func() { <-resume }) })
+		}
+		if each := (heapAfterAMinute() - before) / readers; each > 3<<20 {
+			t.Errorf("each stalled download holds %d bytes", each)
+		}
+		close(resume)
+		downloads.Wait()
+	})
 }

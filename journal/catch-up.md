@@ -165,3 +165,6 @@ All had caught up in 4.4–8.4 s before and 4.1–8.7 s after, 5.9 s on average 
 | --- | --- | --- | --- |
 | Before | 646–784 | 6,300–8,061 | 40–81 |
 | After | 1,016–1,650 | 6,541–7,895 | 5–86 |
+
+**A stalled download keeps one first window.** It kept all its pages and its headroom: 34 MB of heap each after a fast start, and 1.6 MB
+now. Dropping every page was rejected, because a reader that is always slow would fetch a first window for each page that it takes.

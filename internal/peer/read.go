@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/access"
@@ -41,8 +43,8 @@ type read struct {
 	arrived chan struct{}
 	unread  *time.Timer
 	credit  credit
-	// headroom needs no lock: only the goroutine that takes pages uses it.
-	headroom []byte
+	// headroom is atomic so that it is not allocated under the lock.
+	headroom atomic.Pointer[[headroomBytes]byte]
 
 	spans []*wire.Span
 	pages []*page
@@ -53,6 +55,7 @@ type read struct {
 // page is checked in a goroutine of its own, so that hashing runs beside decryption.
 type page struct {
 	query   int
+	bytes   int
 	epoch   uint32
 	channel string
 	run     chain.Run
@@ -94,7 +97,7 @@ func (p *Peer) takePlace(ctx context.Context) error {
 			return nil
 		case <-time.After(placeTime):
 			if r := p.slowestRead(); r != nil {
-				p.stopRead(r, errUnread)
+				p.shelve(r)
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -124,7 +127,7 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 	}
 	p.lastRead++
 	r := &read{id: p.lastRead, link: via, queries: request.Queries, arrived: make(chan struct{}, 1), credit: newCredit()}
-	r.unread = time.AfterFunc(wire.Never, func() { p.stopRead(r, errUnread) })
+	r.unread = time.AfterFunc(wire.Never, func() { p.shelve(r) })
 	if request.Id = r.id; paged {
 		request.Window = uint32(r.credit.window)
 	}
@@ -142,7 +145,7 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 	case *wire.Frame_Spans:
 		r.spans = kind.Spans.Spans
 	case *wire.Frame_Page:
-		g := &page{query: int(kind.Page.Query), checked: make(chan struct{})}
+		g := &page{query: int(kind.Page.Query), bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
 		r.pages = append(r.pages, g)
 		go g.check(p.checker, p.core.Map, kind.Page.Run)
 	case *wire.Frame_ReadEnd:
@@ -178,6 +181,22 @@ func (p *Peer) stopRead(r *read, reason error) {
 	if r.unread.Stop(); r.ended == nil {
 		p.hub.Send(r.link, &wire.ReadEnd{Id: r.id})
 		p.endRead(r, reason)
+	}
+}
+
+// shelve stops a read whose reader is slow, and frees most of its memory. It keeps a first window of
+// pages, since the next request brings as much: a reader that is always slow then wastes none.
+func (p *Peer) shelve(r *read) {
+	p.stopRead(r, errUnread)
+	r.headroom.Store(nil)
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	kept := 0
+	for bytes := 0; kept < len(r.pages) && bytes < firstWindow; kept++ {
+		bytes += r.pages[kept].bytes
+	}
+	if kept < len(r.pages) {
+		r.pages, r.ended = slices.Delete(r.pages, kept, len(r.pages)), errUnread
 	}
 }
 
@@ -226,8 +245,8 @@ func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*p
 	if err != nil {
 		return nil, err
 	}
-	if r.headroom == nil && r.credit.fast() {
-		r.headroom = make([]byte, headroomBytes)
+	if r.headroom.Load() == nil && r.credit.fast() {
+		r.headroom.Store(new([headroomBytes]byte))
 	}
 	<-g.checked
 	now := p.hub.Lock()
