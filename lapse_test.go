@@ -298,3 +298,34 @@ func TestAPeerThatStartsOfflineAsksItsBackendOnceItGetsAMap(t *testing.T) {
 		})
 	}
 }
+
+// Bridges welcome the peer for its added grant, and reject the backend's, which is far from its renewal.
+func TestSubscribingAgainAndAgainGetsARejectedGrantReplaced(t *testing.T) {
+	for _, takes := range []time.Duration{0, 3 * time.Second} {
+		withPhone(t, func(t *testing.T, p *phone) {
+			must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+			grant := access.Grant{Identity: p.Status().Identity, Read: access.Everything()}
+			p.beAway(t, 2*phoneGrantLife, func(context.Context, string) (string, error) {
+				return access.Issue(identity.Generate(), "ada", grant, time.Now(), time.Hour)
+			})
+			next(t, p.subscription, shardline.EventDenied)
+			p.setBackend(failing)
+			time.Sleep(time.Minute)
+			subscribes := func(within time.Duration) bool {
+				for end := time.Now().Add(within); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					if p.subscription.Add(t.Context(), map[string]shardline.Position{"club": shardline.Start()}) == nil {
+						return true
+					}
+				}
+				return false
+			}
+			if calls := p.calls.Load(); subscribes(10*time.Second) || p.calls.Load()-calls > 11 {
+				t.Errorf("it subscribed, or called the backend %d times in 10 s", p.calls.Load()-calls)
+			}
+			if p.setBackend(slow(takes, p.renew)); !subscribes(takes + 5*time.Second) {
+				t.Fatalf("a backend that takes %v did not get the peer back in", takes)
+			}
+			expect(t, p.subscription, "club", 1, 3)
+		})
+	}
+}

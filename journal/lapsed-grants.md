@@ -32,4 +32,5 @@ grant was renewed. It tries again until the peer ends the channel.
 | A peer that renewed while it was cut off found old denials in its link, and waited for a backend that was down: 30.5 s without messages, on a current grant. | A channel that a grant names is tried once before the backend's say. |
 | The grant that ended a long lapse kept the appeal's 30 s gap, so one of 20 s lapsed again. | The gap ends with the appeal. |
 | Any frame between a last try and its denial ended the appeal. The denial then began another, until the renewal fell due. | A denial within 10 s of the last try is final. |
+| An app that kept subscribing on a rejected grant did not get back in, since each appeal ended as soon as the subscription gave up. | An appeal lasts until its call and the gap after it are over. |
 | A peer that started offline learned nothing from its return. | Its first map counts as a return. One with a stored map dials nobody, and still waits for its next call. |

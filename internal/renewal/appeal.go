@@ -48,19 +48,23 @@ func (r *Renewal) Review(now time.Duration) {
 		}
 	}
 	r.unseen = nil
-	spoken := r.backendHasSpoken(now)
-	if !spoken && r.peer.Answering() {
-		r.check(now)
-	}
 	switch {
-	case r.held.Len() > 0 && spoken:
+	case r.held.Len() > 0 && r.backendHasSpoken(now):
 		r.settle(now)
 	case r.held.Len() > 0:
-		r.Appeal(now)
-	case r.appealing() && r.peer.Answering() && now < r.renewAt():
+		if r.Appeal(now); r.peer.Answering() {
+			r.check(now)
+		}
+	case r.appealing() && r.peer.Answering() && now < r.renewAt() && r.callIsOver(now):
 		// The appeal's next call may have been put off beyond a short grant's end.
 		r.appealedAt, r.retry, r.retryAt = wire.Never, firstRetry, min(r.retryAt, now+firstRetry)
 	}
+}
+
+// callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
+// ended sooner, each denial would begin a new one, and cancel the last one's call.
+func (r *Renewal) callIsOver(now time.Duration) bool {
+	return now < r.saidUntil || !r.calling && r.retry > firstRetry && now >= r.retryAt
 }
 
 // check tries a channel without waiting for the backend, if a grant names it. The denial may have

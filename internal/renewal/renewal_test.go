@@ -135,6 +135,9 @@ func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
 	d.stayInTouch(time.Minute)
 	began := d.now
 	for denials := 0; d.ended == 0; d.stayInTouch(time.Second) {
+		if d.calling {
+			d.Failed(d.now - time.Second)
+		}
 		if denials == d.joined {
 			d.Review(d.now)
 			d.deny()
