@@ -145,14 +145,60 @@ had not ended after 110 s.
 | 7a14f4d, a bridge killed | 49, 46 s | 10.5, 4.6 s | 36,412, 7,081 | 11,000, 10,900 |
 | 4ef99d9, a bridge killed | 9.9, 7.8, 10.6 s | 6.7, 4.3, 8.7 s | 0 | 10,100, 10,700, 10,700 |
 
-Without a kill the p99 is worse than it was. I did not trace that. The machine, the shared disk, the quicker hedges (89b1176), the slowed
-timers (08def9a) and the 1 MiB window (17c695b) all differ from the runs at bd7998f.
+Without a kill the p99 was worse than before. That machine was not traced; four and five cores of another stood in for it.
+
+## Starved bridges
+
+On four cores the same run collapsed: 810,000 unknowns, and acks of up to 141 s. The 200 peer processes took 3.8 cores and left the bridges 0.3.
+Stamping each attempt at every stage gave these causes.
+
+| seen | mended by |
+| --- | --- |
+| Checked sends waited 2 to 4 s for the bridge's lock, one link at a time, and acks up to 4 s | Jobs that wait share one turn at the lock |
+| Refusals came 5 to 10 s late, at the link's next turn, and only after 2,500 checks | A sweep every 100 ms, which counts the sends that wait too |
+| A link's sends lay 1.6 s in the socket, probably behind a `Ping` or `Promote` in the crowd's line | Those two share the turn |
+| Peers went on sending to a home that had answered nothing: 100,000 attempts in the first 2 s | New sends wait for the scouts |
+| Beats ran late, so up to half the peers moved, which put all their attempts in doubt | Up to 2 s more for a primary while the standby saves nothing either |
+| Attempts that died with a leader were repeated 1.1 s after the election, and those behind them 2.6 s | The bridge answers them as unknown; none waits for room |
+| A repeat overtook its first attempt's refusal, and was saved late | It only asks, unless the first is known to be lost |
+| A question to a new leader, which cannot vouch, cost up to 0.9 s | None is asked after a sign that the leader is gone |
+
+Telling peers of a new term would have needed a new frame, and a broadcast for every election. An answer of unknown needs neither.
+
+What I tried and left out, on five cores with a kill. These runs were cut off after 16 s, and their noise is as large as their differences.
+
+| tried | slowest ack |
+| --- | --- |
+| The stake bounded only after a pause, with a rule on bytes in doubt, and shedding at 0.5 s | 5.3, 2.3, 3.7, 4.6 s |
+| The same, with new sends parked once an attempt is 650 ms old | 4.3, 4.7, 4.6, 3.8 s |
+| The stake bounded while the window is narrowed too, no rule on doubt, shedding at 0.5 s | 5.1, 3.4, 3.0, 3.7 s |
+| The same, shedding at 1 s: kept | 3.8, 4.3, 3.5, 3.2 s |
+
+Extra beats for a peer that keeps sending did not stop the moves.
+
+Whole runs on seeds 101 to 103, old and new alternately, at load 40 to 105. The old commit, 39726ab, already has the stake.
+
+| | slowest ack | p99 | saved a second |
+| --- | --- | --- | --- |
+| Old, 8 cores | 7.2, 3.4, 2.8 s | 4.5, 2.4, 2.0 s | 10,700, 14,200, 13,300 |
+| New | 3.4, 2.4, 2.8 s | 2.1, 1.8, 1.9 s | 13,700, 13,400, 15,600 |
+| Old, 8 cores, a bridge killed | 2.9, 4.5, 4.1 s | 1.9, 2.8, 3.1 s | 14,300, 12,700, 13,300 |
+| New | 3.2, 2.8, 3.6 s | 2.0, 2.1, 2.5 s | 15,700, 14,000, 14,200 |
+| Old, 5 cores, a bridge killed (seed 101) | 99 s, with 115,000 unknowns | 11.8 s | 5,900 |
+| New (101, 102) | 4.8, 5.7 s | 3.0, 3.3 s | 4,900, 5,400 |
+| New, 5 cores, no kill (103) | 7.0 s | 3.7 s | 4,500 |
+
+No new run had an unknown. With 4,096 posts in flight on eight cores, six pairs gave 28,000 to 38,400 a second before and 28,900 to 36,900 after,
+with means of 33,400 and 33,200. At 3,000 a second the p99 was 7.9, 11.2 and 11.7 ms before, and 10.9, 11.1 and 12.9 after.
 
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.
-- With a bridge killed at twice what the cores can save, a few acks still take over 5 s. A peer learns of the new leader only from an answer,
-  2 to 3 s after the lost attempt. Not tried: its bridge tells it.
+- On five cores, where the peers leave the bridges one, a few acks still take over 5 s. In traced runs they had spent up to 3 s inside a leader,
+  or belonged to the first wave. On four cores the slowest took 4 to 10 s, before the last changes.
+- A peer's first attempts name no term, so no leader can vouch for them, and they are repeated where later ones only ask.
+- The bridge's round of beats takes one slot a tick, so it falls behind when ticks are late.
+- If answers are all equally slow and nothing is refused, the sends that waited for the first of them take twice as long, once.
 - A send in doubt across an election cannot be refused, and the map's rates still bind it. Under limits far below its sender's backlog it is
   saved late, or ends unknown.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.
