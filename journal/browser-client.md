@@ -112,7 +112,49 @@ A far client also needs a floor under its window. With 1,500 senders, whose roun
 | Only against stalls: too slow to start beside a silent home | 1.3, 1.3 | 2.7, 2.8 |
 | Also after each prompt answer (kept) | 1.35, 1.35 | 1.6, 2.5 |
 
+## What the outbox takes from Go's
+| Go has | here | why |
+| --- | --- | --- |
+| `term` | No | It lets one refusal speak for other attempts. This outbox closes an attempt only by its own answer, and a denied post with any other open is `maybeSaved`. `pipeline.test.ts` forces from a deposed leader's log to show it. |
+| `in_doubt` | No | It gets an answer for a send that must end in 12 s. These never have to, so a crowd of them would only jump the queue. |
+| `pause_ms` | No | A refusal already holds its channel for the whole hint, and halves the window of all. |
+| Quick hedges | Yes | Each hedge waited for the last one's three round trips, and so missed a new leader by seconds. |
+
+Go limits quick hedges with scouts. Here one allowance of bytes covers a slow link, many channels and a full outbox alike. It
+began at 40 KB a second for 4 s, which let eight stalled channels make 149 attempts in 10 s, and is now 32 for 3.5 s.
+
+The slowest delivery at 300 ms, from `npm run bench:faults -- --posts --round-trip-ms 300`, old and new alternately on two cores.
+Time ran out before the third pair and part of the second.
+
+| the bridge is | before, s | after, s |
+| --- | --- | --- |
+| Killed | 3.5, 3.8 | 2.2, 2.9 |
+| Frozen | 4.6, 4.1 | 3.2 |
+| Deaf | 4.8, 4.6 | 3.0 |
+
+An earlier run of the old code, with single posts, took 5.2 s when deaf. The price: 500 senders with 20 posts each make 1.06 to 1.15
+attempts a post, against 1.01 to 1.03, and finish in 3.1 to 3.4 s, against 3.0 to 3.1.
+
+## Waits on a virtual clock
+A limit in wall time fails on a slow machine, and real bridges cannot share a virtual clock with Node. So the client runs against
+a model whose only knowledge is the bridges' timers. Its slowest reads are within about 0.3 s of real bridges' in all eight faults.
+Of seven ways to break the client's reads it catches five, and the wall-time test missed the other two as well. My first model gave
+a deaf leader's followers their 0.7 s of silence too. They stand as soon as it resigns.
+
+## A phone that wakes
+Denials of the old grant wait in the socket while the phone sleeps. The client judged them by its newest grant, so a backend that
+answered before they were read ended every subscription. Each link now knows which grant its bridge has seen, from the echo of a
+ping behind it. The first test of this passed on the old code, because one last beat was handled after the clock had jumped.
+
+## A device that is short of processor time
+On two cores, 90 to 96% busy, the audit's `phones` misses the 5 s with the old client and the new, and `returns` with the new. Each
+live run waited for its own trip to WebCrypto's thread, and acks waited behind it. Checks now begin as runs arrive. In single runs
+the slowest delivery went from 11.7 to 11.0 s in `phones` (15.3 with the old client), and from 9.2 to 7.2 s in `returns`. So that was
+not the whole cause, and the rest is not traced.
+
 ## Choices without numbers
+- **Damage is an error, and a torn tail is not.** A bad batch in the log counts as torn only if the file ends inside it or one of its
+  sectors is all zeros. So damage in a batch that holds such a sector still passes for a tear.
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.
   Stored messages go in the cursor's transaction, so a view that is rebuilt from them has no repeats.
 - **The outbox never gives up**, unlike the Go peer's sends: a phone's user wants the post to go when it can. So one

@@ -29,6 +29,8 @@ export interface Target {
 export interface LinkOwner {
   /** The key is proved, and Hello may be sent. */
   opened(link: Link): Promise<void>;
+  /** A frame has come, and waits for its turn. */
+  arrived(frame: Incoming): void;
   /** The next frame waits until this one is handled. An error closes the link. */
   received(link: Link, frame: Incoming): Promise<void>;
   closed(link: Link, reason: Error): void;
@@ -104,12 +106,24 @@ export class Link {
     this.heardAt = arrivedAt;
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
+    const frames = this.decode(message);
+    for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
     this.enqueue(async () => {
-      for (const frame of decodeFrames(message)) {
+      for (const frame of frames) {
         if (!this.closed) await this.handle(frame, arrivedAt);
       }
       this.unreadBytes -= message.length;
     });
+  }
+
+  /** A garbled message ends the link in its turn. */
+  private decode(message: Uint8Array): Incoming[] {
+    try {
+      return decodeFrames(message);
+    } catch (thrown) {
+      this.enqueue(() => this.close(asError(thrown)));
+      return [];
+    }
   }
 
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {

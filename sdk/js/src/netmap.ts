@@ -28,6 +28,7 @@ export class NetworkMap {
   readonly version: number;
   private readonly signers = new Map<number, PublicKey>();
   private readonly reachable = new Map<string, Seat>();
+  private readonly begun = new WeakMap<RunFrame, Promise<Run>>();
 
   private constructor(
     readonly network: PublicKey,
@@ -78,8 +79,17 @@ export class NetworkMap {
     return [...new Set([...channels.map((channel) => this.home(channel)), ...rendezvous.map(({ shard }) => shard)])];
   }
 
+  /** Begins a check ahead of its turn. Each waits for another thread, and on a busy device those waits must overlap. */
+  beginCheck(frame: RunFrame): void {
+    const checked = this.check(frame);
+    checked.catch(() => {});
+    this.begun.set(frame, checked);
+  }
+
   /** Hashes a run and checks its seal. Nothing reaches the application but through here. */
   async check(frame: RunFrame): Promise<Run> {
+    const begun = this.begun.get(frame);
+    if (begun) return begun;
     const run = new Run(frame.channel, Number(frame.after), frame.previous, frame.records);
     const { seal } = frame;
     const signer = seal && this.signers.get(seal.signer);

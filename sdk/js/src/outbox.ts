@@ -75,7 +75,7 @@ export class Outbox implements Decisions<Entry> {
   private readonly attempts = new Map<bigint, Pipeline<Entry> | undefined>();
   private readonly pace = new Pace();
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
-  private readonly leftovers: string[] = [];
+  private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
   private lastAttempt = 0n;
   private lastNumber = 0;
@@ -231,7 +231,9 @@ export class Outbox implements Decisions<Entry> {
       keys.map((remove) => ({ remove })),
       sync,
     );
-    written.catch(() => this.leftovers.push(...keys));
+    written.catch(() => {
+      this.leftovers = this.leftovers.concat(keys).slice(0, MAX_POSTS);
+    });
     return written;
   }
 

@@ -124,6 +124,10 @@ export class Uplink implements LinkOwner {
     this.client.wake();
   }
 
+  arrived(frame: Incoming): void {
+    if (frame.case === "run") this.map?.beginCheck(frame.value);
+  }
+
   async received(link: Link, frame: Incoming): Promise<void> {
     if (frame.case === "map") await this.takeMap(frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
