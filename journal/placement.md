@@ -77,3 +77,25 @@ asks for no wait. With 6,000 peers in one shard on three bridges of 3,400 links,
 **Still open.** What the seats admit before they hear of each other comes on top of the 5%, and grows with the round trip
 between them. A member whose first seat is silent comes in by its hedge, and is not checked. A member that returns when every
 shard is 5% over its cap stays out, as does one that is pinned to such a shard.
+
+## Peers without a standby
+
+**Problem.** A bridge in three or more full shards has no links left for every standby. It turned them away for 30 s, and did so again when the
+peer's primary had gone silent and it dialled in need. No run had a bridge at its limit until a review added one. With 1,800 simulated peers on
+three bridges of 1,020 links, a power cut then cost 6.3 s at either round trip, and replacing a bridge 5.9 and 10.7 s.
+
+| step, at 300 ms round trips | frozen | deaf to its peers | replaced |
+| --- | --- | --- | --- |
+| Before (1,800 peers, one seed) | 6.1 s | | |
+| An urgent `Hello` displaces a spare standby | 4.9 s | | |
+| It is dialled a round trip before the doubt | 4.5 s | 5.2 s | 10.7 s |
+| A stalled send pings the primary, and a retired bridge's passes count | | 4.9 s | 4.2 s |
+| And the new standby is compared at once (900 peers, four seeds) | 3.8 to 5.5 s | 4.6 to 5.9 s | 3.7 to 4.2 s |
+| And an eighth of the links are kept for urgent ones (the same) | 4.0 to 4.4 s | 4.5 to 5.3 s | 3.7 to 4.2 s |
+
+The replaced bridge's members had been taken for newcomers, since their passes bore a key that the map no longer had. At 2 ms a frozen bridge now
+costs 1.3 to 1.5 s, as it does with standbys.
+
+**What did not come right.** A wholly deaf bridge still costs up to 7.1 s at 300 ms. Its election makes every peer's standby urgent, and a
+needed one is then shed for one that is not. A peer cannot tell the two apart before it has compared them. So the default cap on a shard now
+leaves room for every standby, which for three shards a bridge is 7,437 peers. The full network, with two shards a bridge, keeps its 10,000.

@@ -2,6 +2,7 @@ package access
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
@@ -30,7 +31,7 @@ func (n Notary) Ticket(channel string, shard uint32, holder identity.Key, expire
 	return &wire.Ticket{Signer: identity.Of(n.Key).Signer(), ExpiresMs: expiresMs, Signature: signature}
 }
 
-// Checker checks what notaries sign. Only bridges in the given map count.
+// Checker checks what notaries sign. Only bridges in the given map count, except for passes.
 // It is safe for concurrent use.
 type Checker struct{ keys *cache.Verifier }
 
@@ -50,4 +51,13 @@ func (c Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder iden
 	bridge := m.WithSigner(ticket.GetSigner())
 	return ticket != nil && bridge != nil &&
 		c.keys.Verify(bridge.Key[:], chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
+}
+
+// Pass reports whether a pass is genuine. One from a bridge that has since been retired counts, or
+// replacing a bridge would cost its members their places in a full shard.
+func (c Checker) Pass(m *netmap.Map, shard uint32, holder identity.Key, pass *wire.Ticket) bool {
+	return c.Ticket(m, "", shard, holder, pass) || pass != nil && slices.ContainsFunc(m.Retired, func(key identity.Key) bool {
+		return key.Signer() == pass.Signer &&
+			c.keys.Verify(key[:], chain.TicketStatement(m.Network, "", shard, holder, pass.ExpiresMs), pass.Signature)
+	})
 }

@@ -67,13 +67,13 @@ func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, probl
 	if !known {
 		return arrival, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
-	arrival.Key, arrival.Shard = s.link.Remote, hello.Shard
+	arrival.Key, arrival.Shard, arrival.Urgent = s.link.Remote, hello.Shard, hello.Urgent
 	arrival.Rights, problem = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange)
 	if problem != nil && len(s.strange.tokens) > 0 && s.mayBeOld(s.strange.to, hello.MapVersion) {
 		// A denial would be final, though another bridge may know better.
 		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s does not know the grant's issuer, but its map may be old", s.name).WithRetry(startingWait)
 	}
-	arrival.Returning = problem == nil && s.checker.Ticket(s.netmap.Load(), "", hello.Shard, arrival.Key, hello.Pass)
+	arrival.Returning = problem == nil && s.checker.Pass(s.netmap.Load(), hello.Shard, arrival.Key, hello.Pass)
 	if from, err := netip.ParseAddrPort(s.link.RemoteAddr().String()); err == nil {
 		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
 	}

@@ -174,13 +174,12 @@ func (p *plan) createNetwork(bridges []netmap.Bridge) error {
 	if err != nil {
 		return err
 	}
-	limits := netmap.DefaultLimits()
-	// A bridge may sit in every shard, and hold half of each while another is down.
-	limits.ShardPeers = min(limits.ShardPeers, 2*limits.BridgeLinks/min(p.Shards, netmap.Seats*p.Shards/p.Bridges+1))
-	p.network, err = operate.Create(p.dir, netmap.Map{
-		Name: "local", Bridges: bridges, Shards: shards, Limits: limits,
+	draft := netmap.Map{
+		Name: "local", Bridges: bridges, Shards: shards, Limits: netmap.DefaultLimits(),
 		DialRanges: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-	})
+	}
+	draft.Limits.ShardPeers = min(draft.Limits.ShardPeers, draft.RoomyShardPeers())
+	p.network, err = operate.Create(p.dir, draft)
 	return err
 }
 

@@ -85,6 +85,20 @@ type Limits struct {
 	RetentionSeconds int64 `json:"retention_seconds,omitempty"`
 }
 
+// SpareLinks is how many links a bridge may have and still take a standby that is not urgent. The rest
+// are for failovers, which then seldom have to shed any.
+func (l Limits) SpareLinks() int { return l.BridgeLinks - l.BridgeLinks/8 }
+
+// RoomyShardPeers returns the highest cap on shards at which every peer can keep a standby.
+func (m *Map) RoomyShardPeers() int {
+	const linksEach = 2
+	seats := 1
+	for _, bridge := range m.Bridges {
+		seats = max(seats, len(m.ShardsOf(bridge.Name)))
+	}
+	return m.Limits.SpareLinks() * Seats / (linksEach * seats)
+}
+
 // DefaultLimits returns the limits of a new network.
 func DefaultLimits() Limits {
 	return Limits{

@@ -166,6 +166,10 @@ func zoneClashes(seated [netmap.Seats]*netmap.Bridge) (pairs int) {
 
 // Weaknesses lists what a valid map allows and an operator should still know.
 func Weaknesses(m *netmap.Map) (notes []string) {
+	if roomy := m.RoomyShardPeers(); m.Limits.ShardPeers > roomy {
+		notes = append(notes, fmt.Sprintf("with over %d peers in each shard, some have no standby and fail over more slowly: "+
+			"add bridges, lower --shard-peers or raise --bridge-links", roomy))
+	}
 	for shard := range uint32(len(m.Shards)) {
 		if zoneClashes(m.Seated(shard)) > 0 {
 			notes = append(notes, fmt.Sprintf("shard %d has two seats in one zone, and stalls if that zone fails", shard))

@@ -47,6 +47,9 @@ func (o *Outbox) newsOf(l *lane) *homeNews {
 func (o *Outbox) retryOrHold(now time.Duration, l *lane) {
 	news, latest := o.newsOf(l), l.latest()
 	primary, standby := o.uplink.Links()
+	if standby == 0 {
+		o.uplink.Stalled(now)
+	}
 	// A send in doubt cannot be refused. If it is in no queue either, it waits for the scouts only briefly.
 	_, unanswered := o.attempts[latest]
 	waits := latest > news.reached && (unanswered || len(l.queue[0].open) == 0 || l.heldFor == 0)

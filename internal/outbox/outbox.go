@@ -28,6 +28,8 @@ type Uplink interface {
 	Links() (primary, standby wire.LinkID)
 	// Answering is about the primary.
 	Answering() bool
+	// Stalled says that a send has had no answer, and has no standby to try.
+	Stalled(now time.Duration)
 	MayHavePosted(channel string) bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration

@@ -34,6 +34,7 @@ func (r *rig) Send(link wire.LinkID, m wire.Message) {
 func (r *rig) Close(wire.LinkID, *wire.Problem)  {}
 func (r *rig) Links() (wire.LinkID, wire.LinkID) { return primary, standby }
 func (r *rig) Answering() bool                   { return true }
+func (r *rig) Stalled(time.Duration)             {}
 func (r *rig) MayHavePosted(string) bool         { return r.granted }
 func (r *rig) NetworkMs(now time.Duration) int64 { return now.Milliseconds() }
 func (r *rig) RTT() time.Duration                { return 0 }

@@ -9,7 +9,11 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-const standbyWait = 30 * time.Second
+const (
+	standbyWait = 30 * time.Second
+	// shedChoices is how many standbys are looked at for one to shed.
+	shedChoices = 8
+)
 
 // Arrival is a peer whose Hello the driver has checked.
 type Arrival struct {
@@ -20,6 +24,8 @@ type Arrival struct {
 	Address netip.AddrPort
 	// Returning is whether it showed a pass for the shard.
 	Returning bool
+	// Urgent is set on a standby that the peer is likely to promote at once.
+	Urgent bool
 }
 
 func (r *Roster) checkSeat(shard uint32) *wire.Problem {
@@ -38,8 +44,8 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 	if older := r.byKey[arrival.Key]; problem == nil && older != nil {
 		r.dismiss(older, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the same identity has connected again").WithRetry(time.Second))
 	}
-	if problem == nil && len(r.members) >= r.netmap.Limits.BridgeLinks {
-		problem = r.shedStandby(primary)
+	if problem == nil {
+		problem = r.makeLinkRoom(primary || arrival.Urgent)
 	}
 	if problem != nil {
 		r.Effects.Close(link, problem)
@@ -56,17 +62,32 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 	}
 }
 
-// shedStandby makes room for a primary on a bridge that is at its limit of links, or says why not.
-func (r *Roster) shedStandby(primary bool) *wire.Problem {
+// makeLinkRoom sheds a standby if a needed link does not fit, or says why there is no room.
+func (r *Roster) makeLinkRoom(needed bool) *wire.Problem {
+	limit := r.netmap.Limits.BridgeLinks
+	if !needed {
+		limit = r.netmap.Limits.SpareLinks()
+	}
+	if len(r.members) < limit {
+		return nil
+	}
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name)
 	switch {
-	case !primary:
+	case !needed:
 		return problem.WithRetry(standbyWait)
 	case r.standbys.Len() == 0:
 		return problem.WithRetry(time.Second)
 	}
+	// A peer that doubts its primary pings its standby, so the quietest is the least likely to be missed.
+	standbys := r.standbys.Values()
+	quietest := standbys[0]
+	for range shedChoices {
+		if other := standbys[r.Rand.IntN(len(standbys))]; other.heard < quietest.heard {
+			quietest = other
+		}
+	}
 	// Its Promote may be on the way, and the peer would then be without a primary for the whole wait.
-	r.dismiss(r.standbys.Values()[0], problem.WithRetry(0))
+	r.dismiss(quietest, problem.WithRetry(0))
 	return nil
 }
 

@@ -106,6 +106,17 @@ func (r *Roster) BridgeDown(bridge string) {
 	}
 }
 
+// vacateSeats does the same for the seats that a new map gives to other bridges.
+func (r *Roster) vacateSeats(m *netmap.Map) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		for seat, name := range r.netmap.Shards[shard].Seats {
+			if m.Shards[shard].Seats[seat] != name {
+				r.count(shard).others[seat].cutOff = true
+			}
+		}
+	}
+}
+
 // vacated returns the places that are still counted for seats whose links have ended.
 func (c *headcount) vacated(now time.Duration) (places int) {
 	for _, other := range c.others {

@@ -121,6 +121,7 @@ func (r *Roster) SetMap(m *netmap.Map) {
 			r.voidGrants(issuer)
 		}
 	}
+	r.vacateSeats(m)
 	r.netmap = m
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {

@@ -56,10 +56,12 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		if c == &u.primary {
 			return c.dialAt + u.leisure
 		}
-	case c == &u.primary || u.primary.welcomed:
+	case c == &u.primary:
 		return c.dialAt
+	case u.primary.welcomed:
+		return u.standbyDueAt()
 	case u.primary.link != 0:
-		return max(c.dialAt, u.primary.opened+hedgeTime+3*u.rtt)
+		return max(u.standbyDueAt(), u.primary.opened+hedgeTime+3*u.rtt)
 	}
 	return wire.Never
 }
@@ -121,8 +123,10 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 	hello := u.hello(wire.Role_ROLE_STANDBY)
 	if c == &u.primary {
 		hello.Role = wire.Role_ROLE_PRIMARY
+	} else {
+		c.urgent, u.crowding.turnedAway = now >= u.urgentAt(), false
 	}
-	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass = shard, u.ListenPort, u.grants, u.Membership.Pass
+	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
 	u.Effects.Send(c.link, hello)
 	if c == &u.primary {
 		u.Effects.PrimaryChanged(now, c.link, shard)
@@ -156,6 +160,9 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
+	case c.urgent:
+		u.ping(now, &u.primary)
+		u.ping(now, c)
 	default:
 		u.fetchStandby(now)
 	}
@@ -166,6 +173,9 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 		u.Refusal = problem
 	}
 	u.noteDenial(now, c, problem)
+	if c == &u.standby && problem.Code == wire.Code_CODE_OVERLOADED {
+		u.noteCrowding(now)
+	}
 	wait := problem.Retry()
 	if problem.Permanent() && !c.grantFollowed {
 		wait = refusedTime

@@ -89,6 +89,7 @@ type Uplink struct {
 	leisure time.Duration
 	// doubting is whether the primary was silent at the last Tick.
 	doubting bool
+	crowding crowding
 	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
 	movedAt, restUntil time.Duration
 	rtt                time.Duration
@@ -103,7 +104,9 @@ type conn struct {
 	welcomed bool
 	// hadPass is whether its Hello showed a pass, and grantFollowed whether a grant came too late for it.
 	hadPass, grantFollowed bool
-	opened, heard          time.Duration
+	// urgent is whether its Hello asked a full bridge to make room.
+	urgent        bool
+	opened, heard time.Duration
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool

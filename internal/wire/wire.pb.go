@@ -1038,7 +1038,9 @@ type Hello struct {
 	ListenPort uint32   `protobuf:"varint,6,opt,name=listen_port,json=listenPort,proto3" json:"listen_port,omitempty"`
 	Grants     []string `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
 	// From an earlier Welcome. It lets a member back into a full shard.
-	Pass          *Ticket `protobuf:"bytes,8,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass *Ticket `protobuf:"bytes,8,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Set on a standby whose primary is silent or stale. A full bridge makes room for it.
+	Urgent        bool `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *Hello) GetPass() *Ticket {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Hello) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 type Welcome struct {
@@ -3735,7 +3744,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfd\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12&\n" +
@@ -3746,7 +3755,8 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\vlisten_port\x18\x06 \x01(\rR\n" +
 	"listenPort\x12\x16\n" +
 	"\x06grants\x18\a \x03(\tR\x06grants\x12(\n" +
-	"\x04pass\x18\b \x01(\v2\x14.shardline.v1.TicketR\x04pass\"`\n" +
+	"\x04pass\x18\b \x01(\v2\x14.shardline.v1.TicketR\x04pass\x12\x16\n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgent\"`\n" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12(\n" +

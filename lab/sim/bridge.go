@@ -120,7 +120,8 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 		b.roster.Admit(b.clock(), from.id, roster.Arrival{
 			Key: remote.key, Shard: hello.Shard, Rights: b.world.rights,
 			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
-			Returning: checker{b.world}.Ticket(b.netmap, "", hello.Shard, remote.key, hello.Pass),
+			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
+			Urgent:    hello.Urgent,
 		}, hello.Role == wire.Role_ROLE_PRIMARY)
 	}
 }

@@ -123,3 +123,22 @@ func runFar(t *testing.T, scenario string, seed int64, peers int) {
 		}
 	})
 }
+
+func TestPeersWithoutAStandbyOutliveASilentBridge(t *testing.T) {
+	for scenario, roundTrips := range map[string][]int{
+		"bridge-frozen": {2, 300}, "bridge-replaced": {2, 300}, "bridge-cut-from-bridges": {2}, "bridge-deaf-to-peers": {2},
+	} {
+		for _, ms := range roundTrips {
+			t.Run(fmt.Sprint(scenario, "/", ms), func(t *testing.T) {
+				t.Parallel()
+				report := run(t, sim.Config{
+					Scenario: scenario, Seed: 2, Peers: 900, Shards: 1, Bridges: 3, Full: true, LinkLimit: 510,
+					RoundTrip: time.Duration(ms) * time.Millisecond, Warmup: 20 * time.Second, Duration: 40 * time.Second,
+				})
+				if len(report.Violations) > 0 {
+					t.Error(report)
+				}
+			})
+		}
+	}
+}

@@ -80,6 +80,10 @@ func createCommand() *cobra.Command {
 		if err := settings(&draft); err != nil {
 			return err
 		}
+		// A cap under half of the usual one is the operator's to choose.
+		if limit, roomy := draft.Limits.ShardPeers, draft.RoomyShardPeers(); !cmd.Flags().Changed("shard-peers") && roomy >= limit/2 {
+			draft.Limits.ShardPeers = min(limit, roomy)
+		}
 		network, err := operate.Create(*dir, draft)
 		if err != nil {
 			return err

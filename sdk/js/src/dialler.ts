@@ -26,7 +26,7 @@ const GUEST_GAP_MS = 10_000;
  * The pace is the client's and not each bridge's, so an outage costs about one dial a second however long it lasts.
  */
 export class Dialler {
-  private readonly failures = new Map<string, { at: number; notBefore: number }>();
+  private readonly failures = new Map<string, { at: number; notBefore: number; urgentNotBefore: number }>();
   /** Holds back every dial, after a bridge has asked for that. */
   private readonly pause: Backoff;
   private readonly guests: Target[];
@@ -80,11 +80,12 @@ export class Dialler {
   next(now: number, links: readonly Dial[], served: boolean): Target | undefined {
     if (now < this.pause.notBefore || (served && now < this.standbyAt)) return undefined;
     const busy = links.filter((link) => link.proved || now - link.dialledAt <= ANSWER_MS);
-    const target = now >= this.dialAt ? this.pick(this.targets, busy, now) : undefined;
+    const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
     // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
     const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
     return (
-      target ?? (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.guests, [], now) : undefined)
+      target ??
+      (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.guests, [], now, true) : undefined)
     );
   }
 
@@ -111,9 +112,10 @@ export class Dialler {
     this.spreadStandby(now);
   }
 
-  ended(dial: Dial, now: number, hintMs: number): void {
+  /** `urgentHintMs` binds instead while the primary is not well. */
+  ended(dial: Dial, now: number, hintMs: number, urgentHintMs = hintMs): void {
     const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
-    this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs });
+    this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs, urgentNotBefore: now + urgentHintMs });
     if (dial === this.kept) this.kept = undefined;
     if (this.isAside(dial.target)) {
       this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
@@ -147,12 +149,13 @@ export class Dialler {
   }
 
   /** The free one that failed longest ago, or a random one of those that never did. */
-  private pick(targets: Target[], busy: readonly Dial[], now: number): Target | undefined {
-    const failure = ({ name }: Target) => this.failures.get(name) ?? { at: -1 - this.random(), notBefore: 0 };
+  private pick(targets: Target[], busy: readonly Dial[], now: number, urgent: boolean): Target | undefined {
+    const failure = ({ name }: Target) =>
+      this.failures.get(name) ?? { at: -1 - this.random(), notBefore: 0, urgentNotBefore: 0 };
     return targets
       .filter(({ name }) => !busy.some(({ target }) => target.name === name))
       .map((target) => ({ target, ...failure(target) }))
-      .filter(({ notBefore }) => now >= notBefore)
+      .filter(({ notBefore, urgentNotBefore }) => now >= (urgent ? urgentNotBefore : notBefore))
       .sort((a, b) => a.at - b.at)[0]?.target;
   }
 

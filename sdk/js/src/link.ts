@@ -48,6 +48,8 @@ export class Link {
   /** The bridge has answered the dial with its challenge. */
   proved = false;
   welcomed = false;
+  /** Whether its Hello asked a bridge that is short of links to make room. */
+  urgent = false;
   closed = false;
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;

@@ -12,6 +12,8 @@ import type { Profile } from "./profile.js";
 import { Watchdog } from "./watchdog.js";
 
 const PING_GAP_MS = 5000;
+/** The wait after an urgent standby found no room. In a long stall, clients would otherwise keep displacing each other. */
+const YIELD_MS = 10_000;
 
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
@@ -117,7 +119,9 @@ export class Uplink implements LinkOwner {
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard } = this.dialler;
-    link.send({ case: "hello", value: { ...hello, role, shard, grants, pass: this.profile.passFor(shard) } });
+    const urgent = role === Role.STANDBY && this.state(performance.now()) !== "connected";
+    link.urgent = urgent;
+    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass: this.profile.passFor(shard) } });
     link.ping();
     if (this.primary) this.standby = link;
     else this.attach(link, false);
@@ -143,7 +147,10 @@ export class Uplink implements LinkOwner {
 
   closed(link: Link, reason: Error): void {
     this.links.delete(link);
-    this.dialler.ended(link, performance.now(), reason instanceof ShardlineError ? reason.retryAfterMs : 0);
+    const hintMs = reason instanceof ShardlineError ? reason.retryAfterMs : 0;
+    const crowdedOut = link === this.standby && reason instanceof ShardlineError && reason.code === "overloaded";
+    if (!crowdedOut) this.dialler.ended(link, performance.now(), hintMs);
+    else this.dialler.ended(link, performance.now(), hintMs, link.urgent ? YIELD_MS : 0);
     if (link === this.standby) this.standby = undefined;
     if (link === this.primary) {
       const { standby } = this;

@@ -78,3 +78,17 @@ test("a crowd that returns spreads its standbys over seconds, unless they are ne
   expect(hasty(true)).toBeLessThan(SEEDS.length / 4);
   expect(hasty(false)).toBe(SEEDS.length);
 });
+
+test("seats that had no room for a spare standby are dialled at once when the primary fails", () => {
+  const dialler = new Dialler(["ws://a"], key, [], undefined, seeded(1));
+  dialler.useMap(map);
+  const dial = (name: string) => ({
+    target: { name, key, url: `ws://${name}` },
+    dialledAt: 0,
+    proved: true,
+    welcomed: false,
+  });
+  for (const name of ["b", "c"]) dialler.ended(dial(name), 0, 30_000, 0);
+  expect(dialler.next(10_000, [dial("a")], true)).toBeUndefined();
+  expect(dialler.next(10_000, [dial("a")], false)?.name).toMatch(/b|c/);
+});
