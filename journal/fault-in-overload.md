@@ -42,3 +42,7 @@ for 20 s from the first trailing after an overload, and none of them is refused.
 
 A fault in the flood's first second meets no ceiling and no pause. With the audit's freeze moved to 0.1 and 0.9 s after the flood began, and a
 kill at 0.6 s, the slowest deliveries were 3.3, 4.5 and 2.8 s (one run each).
+
+On real machines with disks capped at 4 MiB/s, the peer's bound lapsed: all the disks stalled for 2 s, so no refusal renewed it. One flooder then
+had 1,030 sends in doubt when the leader froze, more than its ration, and the slowest took 11.3 s. The bound now returns whenever a home that
+paused the peer in the last 30 s saves nothing.

@@ -140,7 +140,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	}
 	l := o.openLane(send.Frame.Channel)
 	send.lane, send.stake, send.addedAt = l, o.stakeIn(l.Home), now
-	send.stake.unsettled += send.bytes()
+	send.stake.add(now, send.bytes())
 	l.queue = append(l.queue, send)
 	o.sends++
 	o.bytes += send.bytes()
@@ -169,7 +169,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil {
 		o.drained(now, send.bytes())
-		send.stake.drained(now, send.bytes())
+		send.stake.noteSaved(now, send.bytes())
 	}
 	// An early refusal has passed no queue, and other answers are late because of an election.
 	if overflowed := waited > congestedTime/2 && (refusal || problem.GetCode() == wire.Code_CODE_EXPIRED); problem == nil || overflowed {

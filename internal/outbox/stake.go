@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// stakeTime is how much saving a peer may ask of a strained home at once, besides the round trips.
-const stakeTime = 400 * time.Millisecond
+const (
+	// stakeTime is how much saving a peer may ask of a strained home at once, besides the round trips.
+	stakeTime = 400 * time.Millisecond
+	// For waryTime after a pause, a home that saves nothing is taken to be strained still. It cannot say so.
+	waryTime = 30 * time.Second
+)
 
 // drain is the bytes that were saved in about the second before drainAt.
 type drain struct {
@@ -28,7 +32,21 @@ func (d *drain) perSecond(now time.Duration) int {
 // doubt, and the next leader has to save it however overloaded it is.
 type stake struct {
 	unsettled int
+	// movedAt is when the home last saved any of it, or was given the first.
+	movedAt time.Duration
 	drain
+}
+
+func (s *stake) add(now time.Duration, bytes int) {
+	if s.unsettled == 0 {
+		s.movedAt = now
+	}
+	s.unsettled += bytes
+}
+
+func (s *stake) noteSaved(now time.Duration, bytes int) {
+	s.movedAt = now
+	s.drained(now, bytes)
 }
 
 func (o *Outbox) stakeIn(home Home) *stake {
@@ -43,9 +61,11 @@ func (o *Outbox) stakeIn(home Home) *stake {
 // overstakes reports whether a home that is strained, or among slow ones, already has all that it
 // will soon save for this peer.
 func (o *Outbox) overstakes(now time.Duration, home Home) bool {
-	if narrowed := now < o.congestedUntil && o.limit < flightBytes; !narrowed && !o.strained(now, home) {
+	s, horizon := o.stakeIn(home), stakeTime+ackRoundTrips*o.uplink.RTT()
+	p, paused := o.pauses[home.Shard]
+	stalled := paused && now < p.until+waryTime && now-s.movedAt > horizon
+	if narrowed := now < o.congestedUntil && o.limit < flightBytes; !narrowed && !stalled && !o.strained(now, home) {
 		return false
 	}
-	s, horizon := o.stakeIn(home), stakeTime+ackRoundTrips*o.uplink.RTT()
 	return s.unsettled > max(int(float64(s.perSecond(now))*horizon.Seconds()), minFlightBytes)
 }

@@ -42,3 +42,13 @@ func TestABurstIsTakenAgainOnceAStrainHasPassed(t *testing.T) {
 		t.Errorf("the burst was cut to %d", taken)
 	}
 }
+
+func TestAStrainDoesNotPassWhileTheHomeIsSilent(t *testing.T) {
+	r, taken := strainedRig(func(*rig) {}), 0
+	for r.pass(time.Second + slowTime); r.now < 4*time.Second+slowTime; r.pass(10 * time.Millisecond) {
+		taken += r.offer("a", 8)
+	}
+	if taken > 400 {
+		t.Errorf("in 3 s of silence, %d sends were taken on", taken)
+	}
+}
