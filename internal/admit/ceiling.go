@@ -11,6 +11,10 @@ const (
 	relapseTime = 10 * time.Second
 	// quietTime without a refusal is longer than the hints, so nobody is waiting to come back.
 	quietTime = 4 * time.Second
+	// A queue that waits under idleDelay shows disks with time to spare.
+	idleDelay = 50 * time.Millisecond
+	// A strain from subscribers shows in no queue here, so for backlogMemory a short one proves nothing.
+	backlogMemory = time.Minute
 	// roomTime bounds the room made for trailing seats after one overload. Otherwise a seat that kept
 	// falling behind would hold the ceiling down for ever.
 	roomTime = 20 * time.Second
@@ -24,17 +28,19 @@ type ceiling struct {
 	heaviest, safe float64
 
 	adjustedAt, strainedAt, refusedAt time.Duration
+	// backlogAt is the last strain that came from serving subscribers.
+	backlogAt time.Duration
 	// roomUntil is 0 until a seat has trailed since the last overload.
 	roomUntil time.Duration
 }
 
-func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime} }
+func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime, backlogAt: -backlogMemory} }
 
 // inherit goes on from an earlier leader's ceiling, so that an election does not let a flood in afresh.
 func (c *ceiling) inherit(now time.Duration, bequest float32) {
 	if *c = newCeiling(); bequest > 0 {
 		load := float64(bequest)
-		*c = ceiling{load: load, heaviest: load, safe: load, adjustedAt: now, strainedAt: now}
+		*c = ceiling{load: load, heaviest: load, safe: load, adjustedAt: now, strainedAt: now, backlogAt: c.backlogAt}
 	}
 }
 
@@ -59,6 +65,9 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	if overloaded {
 		c.roomUntil = 0
 	}
+	if strain.Backlog > strainedDelay {
+		c.backlogAt = now
+	}
 	switch {
 	case overloaded || strain.Trailing && c.makesRoom(now):
 		if calm > quietTime {
@@ -69,6 +78,8 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 		c.load = math.Inf(1)
 	case c.load < c.safe:
 		c.load = min(c.load*math.Exp(passed.Seconds()), c.safe)
+	case strain.Delay < idleDelay && now-c.backlogAt > backlogMemory:
+		c.load *= math.Exp(passed.Seconds() * 0.7)
 	default:
 		// Strain shows only seconds after its cause, so a quick rise would overshoot.
 		c.load *= math.Exp(passed.Seconds() * (0.05 + calm.Minutes()/2))

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -302,5 +303,16 @@ func TestOnlyAnOverloadedShardMakesRoomForATrailingSeat(t *testing.T) {
 	}
 	if level, trailing := admitted(50, Strain{}), admitted(50, Strain{Trailing: true}); trailing > lightLoad || level < 50 {
 		t.Errorf("under a ceiling a flood got %v a second, and %v while a seat trailed", level, trailing)
+	}
+}
+
+func TestOrdinaryUseIsLetBackSoonAfterTheDisksAreIdle(t *testing.T) {
+	g := NewGate(netmap.DefaultLimits())
+	g.ceiling.inherit(0, lightLoad)
+	for i := range 1000 {
+		now := time.Duration(i) * 10 * time.Millisecond
+		if problem := g.Admit(now, post(strconv.Itoa(i%20), "square"), Strain{}); problem != nil && now > 4*time.Second {
+			t.Fatalf("at %v a channel of 100 posts a second got %v", now, problem)
+		}
 	}
 }

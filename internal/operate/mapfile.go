@@ -2,19 +2,20 @@ package operate
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/shardline/shardline/internal/durable"
+	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 // ReadMap loads a signed map.
 func ReadMap(path string) (*netmap.Map, error) {
-	text, err := os.ReadFile(path)
+	text, err := keyfile.ReadText(path, wire.MaxFrameBytes)
 	if err != nil {
 		return nil, err
 	}
-	m, err := netmap.ParseSelfSigned(string(text))
+	m, err := netmap.ParseSelfSigned(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
