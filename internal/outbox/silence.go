@@ -23,7 +23,10 @@ type silence struct {
 
 func (o *Outbox) noteSilence(news *homeNews) {
 	news.silentUntil = news.scoutAt + silenceTime
-	o.standbySilentUntil = news.silentUntil
+	// A standby that the scouts could not try may well be better.
+	if o.seen.standby != 0 {
+		o.standbySilentUntil = news.silentUntil
+	}
 }
 
 // breakSilence wakes the lanes that waited for a leader's answer, which has come over a link.
