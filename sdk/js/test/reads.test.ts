@@ -5,6 +5,8 @@ import { FAULTS, readThrough } from "./support/one-fault.js";
 
 /** What one bridge's fault may cost a delivery, and so a read. */
 const LIMIT_MS = 2500;
+/** The promise for a delivery. It catches a real bridge that is slower than the model takes it to be. */
+const REAL_LIMIT_MS = 5000;
 const SEEDS = 5;
 
 describe.each(Object.entries(FAULTS))("when a bridge is %s", (_, fault) => {
@@ -16,11 +18,11 @@ describe.each(Object.entries(FAULTS))("when a bridge is %s", (_, fault) => {
     }
   });
 
-  test.runIf(process.platform === "linux")("real bridges answer every read", async () => {
+  test.runIf(process.platform === "linux")("real bridges answer every read in time", async () => {
     const network = await Network.start({ shards: 4, bridges: 4 });
     onTestFinished(() => network.stop());
     await network.allowCuts();
     const outcomes = await readThrough(network, fault);
-    expect(outcomes.filter(({ got }) => got !== 1)).toEqual([]);
+    expect(outcomes.filter(({ got, ms }) => got !== 1 || ms > REAL_LIMIT_MS)).toEqual([]);
   });
 });
