@@ -302,3 +302,13 @@ The overload offered 9,600 posts of 1 KB a second to disks capped at 4 MiB/s, wh
 | Refusals after the overload | For 13 s | For 17 s | By reading only: the ceiling creeps up, and each refusal puts off its lifting. |
 | A phone's post delivered after | 26.8 s | 28.6 s | Not traced. It retries by itself, so the checker times it from the first call. |
 | The killed bridge had not started after | 21 s | 21 s | Not traced. It started once the cap was lifted. |
+
+## Seed 52
+
+At 2d8e126 all 47 scenarios held in one run: 558,692 posts and 13.1 million deliveries. No check changed. The slowest delivery
+took 3.92 s in `overload-faults`, 3.85 s in `far` and 2.40 s in `overload`.
+
+| Finding | Found by |
+| --- | --- |
+| A peer with sends in over four channels of a home stayed 2 s longer with a frozen primary, as if its standby were silent too, also when it had none. Just back from a long cut, its acks took up to 3.34 s over 2 ms round trips and 5.44 s over 300 ms. Counting only a standby that is there, as 32959cd does, gave 1.06 and 3.35 s. No scenario fails a bridge so soon after a return. | Reading 3872216, then a test on virtual time |
+| The TypeScript reads on real bridges had lost their limit of 2.5 s to a model, whose outages are written by hand. They now have 5 s, as the Go test does. Between those two limits, only virtual time fails a read. | Reading |
