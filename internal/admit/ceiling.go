@@ -34,7 +34,9 @@ type ceiling struct {
 	roomUntil time.Duration
 }
 
-func newCeiling() ceiling { return ceiling{load: math.Inf(1), strainedAt: -relapseTime, backlogAt: -backlogMemory} }
+func newCeiling() ceiling {
+	return ceiling{load: math.Inf(1), strainedAt: -relapseTime, backlogAt: -backlogMemory}
+}
 
 // inherit goes on from an earlier leader's ceiling, so that an election does not let a flood in afresh.
 func (c *ceiling) inherit(now time.Duration, bequest float32) {

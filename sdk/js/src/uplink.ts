@@ -12,8 +12,8 @@ import type { Profile } from "./profile.js";
 import { Watchdog } from "./watchdog.js";
 
 const PING_GAP_MS = 5000;
-/** The wait after an urgent standby found no room. In a long stall, clients would otherwise keep displacing each other. */
-const YIELD_MS = 10_000;
+/** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
+const YIELD_MS = 1500;
 
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
