@@ -62,17 +62,14 @@ exile, does not wait for that child to hear of it.
 
 ## A stall as a frozen bridge thawed
 
-One 50,000-peer run of five had a slowest delivery of 1.64 s, for posts sent just as a bridge thawed after 12 s. **The cause
-is not found.**
+Two 50,000-peer runs stalled for 1.6 and 3.8 s just as a bridge thawed after 12 s. The mesh was not the cause: all 64 machines had their slowest
+delivery at one moment, in about the town square's home. Neither the simulator nor 11 thaws at 200 peers showed it, and our guess, a failed
+election, was wrong.
 
-- The records rule out the meshes. All 64 machines had their slowest delivery between 1.58 and 1.64 s, and 48% of that
-  second's deliveries were held, which is about the town square's home. The stall began within about 0.1 s of the thaw and ended at one
-  moment. The acknowledgments, which are not kept by the second, fit a stall in saving but do not prove one.
-- The simulator shows nothing: 50,000 peers with churn, a kill and then a 12 s freeze, gave at most 45 ms after the thaw at two
-  seeds. It only models the groups.
-- Nor did 11 such thaws on real processes (200 peers, 8 shards, 6 bridges). At no thaw did another bridge lose its leader.
-
-A failed round of an election takes 1 to 2 s, which would fit. The run kept no bridge's log; the next should.
+The second run kept the bridges' logs. No term changed, but that home's leader fell silent for seconds, and the largest bridge peaked at 1.1 GB where it had
+taken 0.65. Each read's confirmation sends a heartbeat, so a thawed seat has thousands to answer. Raft is still probing that seat, and follows each answer
+with all the log that it lacks. In the group simulator a lag of 50 entries was sent as 2,804. A leader now sends the entries from one place to
+one seat once a tick. That this was the large runs' cause is inferred from those signs.
 
 ## What failed
 

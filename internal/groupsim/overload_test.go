@@ -3,6 +3,11 @@ package groupsim
 import (
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/replica/savepb"
 )
 
 // burst offers a leader many sends at once, and returns how many it saves.
@@ -88,5 +93,30 @@ func TestAFollowerThatStuttersDoesNotProlongAnOverloadForEver(t *testing.T) {
 			broken("%d were still refused a minute after the strain", refused)
 		}
 		c.slowness = 0
+	})
+}
+
+// Raft answers each heartbeat that such a seat has slept through with all the log that it lacks.
+func TestAThawedSeatIsNotSentItsLagOverAndOver(t *testing.T) {
+	script(t, fair, func(w *world, a, _, _ *bridge) {
+		const lag = 50
+		a.process.frozen, a.slowness = true, 50*ms
+		w.must(3*time.Second, "a new leader", func() bool { return w.leader() != nil && w.leader() != a && w.leader().status().Open })
+		for range lag {
+			w.save()
+			w.confirm(w.leader())
+		}
+		entries := 0
+		w.intercept = func(_, to *bridge, e *savepb.Envelope) bool {
+			if m := new(raftpb.Message); to == a && proto.Unmarshal(e.GetRaft(), m) == nil {
+				entries += len(m.Entries)
+			}
+			return false
+		}
+		a.thaw()
+		w.run(time.Second)
+		if w.intercept, a.slowness = nil, 0; entries < lag || entries > 4*lag {
+			broken("%d entries were sent for a lag of %d", entries, lag)
+		}
 	})
 }

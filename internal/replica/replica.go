@@ -94,6 +94,7 @@ type peer struct {
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady       int
 	snapshotting bool
+	appended     appended
 	chase        chase
 }
 

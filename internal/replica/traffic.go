@@ -24,9 +24,23 @@ func (r *Replica) send(to int, boot uint64, e *savepb.Envelope) {
 	r.out.Messages = append(r.out.Messages, r.address(to, boot, e))
 }
 
+// appended is where the last entries sent to a seat began, and when.
+type appended struct {
+	term, after uint64
+	tick        int
+}
+
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	to := seatOf(m.GetTo())
 	p := &r.peers[to]
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
+		// Raft repeats a probe for each heartbeat that is answered, and a seat that thaws answers thousands at once.
+		this := appended{m.GetTerm(), m.GetIndex(), r.ticks}
+		if this == p.appended {
+			return
+		}
+		p.appended = this
+	}
 	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
 	data, err := proto.Marshal(m)
 	if err != nil {
