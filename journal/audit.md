@@ -312,3 +312,14 @@ took 3.92 s in `overload-faults`, 3.85 s in `far` and 2.40 s in `overload`.
 | --- | --- |
 | A peer with sends in over four channels of a home stayed 2 s longer with a frozen primary, as if its standby were silent too, also when it had none. Just back from a long cut, its acks took up to 3.34 s over 2 ms round trips and 5.44 s over 300 ms. Counting only a standby that is there, as 32959cd does, gave 1.06 and 3.35 s. No scenario fails a bridge so soon after a return. | Reading 3872216, then a test on virtual time |
 | The TypeScript reads on real bridges had lost their limit of 2.5 s to a model, whose outages are written by hand. They now have 5 s, as the Go test does. Between those two limits, only virtual time fails a read. | Reading |
+
+## Seed 53
+
+At 3d1f735 all 47 scenarios held in one run: 560,277 posts and 13.1 million deliveries. No check changed. The slowest delivery
+took 4.62 s in `returns-far`, 4.24 s in `far`, 3.13 s in `overload-faults` and 2.40 s in `overload`.
+
+| Finding at that commit | Found by |
+| --- | --- |
+| A new leader forgets that subscribers caused the strain, and takes the ceiling's quick rise. From 419 the ceiling reached 1,586 in 2 s, and 488 without an election. | Reading 0f79557, then a test of the gate |
+| The quick rise needs sends to wait under 50 ms, the round trip between bridges included. A channel of 100 posts a second was refused for 2.2 s where they wait 49 ms, and for 15.9 s at 60 ms. | The same |
+| Sending entries once a tick also holds back the repair of a lost append. With one seat down and 1 ms links, that ack took at most 106 ms, where it had taken 12. With 5% of messages lost, the slowest took 555 ms, where it had taken 216. Reads, sends and handovers after a thaw or a restart were no slower. | The group simulator before and after 3d1f735: 40 seeds each at 1, 20 and 150 ms |
