@@ -323,3 +323,7 @@ took 4.62 s in `returns-far`, 4.24 s in `far`, 3.13 s in `overload-faults` and 2
 | A new leader forgets that subscribers caused the strain, and takes the ceiling's quick rise. From 419 the ceiling reached 1,586 in 2 s, and 488 without an election. | Reading 0f79557, then a test of the gate |
 | The quick rise needs sends to wait under 50 ms, the round trip between bridges included. A channel of 100 posts a second was refused for 2.2 s where they wait 49 ms, and for 15.9 s at 60 ms. | The same |
 | Sending entries once a tick also holds back the repair of a lost append. With one seat down and 1 ms links, that ack took at most 106 ms, where it had taken 12. With 5% of messages lost, the slowest took 555 ms, where it had taken 216. Reads, sends and handovers after a thaw or a restart were no slower. | The group simulator before and after 3d1f735: 40 seeds each at 1, 20 and 150 ms |
+
+On 8 real machines at 3d1f735, the documented faults held every promise over 5.0 million deliveries (seeds 101 to 103; the slowest 1.59 s). The
+overload run (104 to 106) still broke `on-time`, and nothing else. Two Go posts took 5.02 s. Phones' posts took up to 39.6 s, where they had taken 28.6 at
+2d8e126, all the slowest in one channel; that was not traced. Refusals outlasted the overload by 4.3 s, where they had by 17.6.

@@ -46,3 +46,7 @@ kill at 0.6 s, the slowest deliveries were 3.3, 4.5 and 2.8 s (one run each).
 On real machines with disks capped at 4 MiB/s, the peer's bound lapsed: all the disks stalled for 2 s, so no refusal renewed it. One flooder then
 had 1,030 sends in doubt when the leader froze, more than its ration, and the slowest took 11.3 s. The bound now returns whenever a home that
 paused the peer in the last 30 s saves nothing.
+
+After that overload, polite channels were still refused for 13 to 17 s: the ceiling crept up, and each refusal put off its lifting. It now doubles each
+second while sends wait under 50 ms. That does not help where a round trip or a sync takes longer, and a new leader does not know whether subscribers
+caused the last strain.

@@ -202,3 +202,14 @@ with means of 33,400 and 33,200. At 3,000 a second the p99 was 7.9, 11.2 and 11.
 - A send in doubt across an election cannot be refused, and the map's rates still bind it. Under limits far below its sender's backlog it is
   saved late, or ends unknown.
 - A handover answers the sends in the log as unknown, and the outbox has to ask again.
+
+## The slower machine again
+
+The pair of runs from [above](#on-a-slower-machine), with ten peers a process, on seeds 111 to 113, old and new alternately.
+
+| | slowest ack | p99 | saved a second |
+| --- | --- | --- | --- |
+| 7b9cc5a | 20.6, 8.9, 8.2 s | 8.3, 4.9, 3.7 s | 10,900, 13,500, 14,400 |
+| 2d8e126 | 3.6, 3.3, 3.7 s | 1.5, 1.6, 1.6 s | 17,000, 16,200, 15,700 |
+| 7b9cc5a, a bridge killed | 13.3, 7.2, 8.0 s | 6.2, 3.6, 4.5 s | 13,000, 15,300, 17,400 |
+| 2d8e126, a bridge killed | 2.1, 2.8, 3.0 s | 1.4, 1.3, 1.4 s | 18,200, 17,400, 17,400 |
