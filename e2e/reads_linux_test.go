@@ -8,8 +8,9 @@ import (
 	"github.com/shardline/shardline/e2e/cluster"
 )
 
-// realReadLimit is the promise for a delivery. It catches a wait on a socket or disk, which virtual time cannot.
-const realReadLimit = 5 * time.Second
+// realReadLimit is what one bridge's fault may cost a delivery. It catches a wait on a socket or disk, which
+// virtual time cannot.
+const realReadLimit = 2500 * time.Millisecond
 
 func TestOneBridgesFaultFailsNoRead(t *testing.T) {
 	audit := cluster.Build(t, cluster.AuditProgram)

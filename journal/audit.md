@@ -311,7 +311,7 @@ took 3.92 s in `overload-faults`, 3.85 s in `far` and 2.40 s in `overload`.
 | Finding | Found by |
 | --- | --- |
 | A peer with sends in over four channels of a home stayed 2 s longer with a frozen primary, as if its standby were silent too, also when it had none. Just back from a long cut, its acks took up to 3.34 s over 2 ms round trips and 5.44 s over 300 ms. Counting only a standby that is there, as 32959cd does, gave 1.06 and 3.35 s. No scenario fails a bridge so soon after a return. | Reading 3872216, then a test on virtual time |
-| The TypeScript reads on real bridges had lost their limit of 2.5 s to a model, whose outages are written by hand. They now have 5 s, as the Go test does. Between those two limits, only virtual time fails a read. | Reading |
+| The TypeScript reads on real bridges had lost their limit of 2.5 s to a model, whose outages are written by hand. They got 5 s, as the Go test did, which was still looser. Both have their 2.5 s back. | Reading |
 
 ## Seed 53
 

@@ -5,8 +5,6 @@ import { FAULTS, readThrough } from "./support/one-fault.js";
 
 /** What one bridge's fault may cost a delivery, and so a read. */
 const LIMIT_MS = 2500;
-/** The promise for a delivery. It catches a real bridge that is slower than the model takes it to be. */
-const REAL_LIMIT_MS = 5000;
 const SEEDS = 5;
 
 describe.each(Object.entries(FAULTS))("when a bridge is %s", (_, fault) => {
@@ -23,6 +21,6 @@ describe.each(Object.entries(FAULTS))("when a bridge is %s", (_, fault) => {
     onTestFinished(() => network.stop());
     await network.allowCuts();
     const outcomes = await readThrough(network, fault);
-    expect(outcomes.filter(({ got, ms }) => got !== 1 || ms > REAL_LIMIT_MS)).toEqual([]);
+    expect(outcomes.filter(({ got, ms }) => got !== 1 || ms > LIMIT_MS)).toEqual([]);
   });
 });
