@@ -49,15 +49,18 @@ func (c Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.S
 // Ticket reports whether the ticket is genuine. The caller compares its expiry.
 func (c Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
 	bridge := m.WithSigner(ticket.GetSigner())
-	return ticket != nil && bridge != nil &&
-		c.keys.Verify(bridge.Key[:], chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
+	return bridge != nil && c.ticketBy(bridge.Key, m, channel, shard, holder, ticket)
+}
+
+func (c Checker) ticketBy(signer identity.Key, m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
+	return ticket != nil && signer.Signer() == ticket.Signer &&
+		c.keys.Verify(signer[:], chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
 }
 
 // Pass reports whether a pass is genuine. One from a bridge that has since been retired counts, or
 // replacing a bridge would cost its members their places in a full shard.
 func (c Checker) Pass(m *netmap.Map, shard uint32, holder identity.Key, pass *wire.Ticket) bool {
-	return c.Ticket(m, "", shard, holder, pass) || pass != nil && slices.ContainsFunc(m.Retired, func(key identity.Key) bool {
-		return key.Signer() == pass.Signer &&
-			c.keys.Verify(key[:], chain.TicketStatement(m.Network, "", shard, holder, pass.ExpiresMs), pass.Signature)
+	return c.Ticket(m, "", shard, holder, pass) || slices.ContainsFunc(m.Retired, func(key identity.Key) bool {
+		return c.ticketBy(key, m, "", shard, holder, pass)
 	})
 }

@@ -42,7 +42,8 @@ func newCeiling() ceiling {
 func (c *ceiling) inherit(now time.Duration, bequest float32) {
 	if *c = newCeiling(); bequest > 0 {
 		load := float64(bequest)
-		*c = ceiling{load: load, heaviest: load, safe: load, adjustedAt: now, strainedAt: now, backlogAt: c.backlogAt}
+		c.load, c.heaviest, c.safe = load, load, load
+		c.adjustedAt, c.strainedAt = now, now
 	}
 }
 
