@@ -70,6 +70,13 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 	for shard := range uint32(len(m.Shards)) {
 		if s.Leader(m, shard) == "" {
 			faults = append(faults, fmt.Sprintf("shard %d has no leader", shard))
+			continue
+		}
+		// A check that passed now could not record that the epoch has begun.
+		for _, name := range m.Shards[shard].Seats {
+			if !m.Shards[shard].Settled() && s.Uncleared(m, name, shard) == "" && s.Of(name).Seat(shard).Applied == 0 {
+				faults = append(faults, fmt.Sprintf("%s has yet to apply the first entry of shard %d", name, shard))
+			}
 		}
 	}
 	return faults

@@ -191,7 +191,7 @@ func TestABridgeShortOfDiskIsNotAtFullStrength(t *testing.T) {
 	m := draftOf(3, 3, 1)
 	var survey Survey
 	for _, b := range m.Bridges {
-		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", DiskLow: b.Name == "b1"}}
+		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", Applied: 1, DiskLow: b.Name == "b1"}}
 		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Shards: []bridge.ShardStatus{seat}}})
 	}
 	if faults := survey.Faults(&m); !slices.Equal(faults, []string{"b1 is short of disk"}) {
@@ -250,4 +250,20 @@ func TestAShardIsSettledOnlyOnceItsPresentHoldersHaveAllRecovered(t *testing.T) 
 	step("b3", Add(nil), true, false)
 	step("", Add(nil), true, true)
 	step("", Force([]uint32{0}, []string{"b1"}), false, false)
+}
+
+func TestACheckPassesOnlyOnceItCanRecordTheEpoch(t *testing.T) {
+	m := draftOf(3, 3, 1)
+	var survey Survey
+	for _, b := range m.Bridges {
+		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", Applied: 1}}
+		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Shards: []bridge.ShardStatus{seat}}})
+	}
+	if faults, whole := survey.Faults(&m), survey.newlyWhole(&m); len(faults) > 0 || len(whole) != 1 {
+		t.Errorf("with the first entry applied, the faults are %q and the whole shards %v", faults, whole)
+	}
+	survey.Of("b2").Status.Shards[0].Applied = 0
+	if faults := survey.Faults(&m); !slices.Equal(faults, []string{"b2 has yet to apply the first entry of shard 0"}) {
+		t.Errorf("the faults are %q", faults)
+	}
 }
