@@ -41,6 +41,14 @@ func TestTheWitnessHasAnEpochsFirstEntryAtOnceAndNeverGoesBack(t *testing.T) {
 	}
 }
 
+// A release that took this file for damaged would begin a new one, and so miss an old data folder.
+func TestTheFirstReleasesWitnessIsStillRead(t *testing.T) {
+	want := reached{0: {Index: 7}, 2: {Epoch: 1, Index: 345}, 10: {Epoch: 4095, Index: 1<<53 + 1}}
+	if got := openWitness("testdata/format-1.witness").noted; !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestOnlyABridgesOwnIntactWitnessIsBelieved(t *testing.T) {
 	path, entry := filepath.Join(t.TempDir(), "witness"), replica.Witnessed{Epoch: 1, Index: 345}
 	openWitness(path).Note(2, entry)
