@@ -125,7 +125,7 @@ func (s *Subscription) absorb(result fetched) {
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:
 		s.announce(spanNotices(l, result.span)...)
-		l.epoch, l.target = result.span.Epoch, result.span.Through
+		l.epoch, l.target, l.checked = result.span.Epoch, result.span.Through, l.checking
 		s.expect(l, result.span.Through-min(result.span.After.GetSeq(), result.span.Through))
 		l.caughtUp = l.caughtUp && l.expected == 0
 	case result.run.Len() > 0:

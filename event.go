@@ -12,7 +12,7 @@ const (
 	EventCaughtUp EventKind = "caught_up"
 	// EventProgress has the Progress of a catch-up.
 	EventProgress EventKind = "progress"
-	// EventReset says that an operator forced the channel's shard back, and that the messages
+	// EventReset says that the channel's shard was forced or rolled back, and that the messages
 	// after Cursor are no longer part of it. Their numbers will be used again.
 	EventReset EventKind = "reset"
 	// EventExpired says that retention removed the messages up to Cursor before they were read.

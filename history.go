@@ -121,7 +121,7 @@ func (h *History) read(yield func(Message) bool) error {
 			case first == nil:
 				first = span
 				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC()}
-			case span.Epoch != first.Epoch:
+			case span.Epoch != first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < first.Through:
 				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
 			case span.ExpiredThrough != 0 && !h.query.Descending:
 				return errOvertaken

@@ -50,7 +50,9 @@ func messageOf(channel string, record chain.Record) Message {
 }
 
 // Cursor returns the place just after the message.
-func (m Message) Cursor() Cursor { return Cursor{Seq: m.Seq, Epoch: m.ID.Epoch()} }
+func (m Message) Cursor() Cursor {
+	return Cursor{Seq: m.Seq, Epoch: m.ID.Epoch(), TimeMs: m.ID.Stamp().UnixMilli()}
+}
 
 // Cursor is a place in a channel, good on any peer. Store it in the same transaction as what the
 // message changed, and each message is applied exactly once across restarts.
@@ -59,8 +61,15 @@ type Cursor struct {
 	Seq uint64 `json:"seq"`
 	// Epoch tells that message from one that took its number after an operator restored the shard.
 	Epoch uint32 `json:"epoch"`
+	// TimeMs is when it was saved, in Unix milliseconds. It does the same after hosts were rolled back
+	// with no new epoch. If it is 0, such a rollback can go unreported.
+	TimeMs int64 `json:"time_ms,omitempty"`
 }
 
-func cursorOf(c *wire.Cursor) Cursor { return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch()} }
+func cursorOf(c *wire.Cursor) Cursor {
+	return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch(), TimeMs: c.GetTimeMs()}
+}
 
-func (c Cursor) frame() *wire.Cursor { return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch} }
+func (c Cursor) frame() *wire.Cursor {
+	return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch, TimeMs: c.TimeMs}
+}

@@ -138,18 +138,18 @@ func (s *Subscription) pollLane(live *peer.Live, l *lane) {
 		return
 	}
 	window, epoch := live.Window(l.channel)
-	at := cursor.Seq
+	at, unchecked := cursor.Seq, window.Start > l.checked
 	s.reach(l, at)
-	for run, ok := window.Next(at); ok && epoch == l.epoch; run, ok = window.Next(at) {
+	for run, ok := window.Next(at); ok && epoch == l.epoch && !unchecked; run, ok = window.Next(at) {
 		s.ready = append(s.ready, step{notice{lane: l}, run})
 		at = run.Through()
 		s.reach(l, at)
 	}
-	switch behind := epoch > l.epoch || at < l.target || epoch == l.epoch && at < window.Head.Seq; {
+	switch behind := unchecked || epoch > l.epoch || at < l.target || epoch == l.epoch && at < window.Head.Seq; {
 	case behind && at > cursor.Seq:
 		s.mark(l)
 	case behind:
-		l.fetching, s.wanting = true, append(s.wanting, l)
+		l.fetching, l.checking, s.wanting = true, window.Start, append(s.wanting, l)
 	}
 }
 

@@ -48,6 +48,8 @@ type lane struct {
 
 	// The rest is the reader's. epoch is the home's when it last found the cursor on the chain.
 	epoch uint32
+	// checked is the Start of the live window at that time, and checking that for which it last asked.
+	checked, checking uint64
 	// target is the head at which the lane is caught up.
 	target uint64
 	// expected is how many messages its catch-up has still to bring.
@@ -106,7 +108,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 				s.remove(live, l)
 			} else {
 				s.watchAgain(live, l)
-				s.place(l, from[l.channel], spans[i], early.Begun())
+				s.place(live, l, from[l.channel], spans[i], early.Begun())
 			}
 		}
 		if early.Begun() {
@@ -154,7 +156,9 @@ func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
 	return lanes, err
 }
 
-func (s *Subscription) place(l *lane, from Position, span *wire.Span, fetching bool) {
+func (s *Subscription) place(live *peer.Live, l *lane, from Position, span *wire.Span, fetching bool) {
+	window, _ := live.Window(l.channel)
+	l.checked, l.checking = window.Start, window.Start
 	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, span.Through, fetching
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.

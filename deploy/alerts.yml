@@ -22,6 +22,14 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} gets no news from shard {{ $labels.shard }}, so deliveries may be late." }
+      - alert: ShardlineShardRolledBack
+        expr: increase(shardline_rollback_signs_total{by="feed"}[1h]) > 0
+        labels: { severity: page }
+        annotations: { summary: "Shard {{ $labels.shard }} has lost saved messages that it fed {{ $labels.instance }}." }
+      - alert: ShardlinePeersClaimARollback
+        expr: sum by (shard) (increase(shardline_rollback_signs_total{by="peer"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Peers name messages that shard {{ $labels.shard }} lacks. Its hosts were rolled back, or their cursors are false." }
       - alert: ShardlineDiskLow
         expr: shardline_group_disk_space > 0
         labels: { severity: page }

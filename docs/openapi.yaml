@@ -281,16 +281,18 @@ components:
       properties:
         seq: { $ref: "#/components/schemas/Count" }
         epoch: { $ref: "#/components/schemas/Count" }
+        time_ms: { $ref: "#/components/schemas/Count", description: "When that message was saved. Without it a rollback of hosts can go unreported." }
     From:
       type: object
       additionalProperties: false
-      description: It takes at most one of after, last and cursor. With none the channel starts now.
+      description: It takes at most one of after, last, cursor and seen. With none the channel starts now.
       required: [channel]
       properties:
         channel: { $ref: "#/components/schemas/Channel" }
         after: { $ref: "#/components/schemas/After" }
         last: { $ref: "#/components/schemas/Count" }
         cursor: { $ref: "#/components/schemas/Cursor" }
+        seen: { $ref: "#/components/schemas/ID", description: "One of this channel's own messages, as a cursor." }
     Notice:
       type: object
       additionalProperties: false

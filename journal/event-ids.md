@@ -15,7 +15,8 @@ The sizes are arithmetic; only the last was built. A request that resumes names 
 to prove that they are the same set. If they are not, the answer is `400`, and `POST /v1/events` takes a place for each.
 `ready` carries an id too: without it, a client cut off before its first message would start again from a later "now".
 
-The price is that a stream of 2,000 busy channels spends about 6 KB on each id.
+The price is that a stream of 2,000 busy channels spends about 6 KB on each id. Each cursor's time has since
+added 2 to 5 bytes a channel, by arithmetic: see [rollbacks](rollbacks.md).
 
 **Missed at first:** `tail` could not resume once one of its channels was denied, since the request was refused whole and
 the id fitted no smaller set. It now asks for each channel's head to find the denied ones, and narrows its id to the rest.

@@ -72,6 +72,7 @@ three had synced can, so the leader tells every seat. The witness does the same 
 
 One case cannot be told: two whole hosts go back to snapshots, and the third has heard nothing since those were taken. All three disks are then
 bit for bit what a power cut at that moment would have left, from which the group must go on by itself.
+Its readers can tell: see [rollbacks](rollbacks.md).
 
 ## A former seat's data
 Deleting it when the seat moves would take away the way back from a failed replacement. The old bridge cannot ask the three holders how they

@@ -23,6 +23,8 @@ type Delivery struct {
 // Notice is any other event that a Reader got.
 type Notice struct {
 	Kind string
+	// Delivered is how many messages came before it.
+	Delivered int
 	httpapi.Notice
 }
 
@@ -108,7 +110,7 @@ func (r *Reader) record(event apiclient.Event, err error) (goesOn bool) {
 		r.deliveries = append(r.deliveries, Delivery{At: now})
 		err = json.Unmarshal(event.Data, &r.deliveries[len(r.deliveries)-1].Message)
 	} else {
-		notice := Notice{Kind: event.Kind}
+		notice := Notice{Kind: event.Kind, Delivered: len(r.deliveries)}
 		err = json.Unmarshal(event.Data, &notice.Notice)
 		if r.notices = append(r.notices, notice); r.start == nil {
 			r.start = notice.Cursors

@@ -72,6 +72,7 @@ type Bridge struct {
 	sources   []source
 	history   *history.Server
 	metrics   *metrics
+	rollbacks *rollbackSigns
 	callBacks chan struct{}
 	// checkers leaves a quarter of the processors free of signature checks.
 	checkers chan struct{}
@@ -112,6 +113,7 @@ func Start(config Config) (*Bridge, error) {
 	b.netmap.Store(config.Map)
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
+	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
 	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})
 	b.roster = roster.New(roster.Config{
 		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary,

@@ -54,7 +54,7 @@ func askSource[T any](ctx context.Context, b *Bridge, shard uint32, ask func(ctx
 }
 
 // call sends a request about a shard over a trunk, and waits for its one answer.
-func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
+func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64, over wire.LinkID) wire.Message) (*wire.Frame, *wire.Problem) {
 	answer := make(chan *wire.Frame, 1)
 	b.hub.LockBehind()
 	b.trunks.lastCall++
@@ -63,7 +63,7 @@ func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request 
 		close(answer)
 	} else {
 		t.calls[id] = answer
-		b.hub.Send(t.link, request(id))
+		b.hub.Send(t.link, request(id, t.link))
 	}
 	b.hub.Unlock()
 	select {

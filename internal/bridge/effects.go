@@ -50,6 +50,11 @@ func (e effects) Deliver(now time.Duration, channel string, run chain.Run) {
 	e.bridge.roster.Deliver(now, channel, run)
 }
 
+func (e effects) Undo(channel string) {
+	e.bridge.rollbacks.byFeed(e.bridge.netmap.Load().Home(channel), channel)
+	e.bridge.roster.Undo(channel)
+}
+
 func (e effects) Backlog(home uint32) time.Duration { return e.bridge.roster.Backlog(home) }
 
 func (e effects) CallBack(id wire.LinkID, address string, key identity.Key) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/access"
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/history"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -16,14 +17,14 @@ type homes struct {
 	access.Notary
 }
 
-func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
+func (h homes) Locate(ctx context.Context, queries []*wire.Query) []history.Located {
 	m := h.bridge.netmap.Load()
 	byHome := map[uint32][]int{}
 	for i, query := range queries {
 		shard := m.Home(query.Channel)
 		byHome[shard] = append(byHome[shard], i)
 	}
-	spans := make([]*wire.Span, len(queries))
+	spans := make([]history.Located, len(queries))
 	var calls sync.WaitGroup
 	for shard, indices := range byHome {
 		calls.Go(func() {
@@ -31,12 +32,15 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 			for n, i := range indices {
 				own[n] = queries[i]
 			}
-			found, problem := h.bridge.locateAt(ctx, shard, own)
+			found, via, problem := h.bridge.locateAt(ctx, shard, own)
 			for n, i := range indices {
 				if n < len(found) && (found[n].Problem != nil || found[n].Epoch == m.Shards[shard].Epoch) {
-					spans[i] = found[n]
+					spans[i] = history.Located{Span: found[n], Via: via}
+					if found[n].ResetTo != nil && found[n].Epoch == own[n].After.GetEpoch() {
+						h.bridge.rollbacks.byPeer(shard, own[n].Channel)
+					}
 				} else {
-					spans[i] = &wire.Span{Problem: cmp.Or(problem, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "shard %d is changing its epoch", shard))}
+					spans[i].Span = &wire.Span{Problem: cmp.Or(problem, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "shard %d is changing its epoch", shard))}
 				}
 			}
 		})
@@ -45,9 +49,9 @@ func (h homes) Locate(ctx context.Context, queries []*wire.Query) []*wire.Span {
 	return spans
 }
 
-func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) ([]*wire.Span, *wire.Problem) {
-	return askSource(ctx, b, shard, func(ctx context.Context, seat string) ([]*wire.Span, *wire.Problem) {
-		if seat == b.name {
+func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) (spans []*wire.Span, via wire.LinkID, problem *wire.Problem) {
+	spans, problem = askSource(ctx, b, shard, func(ctx context.Context, seat string) ([]*wire.Span, *wire.Problem) {
+		if via = 0; seat == b.name {
 			// On the feed link, the answer would wait behind the first runs of channels just joined.
 			return b.host.Locate(ctx, shard, queries)
 		}
@@ -57,15 +61,30 @@ func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Que
 			b.trunkTo(seat, wire.Role_ROLE_PAGES)
 			b.hub.Unlock()
 		}
-		frame, problem := b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_FEED}, func(id uint64) wire.Message {
+		frame, problem := b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_FEED}, func(id uint64, over wire.LinkID) wire.Message {
+			via = over
 			return &wire.Locate{Id: id, Shard: shard, Queries: queries}
 		})
 		return frame.GetSpans().GetSpans(), problem
 	})
+	return spans, via, problem
 }
 
-func (h homes) Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
+func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
 	b := h.bridge
+	run, problem := b.fetchPage(view.Channel, view.Epoch, after, through)
+	if problem != nil || view.Via == 0 {
+		return run, problem
+	}
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	if b.trunks.byLink[view.Via] == nil {
+		return chain.Run{}, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has lost the seat that located the read", b.name)
+	}
+	return run, nil
+}
+
+func (b *Bridge) fetchPage(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
 	m := b.netmap.Load()
 	shard := m.Home(channel)
 	// Saved records never change, so this bridge's own seat will do if it has them.
@@ -75,7 +94,7 @@ func (h homes) Fetch(channel string, epoch uint32, after, through uint64) (chain
 		}
 	}
 	frame, problem := askSource(b.hub.Context(), b, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
-		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64) wire.Message {
+		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64, _ wire.LinkID) wire.Message {
 			return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
 		})
 	})

@@ -112,4 +112,6 @@ func (id ID) Epoch() uint32 { return uint32(binary.BigEndian.Uint64(id[8:])>>40)
 func (id ID) Seq() uint64 { return binary.BigEndian.Uint64(id[8:]) & MaxSeq }
 
 // CursorAt returns the place just after the message.
-func CursorAt(id ID) *wire.Cursor { return &wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()} }
+func CursorAt(id ID) *wire.Cursor {
+	return &wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch(), TimeMs: id.Stamp().UnixMilli()}
+}

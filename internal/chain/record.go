@@ -51,6 +51,9 @@ func CheckChannel(name string) error { return CheckName("channel name", name) }
 // Hash is a link of the chain. It is zero before a channel's first message.
 type Hash [sha256.Size]byte
 
+// Short returns enough of the hash to tell two honest chains apart.
+func (h Hash) Short() uint64 { return binary.BigEndian.Uint64(h[:]) }
+
 // Record is an encoded message, the same on disk and on the wire:
 //
 //	length of the rest (4, big-endian) | kind (1) | ID (16) | sender (32) |

@@ -31,6 +31,8 @@ type Effects interface {
 	Tell(bridge string, message wire.Message)
 	// Deliver hands on a run that follows the channel's last, or else jumps ahead.
 	Deliver(now time.Duration, channel string, run chain.Run)
+	// Undo says that a channel's home no longer has all that was delivered. A jump follows.
+	Undo(channel string)
 	// Backlog is how far the bridge is behind in serving its peers a home's channels.
 	Backlog(home uint32) time.Duration
 }
@@ -59,6 +61,8 @@ type cursor struct {
 	home        uint32
 	head        follow.Head
 	fromEarlier bool
+	// sent is where the source's last run ended.
+	sent follow.Head
 }
 
 // home is the feed from one shard. Freshness is counted from when a probe was sent, and a seat
@@ -66,6 +70,8 @@ type cursor struct {
 // leader cannot pass for "nothing new".
 type home struct {
 	cursors ordered.Map[string, *cursor]
+	// ahead are the cursors that are beyond what the source has sent, as they may be until its next Fresh.
+	ahead ordered.Map[*cursor, *cursor]
 	// source is the seat that feeds this bridge, or "" until one answers.
 	source  string
 	since   time.Duration
@@ -124,6 +130,7 @@ func (r *Reader) Follow(channel string, fromEarlier bool) {
 func (r *Reader) Unfollow(channel string) {
 	shard := r.channels[channel].home
 	h := &r.homes[shard]
+	h.ahead.Delete(r.channels[channel])
 	delete(r.channels, channel)
 	if h.cursors.Delete(channel); h.source != "" {
 		r.effects.Tell(h.source, &wire.Unfollow{Shard: shard, Channels: []string{channel}})
@@ -149,13 +156,34 @@ func (r *Reader) Run(now time.Duration, from, channel string, epoch uint32, run 
 	r.Counters.Received += uint64(run.Len())
 	fresh := 0
 	if c := r.channels[channel]; c != nil && from == r.homes[c.home].source && epoch == r.netmap.Shards[c.home].Epoch {
-		if fit := c.head.Fit(run); fit == follow.Next || fit == follow.Gap {
-			news := run.Since(c.head.Seq)
-			c.head, fresh = follow.HeadOf(run), news.Len()
-			r.effects.Deliver(now, c.channel, news)
-		}
+		fresh = r.take(now, c, run)
 	}
 	r.Counters.Duplicates += uint64(run.Len() - fresh)
+}
+
+// take returns how many of the run's records were new.
+func (r *Reader) take(now time.Duration, c *cursor, run chain.Run) int {
+	ahead := &r.homes[c.home].ahead
+	if c.sent = follow.HeadOf(run); c.sent.Seq < c.head.Seq {
+		ahead.Put(c, c)
+		return 0
+	}
+	ahead.Delete(c)
+	switch c.head.Fit(run) {
+	case follow.Old:
+		return 0
+	case follow.Fork:
+		r.undo(c)
+	}
+	news := run.Since(c.head.Seq)
+	c.head = c.sent
+	r.effects.Deliver(now, c.channel, news)
+	return news.Len()
+}
+
+func (r *Reader) undo(c *cursor) {
+	c.head = follow.Head{}
+	r.effects.Undo(c.channel)
 }
 
 // Fresh takes a seat's answer to a probe.
@@ -169,6 +197,11 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) {
 	}
 	switch {
 	case from == h.source && asked >= h.since:
+		for c := range h.ahead.All {
+			// The source has now sent all that a quorum has.
+			r.undo(c)
+			r.take(now, c, chain.At(c.sent.Seq, c.sent.Hash))
+		}
 		h.freshAt = max(h.freshAt, asked)
 		h.rtt = min(now-asked, h.rtt+(now-asked)/16, maxRTT)
 		if now-asked < lateAfter+h.rtt || h.clock == 0 {
@@ -183,6 +216,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) {
 			h.trustedAt = asked
 		}
 		h.source, h.since, h.rtt = from, now, min(now-asked, maxRTT)
+		h.ahead = ordered.Map[*cursor, *cursor]{}
 		r.ask(fresh.Shard, h.cursors.Values())
 		r.probe(now, fresh.Shard, from)
 	}

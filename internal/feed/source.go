@@ -58,7 +58,8 @@ func NewSource(log Log) *Source {
 }
 
 // Follow sends a follower what it lacks of a channel, and from then on each new run. One without
-// a cursor begins at the head, or a few seconds back if it is eager.
+// a cursor begins at the head, or a few seconds back if it is eager. One that lacks nothing is told
+// the head, by which it can see a rollback.
 func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	f := s.followers.Get(to)
 	if f == nil {
@@ -68,7 +69,7 @@ func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	s.remove(f.taps.Get(want.Channel))
 	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, sent: math.MaxUint64}
 	if want.After != nil {
-		t.placed, t.sent = true, *want.After
+		t.sent = *want.After
 	} else if after, ok := s.lately.began(t.channel); ok && want.Eager {
 		t.sent = after
 	}

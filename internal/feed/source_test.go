@@ -58,6 +58,8 @@ func TestWhereAFeedBegins(t *testing.T) {
 	}{
 		"at a cursor":               {new(uint64(head - 100)), true, "3996-4096 "},
 		"at the head, if far ahead": {new(uint64(1)), true, "4096-4096 "},
+		"at the head, if beyond it": {new(uint64(head + 1)), true, "4096-4096 "},
+		"at the head, if level":     {new(uint64(head)), true, "4096-4096 "},
 		"some seconds back":         {nil, true, "4088-4096 "},
 		"at the head":               {nil, false, "4096-4096 "},
 	} {

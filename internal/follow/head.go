@@ -35,10 +35,10 @@ func (h Head) Fit(run chain.Run) Fit {
 	switch {
 	case !h.Known || run.After() > h.Seq:
 		return Gap
+	case run.Through() >= h.Seq && run.HashAt(h.Seq) != h.Hash:
+		return Fork
 	case run.Through() <= h.Seq:
 		return Old
-	case run.HashAt(h.Seq) != h.Hash:
-		return Fork
 	}
 	return Next
 }
@@ -47,7 +47,7 @@ func (h Head) Fit(run chain.Run) Fit {
 func (h Head) Want(channel string, eager bool) *wire.Want {
 	want := &wire.Want{Channel: channel, Eager: eager}
 	if h.Known {
-		want.After = &h.Seq
+		want.After, want.Hash = &h.Seq, h.Hash.Short()
 	}
 	return want
 }

@@ -20,7 +20,9 @@ type Sealed struct {
 // Window is a channel's newest runs: verified, contiguous, and shared by all readers, each of
 // which has only a cursor. So a slow reader holds nothing back.
 type Window struct {
-	Head    Head
+	Head Head
+	// Start is raised by an owner that begins the window from nothing. What was read before may be of another chain.
+	Start   uint64
 	entries []entry
 	bytes   int
 }
@@ -33,7 +35,7 @@ type entry struct {
 // Append takes the new part of a run that is Next. A Gap restarts the window at that run.
 func (w *Window) Append(now time.Duration, run Sealed) {
 	if w.Head.Fit(run.Run) == Gap {
-		*w = Window{}
+		*w = Window{Start: w.Start}
 	} else {
 		run.Run = run.Since(w.Head.Seq)
 	}
@@ -66,6 +68,14 @@ func (w *Window) from(after uint64) []entry {
 		return nil
 	}
 	return w.entries[sort.Search(len(w.entries), func(i int) bool { return w.entries[i].Through() > after }):]
+}
+
+// HashAt returns the chain hash at a seq, if the window has it.
+func (w *Window) HashAt(seq uint64) (chain.Hash, bool) {
+	if run, ok := w.Next(seq); ok {
+		return run.HashAt(seq), true
+	}
+	return w.Head.Hash, w.Head.Known && seq == w.Head.Seq
 }
 
 // Next returns some records that directly follow a seq, if the window holds any.

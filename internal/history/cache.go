@@ -31,25 +31,38 @@ const (
 // Home is the way to a channel's home.
 type Home interface {
 	// Locate resolves queries on a quorum's word. A query that fails, or takes seconds, gets a span with a problem.
-	Locate(ctx context.Context, queries []*wire.Query) []*wire.Span
-	// Fetch returns the records after a seq, up to through or to chain.RunBytes.
-	Fetch(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem)
+	Locate(ctx context.Context, queries []*wire.Query) []Located
+	// Fetch returns the records after a seq, up to through or to chain.RunBytes. It fails once the
+	// view's link has ended.
+	Fetch(view View, after, through uint64) (chain.Run, *wire.Problem)
 	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+}
+
+// Located is a span, and the link over which a seat gave it, or 0 for the bridge's own.
+type Located struct {
+	*wire.Span
+	Via wire.LinkID
+}
+
+// View is a channel as one running seat has it. Only within a view does a seq always mean the same
+// message, since seats that restart may have been rolled back.
+type View struct {
+	Channel string
+	Epoch   uint32
+	Via     wire.LinkID
 }
 
 // piece is a part of a range that lies within one aligned page.
 type piece struct {
-	channel        string
-	epoch          uint32
+	View
 	after, through uint64
 	// head is how far the channel is known to reach.
 	head uint64
 }
 
 type pageKey struct {
-	channel string
-	epoch   uint32
-	after   uint64
+	View
+	after uint64
 }
 
 // page is cached from the moment that it is asked for, so that later askers wait for the same load.
@@ -84,14 +97,14 @@ func newCache(home Home) *cache {
 
 // request returns the page that begins after start, and loads it unless it reaches far enough.
 func (c *cache) request(want piece, start uint64) *page {
-	key := pageKey{want.channel, want.epoch, start}
+	key := pageKey{want.View, start}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cached, ok := c.pages.Get(key); ok && cached.through >= want.through {
 		return cached
 	}
 	c.pages.Remove(key)
-	key.channel = strings.Clone(key.channel)
+	key.Channel = strings.Clone(key.Channel)
 	p := &page{through: min(pageStart(start)+pageMessages, max(want.head, want.through)), loaded: make(chan struct{})}
 	c.pages.Add(key, p)
 	c.fetched++
@@ -104,13 +117,13 @@ func pageStart(after uint64) uint64 { return after - after%pageMessages }
 func (c *cache) load(key pageKey, p *page) {
 	defer close(p.loaded)
 	c.loads <- struct{}{}
-	if p.Run, p.problem = c.home.Fetch(key.channel, key.epoch, key.after, p.through); p.problem == nil {
-		p.Seal = c.home.Seal(key.channel, key.epoch, p.Run)
+	if p.Run, p.problem = c.home.Fetch(key.View, key.after, p.through); p.problem == nil {
+		p.Seal = c.home.Seal(key.Channel, key.Epoch, p.Run)
 	}
 	<-c.loads
 	if p.problem == nil && p.Through() < p.through && key.after == pageStart(key.after) {
 		// Large payloads have cut it short. Left until it is due, the rest would cost a round trip.
-		c.request(piece{channel: key.channel, epoch: key.epoch, through: p.through}, p.Through())
+		c.request(piece{View: key.View, through: p.through}, p.Through())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -142,7 +155,7 @@ func (c *cache) get(ctx context.Context, want piece) (follow.Sealed, *wire.Probl
 	}
 	part := follow.Sealed{Run: p.Slice(want.after, want.through), Seal: p.Seal}
 	if part.Through() != p.Through() {
-		part.Seal = c.home.Seal(want.channel, want.epoch, part.Run)
+		part.Seal = c.home.Seal(want.Channel, want.Epoch, part.Run)
 	}
 	return part, nil
 }

@@ -23,11 +23,12 @@ type step struct {
 
 func (s step) messages() uint64 { return s.through - s.after }
 
-func newPlan(read *wire.Read, spans []*wire.Span) plan {
+func newPlan(read *wire.Read, spans []Located) plan {
 	p := plan{descending: read.Descending}
 	for i, span := range spans {
 		if after := span.After.GetSeq(); span.Problem == nil && read.Window > 0 && after < span.Through {
-			p.left = append(p.left, step{piece{read.Queries[i].Channel, span.Epoch, after, span.Through, chain.IDFromBytes(span.HeadId).Seq()}, i})
+			view := View{read.Queries[i].Channel, span.Epoch, span.Via}
+			p.left = append(p.left, step{piece{view, after, span.Through, chain.IDFromBytes(span.HeadId).Seq()}, i})
 		}
 	}
 	slices.SortStableFunc(p.left, func(a, b step) int { return cmp.Compare(a.messages(), b.messages()) })

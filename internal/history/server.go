@@ -49,7 +49,11 @@ type Request struct {
 func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 	spans := s.locate(ctx, request)
 	sendSpans := func() *wire.Problem {
-		request.To.Send(&wire.Spans{Id: request.Id, Spans: spans})
+		frame := &wire.Spans{Id: request.Id}
+		for _, span := range spans {
+			frame.Spans = append(frame.Spans, span.Span)
+		}
+		request.To.Send(frame)
 		return nil
 	}
 	if problem := request.inTurn(ctx, crowd.Live, sendSpans); problem != nil {
@@ -87,12 +91,12 @@ func (s *Server) Load() (reads int, fetched uint64) {
 	return s.places(), s.cache.fetched
 }
 
-func (s *Server) locate(ctx context.Context, request Request) []*wire.Span {
-	spans := make([]*wire.Span, len(request.Queries))
+func (s *Server) locate(ctx context.Context, request Request) []Located {
+	spans := make([]Located, len(request.Queries))
 	var allowed []*wire.Query
 	for i, query := range request.Queries {
 		if problem := request.Allowed(query.Channel); problem != nil {
-			spans[i] = &wire.Span{Problem: problem}
+			spans[i].Span = &wire.Span{Problem: problem}
 		} else {
 			allowed = append(allowed, query)
 		}
@@ -100,7 +104,7 @@ func (s *Server) locate(ctx context.Context, request Request) []*wire.Span {
 	// The home works on if the read is cancelled, so the read must go on counting against its link.
 	found := s.cache.home.Locate(context.WithoutCancel(ctx), allowed)
 	for i := range spans {
-		if spans[i] == nil {
+		if spans[i].Span == nil {
 			spans[i], found = found[0], found[1:]
 		}
 	}
@@ -109,7 +113,7 @@ func (s *Server) locate(ctx context.Context, request Request) []*wire.Span {
 
 // sendPiece sends a piece as one page, or as several if its payloads are large.
 func (s *Server) sendPiece(ctx context.Context, request Request, next step, priority crowd.Priority) *wire.Problem {
-	if request.Allowed(next.channel) != nil {
+	if request.Allowed(next.Channel) != nil {
 		// The peer asks again, and then hears which of its channels it was.
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
 	}
@@ -142,6 +146,6 @@ func (s *Server) sendPage(ctx context.Context, request Request, of step, run fol
 	}
 	return request.inTurn(ctx, priority, func() *wire.Problem {
 		request.Credit.bytes.Add(-int64(run.Bytes()))
-		return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.channel, run.Seal)}, priority)
+		return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)}, priority)
 	})
 }

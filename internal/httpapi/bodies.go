@@ -58,13 +58,15 @@ type EventsRequest struct {
 	Channels []From `json:"channels"`
 }
 
-// From says where one channel's events start. With none of After, Last and Cursor, that is now.
+// From says where one channel's events start. With none of the four, that is now.
 type From struct {
 	Channel string `json:"channel"`
 	// After is a message ID, or "start".
 	After  *string           `json:"after,omitempty"`
 	Last   *int              `json:"last,omitempty"`
 	Cursor *shardline.Cursor `json:"cursor,omitempty"`
+	// Seen is the ID of one of this channel's own messages, and so stands for its cursor.
+	Seen *shardline.ID `json:"seen,omitempty"`
 }
 
 // The kinds of server-sent event.

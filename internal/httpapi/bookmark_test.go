@@ -52,3 +52,13 @@ func FuzzHistoryQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestABookmarkKeepsItsCursorsTimes(t *testing.T) {
+	channels := []string{"a", "b", "c", "d"}
+	written, read := newBookmark(channels), newBookmark(channels)
+	written.cursors = []shardline.Cursor{{Seq: 7, TimeMs: 1_800_000_000_000}, {}, {Seq: 2}, {Seq: 9, Epoch: 1, TimeMs: 1_700_000_000_000}}
+	text := string(written.appendText(nil))
+	if err := read.parse(text); err != nil || !slices.Equal(read.cursors, written.cursors) || read.parse(text[:len(text)-2]) == nil {
+		t.Errorf("%s gives %v, or is taken when it is cut short: %v", text, read.cursors, err)
+	}
+}

@@ -92,6 +92,8 @@ type Node struct {
 	memory            follow.Budget
 	// answerBy is the earliest of the neighbours'.
 	answerBy time.Duration
+	// starts counts the windows that have been begun.
+	starts uint64
 }
 
 type channel struct {
@@ -103,6 +105,8 @@ type channel struct {
 	// served are the edges that others have asked of this node.
 	served   []*edge
 	reported standing
+	// afreshMs is the network time at which it last started afresh, or 0.
+	afreshMs int64
 }
 
 // New returns a node that has joined nothing.
@@ -127,7 +131,8 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 }
 
 func (n *Node) newChannel(name string) channel {
-	ch := channel{name: name}
+	n.starts++
+	ch := channel{name: name, window: follow.Window{Start: n.starts}}
 	if n.netmap != nil {
 		ch.home = n.netmap.Home(name)
 		ch.epoch = n.netmap.Shards[ch.home].Epoch
@@ -234,8 +239,10 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 	case *wire.Frame_Introduce:
 		n.introduced(now, kind.Introduce)
 	case *wire.Frame_Joined:
-		if name := kind.Joined.Channel; n.channels.Get(name) != nil {
-			n.deny(now, name, kind.Joined.Problem)
+		if ch := n.channels.Get(kind.Joined.Channel); ch != nil && kind.Joined.Problem.GetCode() == wire.Code_CODE_UNAVAILABLE {
+			n.startAfresh(now, ch)
+		} else if ch != nil {
+			n.deny(now, ch.name, kind.Joined.Problem)
 		}
 	}
 }

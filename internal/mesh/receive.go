@@ -26,8 +26,11 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	}
 	fit := ch.window.Head.Fit(run)
 	switch {
-	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || fit == follow.Gap && from != nil:
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || ch.mayBeLost(run)):
 		n.Counters.Duplicates += uint64(run.Len())
+		return
+	case fit == follow.Fork && from == nil:
+		n.startAfresh(now, ch)
 		return
 	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
 		n.reject(now, from)

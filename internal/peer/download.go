@@ -201,11 +201,11 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 			setback, t.through = span.Problem, t.after
 			continue
 		}
-		if span.Epoch != t.epoch || span.ExpiredThrough != 0 {
+		if span.Epoch != t.epoch || span.ResetTo != nil || span.ExpiredThrough != 0 {
 			t.seam = nil
 		}
 		t.epoch, t.after, t.through = span.Epoch, span.After.GetSeq(), span.Through
-		t.query = &wire.Query{Channel: t.query.Channel, After: &wire.Cursor{Seq: t.after, Epoch: span.After.GetEpoch()}, BeforeSeq: t.through + 1}
+		t.query = &wire.Query{Channel: t.query.Channel, After: span.After, BeforeSeq: t.through + 1}
 		if err := d.Span(t.index, span); err != nil {
 			return nil, stopped{err}
 		}

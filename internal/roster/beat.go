@@ -57,7 +57,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 
 func (r *Roster) beat(now time.Duration, peer *member, beat *wire.Beat) {
 	for m := range peer.joined.All {
-		if !r.stillAllowed(m, beat.TimeMs) {
+		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
 			continue
 		}
 		if head := m.topic.window.Head.Seq; !m.eager && head > m.told {

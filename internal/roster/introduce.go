@@ -82,6 +82,9 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	room, leafRoom := int(min(standing.Room, wire.FanOut)), int(min(standing.LeafRoom, wire.FanOut))
 	m.promised = max(m.promised-max(m.room-room, 0), 0)
 	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
+	if m.claim.seq == 0 && standing.After > m.topic.window.Head.Seq {
+		m.claim = claim{seq: standing.After, at: now}
+	}
 	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
 	if adopted || orphaned {
 		m.depth, m.offers = int(standing.Depth), 0
@@ -146,7 +149,7 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	var parent *membership
 	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
 		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
-		if other != m && other.canAdopt(now, relay) && (parent == nil || other.rank(now) < parent.rank(now)) {
+		if other != m && other.vouched() && other.canAdopt(now, relay) && (parent == nil || other.rank(now) < parent.rank(now)) {
 			parent = other
 		}
 	}
@@ -157,7 +160,7 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.depth, m.given = parent.depth+1, parent
 	chosen := []*membership{parent}
 	for range 2 * spares {
-		if other := relays[r.Rand.IntN(len(relays))]; other != m && len(chosen) <= spares && !slices.Contains(chosen, other) {
+		if other := relays[r.Rand.IntN(len(relays))]; other != m && other.vouched() && len(chosen) <= spares && !slices.Contains(chosen, other) {
 			chosen = append(chosen, other)
 		}
 	}

@@ -33,6 +33,7 @@ type Feeds interface {
 	Unfollow(channel string)
 	NetworkMs(now time.Duration) int64
 	Stale(now time.Duration) []uint32
+	Lag(now time.Duration, home uint32) time.Duration
 }
 
 // Notary signs for the bridge. access.Notary is the real one.
@@ -127,7 +128,7 @@ func (r *Roster) SetMap(m *netmap.Map) {
 		for peer := range r.slots[slot].All {
 			for joined := range peer.joined.All {
 				if t := joined.topic; t.epoch != m.Shards[t.home].Epoch {
-					joined.placed, joined.has, joined.told = false, 0, 0
+					joined.placed, joined.has, joined.told, joined.claim = false, 0, 0, claim{}
 				}
 			}
 			r.Effects.Send(peer.link, wire.SignedMap(m.Signed))

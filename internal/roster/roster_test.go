@@ -28,6 +28,8 @@ type rig struct {
 	head uint64
 	// told is the last count that the other seats were sent.
 	told int
+	// freshAt is when the feeds last had all that their homes had saved.
+	freshAt time.Duration
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -50,6 +52,8 @@ func (r *rig) Follow(channel string, _ bool)                 { r.followed[channe
 func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func (r *rig) Lag(now time.Duration, _ uint32) time.Duration { return now - r.freshAt }
 
 func (r *rig) Tell(_ string, m wire.Message) { r.told = int(wire.Wrap(m).GetCensus().GetMembers()) }
 

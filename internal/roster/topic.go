@@ -25,6 +25,8 @@ type topic struct {
 	window      follow.Window
 	// head is the sealed empty run at the window's head, once somebody has needed it.
 	head *wire.Run
+	// undone counts the rollbacks that its feed has shown.
+	undone int
 
 	unsealed      []chain.Run
 	unsealedBytes int
@@ -53,6 +55,9 @@ type membership struct {
 	eager     bool
 	// repairedIn is the topic's round that its last repair counts for.
 	repairedIn int
+	// undone is the topic's when the peer joined.
+	undone int
+	claim  claim
 	place
 }
 
@@ -71,6 +76,9 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 			m = r.enter(now, peer, want.Channel, want.After != nil)
 		}
 		m.placed, m.has, m.told, m.ticket = want.After != nil, want.GetAfter(), 0, nil
+		if m.undone, m.claim = m.topic.undone, (claim{m.has, want.Hash, now}); !r.stillOnChain(now, m) {
+			continue
+		}
 		if m.setSource(want.Eager, !want.Eager); m.eager {
 			r.Counters.Pushed += r.serve(m, &budget)
 			r.introduce(now, m)

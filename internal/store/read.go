@@ -78,7 +78,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		if err != nil {
 			return nil, err
 		}
-		f := &finder{channel: c, name: query.Channel, shard: v.shard, iterator: iterator}
+		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, shard: v.shard, iterator: iterator}
 		if spans[i] = f.span(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
@@ -91,6 +91,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 type finder struct {
 	channel
 	name     string
+	epoch    uint32
 	shard    *Shard
 	iterator *pebble.Iterator
 	err      error
@@ -104,11 +105,7 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	}
 	if cursor := query.After; cursor.GetSeq() > 0 {
 		if after = cursor.Seq; !f.onChain(cursor) {
-			after = f.count(func(id chain.ID) bool { return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch })
-			if f.idAt(after).Epoch() != cursor.Epoch {
-				// The chain has nothing of the cursor's epoch, and so no record of where that one forked.
-				after = 0
-			}
+			after = f.fork(cursor)
 			span.ResetTo = chain.CursorAt(f.idAt(after))
 		}
 	}
@@ -136,8 +133,10 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 		}
 	}
 	span.After, span.Through = &wire.Cursor{Seq: after}, through
-	if after > 0 {
-		span.After.Epoch = f.idAt(max(after, gone)).Epoch()
+	if after >= gone {
+		span.After = chain.CursorAt(f.idAt(after))
+	} else if after > 0 {
+		span.After.Epoch = f.gone.ID.Epoch()
 	}
 	return span
 }
@@ -147,7 +146,25 @@ func (f *finder) onChain(cursor *wire.Cursor) bool {
 	if cursor.Seq < f.gone.ID.Seq() {
 		return cursor.Epoch <= f.gone.ID.Epoch()
 	}
-	return cursor.Seq <= f.head.ID.Seq() && f.idAt(cursor.Seq).Epoch() == cursor.Epoch
+	if cursor.Seq > f.head.ID.Seq() {
+		return false
+	}
+	id := f.idAt(cursor.Seq)
+	return id.Epoch() == cursor.Epoch && (cursor.TimeMs == 0 || cursor.TimeMs == id.Stamp().UnixMilli())
+}
+
+// fork returns the last seq that the chain is known to share with a cursor that is off it. What has
+// replaced the cursor's messages is of a later epoch or, after a rollback, of a later time.
+func (f *finder) fork(cursor *wire.Cursor) uint64 {
+	shared := f.count(func(id chain.ID) bool {
+		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
+	})
+	untimedRollback, clockWentBack := cursor.TimeMs == 0 && cursor.Epoch == f.epoch, shared == cursor.Seq
+	if f.idAt(shared).Epoch() != cursor.Epoch || untimedRollback || clockWentBack {
+		// Nothing says where the cursor's chain forked.
+		return 0
+	}
+	return shared
 }
 
 // upTo counts the messages before an ID, with or without its own. Most bounds are the ID of one

@@ -285,6 +285,10 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 	if after > 0 && after >= gone && ids[after-1].Epoch() != query.After.Epoch {
 		after = 0
 	}
+	if head := ids[len(ids)-1]; query.After.GetSeq() > head.Seq() && query.After.Epoch == head.Epoch() {
+		// Only a rollback leaves a cursor there, and one without a time does not say where that forked.
+		after = 0
+	}
 	if seq := query.After.GetSeq(); seq >= gone {
 		onChain := seq == 0 || seq == after && ids[seq-1].Epoch() == query.After.Epoch
 		if onChain != (span.ResetTo == nil) || !onChain && span.ResetTo.Seq != after {

@@ -1380,9 +1380,12 @@ func (x *Run) GetSeal() *Seal {
 
 // A place in a channel. The epoch is that of the message at seq, and 0 at seq 0.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The time in that message's ID, or 0 if it is not known. It tells the message from one that took
+	// its number after a rollback.
+	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1430,13 @@ func (x *Cursor) GetSeq() uint64 {
 func (x *Cursor) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Cursor) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -1489,7 +1499,9 @@ type Want struct {
 	// The peer's head. Absent: start at the bridge's.
 	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// Whether the bridge is to push the channel.
-	Eager         bool `protobuf:"varint,3,opt,name=eager,proto3" json:"eager,omitempty"`
+	Eager bool `protobuf:"varint,3,opt,name=eager,proto3" json:"eager,omitempty"`
+	// The first eight bytes of the chain hash at after, or 0 if it is not known.
+	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1557,13 @@ func (x *Want) GetEager() bool {
 	return false
 }
 
+func (x *Want) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wants         []*Want                `protobuf:"bytes,1,rep,name=wants,proto3" json:"wants,omitempty"`
@@ -1590,7 +1609,8 @@ func (x *Join) GetWants() []*Want {
 }
 
 // Sent when a join is denied, or a grant for it has lapsed. A join that succeeds is answered by
-// a Run or by a head in a Beat.
+// a Run or by a head in a Beat. With CODE_UNAVAILABLE, what the peer holds may be off the chain:
+// it is to join again without a head, and have a Read check its cursor.
 type Joined struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -3771,17 +3791,19 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\fR\bprevious\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12&\n" +
-	"\x04seal\x18\x05 \x01(\v2\x12.shardline.v1.SealR\x04seal\"0\n" +
+	"\x04seal\x18\x05 \x01(\v2\x12.shardline.v1.SealR\x04seal\"I\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"2\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"2\n" +
 	"\x04Head\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x10\n" +
-	"\x03seq\x18\x02 \x01(\x04R\x03seq\"[\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"o\n" +
 	"\x04Want\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x14\n" +
-	"\x05eager\x18\x03 \x01(\bR\x05eagerB\b\n" +
+	"\x05eager\x18\x03 \x01(\bR\x05eager\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hashB\b\n" +
 	"\x06_after\"0\n" +
 	"\x04Join\x12(\n" +
 	"\x05wants\x18\x01 \x03(\v2\x12.shardline.v1.WantR\x05wants\"S\n" +

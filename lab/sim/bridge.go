@@ -237,10 +237,12 @@ func (b *bridge) confirm(from *end, probe *wire.Probe, deadline time.Duration) {
 	})
 }
 
-// Deliver and Backlog complete feed.Effects.
+// Deliver, Undo and Backlog complete feed.Effects.
 func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run) {
 	b.roster.Deliver(now, channel, run)
 }
+
+func (b *bridge) Undo(channel string) { b.roster.Undo(channel) }
 
 func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
 

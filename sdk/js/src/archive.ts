@@ -43,7 +43,16 @@ export class Archive {
     const hash = stored.length > CURSOR_BYTES ? stored.subarray(CURSOR_BYTES) : undefined;
     if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0))
       throw damagedError(`the cursor of ${JSON.stringify(channel)}`);
-    return { seq: Number(view(stored).getBigUint64(0)), epoch: view(stored).getUint32(8), hash };
+    const seq = Number(view(stored).getBigUint64(0));
+    return { seq, epoch: view(stored).getUint32(8), time: hash && (await this.timeOf(channel, seq)), hash };
+  }
+
+  /** The cursor's entry has no time, but its message does, if that is kept. */
+  private async timeOf(channel: string, seq: number): Promise<number | undefined> {
+    for await (const records of this.backward(channel, 1)) {
+      return records.through === seq ? records.messagesSince(seq - 1)[0]?.time : undefined;
+    }
+    return undefined;
   }
 
   /**
@@ -84,10 +93,10 @@ export class Archive {
     return runs.reverse().flat();
   }
 
-  private async *backward(channel: string): AsyncGenerator<Records> {
+  private async *backward(channel: string, perLookup = RUNS_PER_LOOKUP): AsyncGenerator<Records> {
     let later: Records | undefined;
     for (let range = under(runsPrefix(channel)); ; ) {
-      const entries = await this.writer.storage.last(range, RUNS_PER_LOOKUP);
+      const entries = await this.writer.storage.last(range, perLookup);
       if (!entries[0]) return;
       range = { from: range.from, to: entries[0][0] };
       for (const [key, bytes] of entries.reverse()) {

@@ -23,7 +23,11 @@ export interface Sink {
   caughtUp(): void;
 }
 
-const toCursor = (frame?: CursorFrame): Cursor => ({ seq: Number(frame?.seq ?? 0), epoch: frame?.epoch ?? 0 });
+const toCursor = (frame?: CursorFrame): Cursor => ({
+  seq: Number(frame?.seq ?? 0),
+  epoch: frame?.epoch ?? 0,
+  time: Number(frame?.timeMs ?? 0) || undefined,
+});
 
 /**
  * One channel's place in its log. Live runs and pages alike count only where they continue that
@@ -63,7 +67,8 @@ export class Follower {
 
   query(): Query {
     const { channel, place, start } = this;
-    if (place || start === "beginning") return { channel, after: { seq: BigInt(this.seq), epoch: place?.epoch ?? 0 } };
+    const after = { seq: BigInt(this.seq), epoch: place?.epoch ?? 0, timeMs: BigInt(place?.time ?? 0) };
+    if (place || start === "beginning") return { channel, after };
     return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last) };
   }
 
@@ -72,13 +77,13 @@ export class Follower {
     this.confirmed = false;
   }
 
-  /** The home's epoch rose: numbers may be reused, so nothing heard before counts. */
+  /** The home's epoch rose, or it was rolled back: numbers may be reused, so nothing heard before counts. */
   forget(): void {
     this.confirmed = this.onChain = false;
     this.head = this.heldBytes = 0;
     this.held = [];
     this.catchUp = undefined;
-    this.place &&= { seq: this.place.seq, epoch: this.place.epoch };
+    this.place &&= { seq: this.place.seq, epoch: this.place.epoch, time: this.place.time };
   }
 
   takeSpan(span: Span): void {
@@ -128,7 +133,8 @@ export class Follower {
   private advance(run: Run): boolean {
     if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
     const messages = run.messagesSince(this.seq);
-    this.place = { seq: run.through, epoch: messages.at(-1)?.epoch ?? 0, hash: run.hashAt(run.through) };
+    const last = messages.at(-1);
+    this.place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
     this.sink.messages(run, messages, this.place);
     return true;
   }

@@ -10,6 +10,8 @@ const LETTERS = 26;
 export interface Cursor {
   readonly seq: number;
   readonly epoch: number;
+  /** That message's `time`. Without it, a rollback of the bridges' hosts can go unreported. */
+  readonly time?: number;
 }
 
 export const timeAt = (data: DataView, id: number) => data.getUint32(id) * 2 ** 16 + data.getUint16(id + 4);

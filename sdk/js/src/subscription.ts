@@ -15,7 +15,7 @@ export type ChannelEvent =
   | { readonly kind: "messages"; readonly messages: readonly Message[] }
   /** Everything that was saved before the last (re)connection has been delivered. */
   | { readonly kind: "caught-up" }
-  /** An operator rolled the channel back. Forget what came after the cursor; delivery goes on from it. */
+  /** The channel's shard was forced or rolled back. Forget what came after the cursor; delivery goes on from it. */
   | { readonly kind: "reset"; readonly cursor: Cursor }
   /** Retention removed the messages up to the cursor before this device had them. */
   | { readonly kind: "expired"; readonly cursor: Cursor }

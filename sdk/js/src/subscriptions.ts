@@ -3,7 +3,8 @@ import { Backoff } from "./backoff.js";
 import type { Run } from "./chain.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Follower } from "./follower.js";
-import type { Joined, Run as RunFrame, Span } from "./gen/wire_pb.js";
+import { Code, type Joined, type Run as RunFrame, type Span } from "./gen/wire_pb.js";
+import type { Cursor } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
@@ -33,6 +34,9 @@ interface Channel {
   progress?: { from: number; at: number; through: number };
 }
 
+const isAt = (place: Cursor | undefined, { seq, epoch, time }: Cursor) =>
+  place?.seq === seq && place.epoch === epoch && (!time || place.time === time);
+
 /** Joins the subscribed channels on the primary link, and reads whatever its pushes leave out. */
 export class Subscriptions {
   private readonly channels = new Map<string, Channel>();
@@ -56,6 +60,7 @@ export class Subscriptions {
     else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
     if (after) checkCount("the cursor's seq", after.seq);
     if (after) checkCount("the cursor's epoch", after.epoch, 2 ** 32 - 1);
+    if (after?.time !== undefined) checkCount("the cursor's time", after.time);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
       head: () => follower.head,
@@ -83,9 +88,15 @@ export class Subscriptions {
   }
 
   mapChanged(map: NetworkMap): void {
-    const catchingUp = [...this.channels.values()].some(({ progress }) => progress);
-    for (const [name, channel] of this.channels) {
-      if (channel.epoch === undefined || channel.epoch === map.epochOf(name)) continue;
+    const channels = [...this.channels.values()];
+    this.startAfresh(
+      channels.filter(({ epoch, follower }) => epoch !== undefined && epoch !== map.epochOf(follower.channel)),
+    );
+  }
+
+  private startAfresh(channels: Channel[]): void {
+    const catchingUp = channels.some(({ progress }) => progress);
+    for (const channel of channels) {
       this.cancelReads(channel);
       channel.follower.forget();
       channel.joined = false;
@@ -124,6 +135,7 @@ export class Subscriptions {
     const channel = this.channels.get(name);
     if (!channel || !problem) return;
     channel.joined = false;
+    if (problem.code === Code.UNAVAILABLE) this.startAfresh([channel]);
     this.setBack(channel, fromProblem(problem));
   }
 
@@ -144,8 +156,8 @@ export class Subscriptions {
         throw error;
       });
       const open = this.channels.get(follower.channel) === channel;
-      if (open && after && (after.seq !== follower.place?.seq || after.epoch !== follower.place.epoch)) {
-        follower.place = { seq: after.seq, epoch: after.epoch };
+      if (open && after && !isAt(follower.place, after)) {
+        follower.place = { seq: after.seq, epoch: after.epoch, time: after.time };
         await this.archive.jump(follower.channel, follower.place);
       }
       channel.loaded = true;

@@ -145,11 +145,12 @@ test("a shard that is forced back resets the cursor to the last common message",
   const final = [...keptTexts, ...numbered("new", 3)];
   expect(await network.texts("rewound")).toEqual(final);
   // A message that the survivor held without knowing it to be committed is saved anew, under another ID.
-  const common = (await client.history("rewound")).messages.filter(({ id }, i) => id === kept[i]?.id).length;
+  const shared = (await client.history("rewound")).messages.filter(({ id }, i) => id === kept[i]?.id);
+  const common = shared.length;
   expect(common).toBeGreaterThanOrEqual(applied.length);
   await expect.poll(() => heard.texts).toEqual([...keptTexts, ...numbered("lost", 2), ...final.slice(common)]);
   expect(heard.others.filter(({ kind }) => kind === "reset")).toEqual([
-    { kind: "reset", cursor: { seq: common, epoch: 0 } },
+    { kind: "reset", cursor: { seq: common, epoch: 0, time: shared.at(-1)?.time } },
   ]);
 });
 
@@ -191,7 +192,7 @@ test("a cursor behind the retention hears what it has missed", async () => {
   await heard.ready;
   await say(client, "fleeting", ["fresh"]);
   await expect.poll(() => heard.texts).toEqual(["fresh"]);
-  expect(heard.others[0]).toEqual({ kind: "expired", cursor: { seq: 3, epoch: 0 } });
+  expect(heard.others[0]).toEqual({ kind: "expired", cursor: { seq: 3, epoch: 0, time: expect.any(Number) } });
   const whole = listen(await network.client("newcomer"), "fleeting", { start: "beginning" });
   await expect.poll(() => whole.others[0]).toBeDefined();
   expect(whole.others[0]?.kind).toBe("expired");

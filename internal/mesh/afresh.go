@@ -1,0 +1,23 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/chain"
+)
+
+// startAfresh joins a channel again from nothing, since its bridge has another chain. That follows a
+// rollback of the home which no new epoch has marked.
+func (n *Node) startAfresh(now time.Duration, ch *channel) {
+	n.release(now, ch)
+	*ch = n.newChannel(ch.name)
+	ch.afreshMs = n.Uplink.NetworkMs(now)
+	n.announce([]*channel{ch})
+	n.Effects.Advanced(ch.name)
+}
+
+// mayBeLost reports whether a run is from before the channel started afresh. The seals on lost
+// messages still verify, and a neighbour may not have heard.
+func (ch *channel) mayBeLost(run chain.Run) bool {
+	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < ch.afreshMs
+}

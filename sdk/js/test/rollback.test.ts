@@ -1,0 +1,100 @@
+import { cp, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { type Client, type Cursor, MemoryStorage, type Message } from "../src/index.js";
+import { Network, type Node } from "./support/network.js";
+import { numbered, say, textOf } from "./support/talk.js";
+
+let network: Network;
+beforeEach(async () => {
+  network = await Network.start({ shards: 2, bridges: 6 });
+});
+afterEach(() => network.stop());
+
+/** How many each channel gets after the rollback, which takes its last 5 of 8. */
+const NEW_POSTS = { quiet: 0, ahead: 2, level: 5, overtaken: 8 };
+
+/** What an application holds if it does as the events say. */
+class LocalCopy {
+  readonly messages: Message[] = [];
+  readonly jolts: string[] = [];
+
+  follow(client: Client, channel: string, after?: Cursor): void {
+    client.subscribe(
+      channel,
+      (event) => {
+        if (event.kind === "messages") this.messages.push(...event.messages);
+        else if (event.kind === "ended") this.jolts.push(event.error.message);
+        else if (event.kind === "reset") {
+          this.jolts.push(`reset to ${event.cursor.seq}`);
+          this.messages.splice(event.cursor.seq);
+        }
+      },
+      { start: "beginning", after },
+    );
+  }
+}
+
+/** Stops the hosts, copies their folders, maps and witnesses one way or the other, and starts them again. */
+async function copyHosts(hosts: Node[], way: "to snapshots" | "back"): Promise<void> {
+  for (const { name } of hosts) await network.kill(name);
+  for (const { name, dir } of hosts) {
+    const map = join(network.dir, "config", `${name}.map`);
+    for (const path of [dir, map, `${map}.witness`]) {
+      const [from, to] = way === "back" ? [`${path}.snapshot`, path] : [path, `${path}.snapshot`];
+      await rm(to, { recursive: true, force: true });
+      await cp(from, to, { recursive: true });
+    }
+  }
+  for (const { name } of hosts) network.launch(name);
+  for (const { name } of hosts) await network.until(name, "readyz");
+}
+
+test("whoever has seen messages that a rollback of three hosts lost is reset", async () => {
+  const statusOf = async ({ admin }: Node, channel = "") => (await fetch(`${admin}/status?channel=${channel}`)).json();
+  const homeOf = async (channel: string) => (await statusOf(network.node("bridge-0"), channel)).channel.home;
+  const namesIn = async (home: number, prefix: string) => {
+    for (let i = 0; ; i++) if ((await homeOf(`${prefix}-${i}`)) === home) return `${prefix}-${i}`;
+  };
+  const seats: Node[] = [];
+  for (const bridge of network.bridges) if ((await statusOf(bridge)).shards[0].shard === 0) seats.push(bridge);
+  const rooms = await Promise.all(
+    Object.entries(NEW_POSTS).map(async ([kind, count]) => ({ channel: await namesIn(0, kind), count })),
+  );
+  const postEverywhere = (texts: (count: number) => string[]) =>
+    Promise.all(rooms.map(({ channel, count }) => say(writer, channel, texts(count))));
+  const inShard = async (shard: number) => ({ channels: [await namesIn(shard, "club")] });
+  const writer = await network.client("writer", await inShard(0));
+  await postEverywhere(() => numbered("kept", 3));
+  await copyHosts(seats, "to snapshots");
+
+  const storage = new MemoryStorage();
+  const clients = {
+    "on a seat": await network.client("near", await inShard(0)),
+    "on another bridge": await network.client("far", await inShard(1)),
+    "from its storage": await network.client("stored", { storage }),
+    "from its own cursor": await network.client("own"),
+  };
+  const copies = Object.entries(clients).flatMap(([who, client]) =>
+    rooms.map((room) => ({ who, client, ...room, copy: new LocalCopy() })),
+  );
+  const held = () =>
+    copies.map(({ who, channel, copy }) => [who, channel, ...copy.jolts, ...copy.messages.map(textOf)].join());
+  const wanted = (jolts: string[], rest: (count: number) => string[]) =>
+    copies.map(({ who, channel, count }) => [who, channel, ...jolts, ...numbered("kept", 3), ...rest(count)].join());
+  for (const { client, channel, copy } of copies) copy.follow(client, channel);
+  await postEverywhere(() => numbered("lost", 5));
+  await expect.poll(held).toEqual(wanted([], () => numbered("lost", 5)));
+  await Promise.all([clients["from its storage"].close(), clients["from its own cursor"].close()]);
+
+  await copyHosts(seats, "back");
+  await postEverywhere((count) => numbered("new", count));
+  const [stored, own] = [await network.client("stored", { storage }), await network.client("own")];
+  for (const { who, channel, copy } of copies) {
+    if (who === "from its storage") copy.follow(stored, channel);
+    if (who === "from its own cursor") copy.follow(own, channel, copy.messages.at(-1));
+  }
+  await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => numbered("new", count)));
+  await postEverywhere(() => ["later"]);
+  await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => [...numbered("new", count), "later"]));
+});
