@@ -152,9 +152,28 @@ live run waited for its own trip to WebCrypto's thread, and acks waited behind i
 the slowest delivery went from 11.7 to 11.0 s in `phones` (15.3 with the old client), and from 9.2 to 7.2 s in `returns`. So that was
 not the whole cause, and the rest is not traced.
 
+## Damage or a crash?
+`FileStorage` first judged a bad batch by its looks: torn if the file ended inside it, or one of its sectors was all zeros. But a
+disk's damage looks the same, and so does any flaw in a post that holds zeros. That batch and all later ones went in silence.
+
+| way to know what was synced | what it misses |
+| --- | --- |
+| Each batch records the last sync | The last synced batch, and any damage that reaches the file's end. Not built |
+| A mark at the head, synced along with the next batch | The last batch, if the power also fails before the mark is written back. Not built |
+| **A mark at the head, with a sync of its own** | A whole file that is deleted, or put back as it once was |
+
+The second sync doubles a synced write of 1 KB. Medians of 500, old and new alternately on a busy disk: 3.98 → 7.94, 3.99 → 7.33
+and 0.37 → 0.70 ms. Posts that come together share both syncs, and messages and cursors take none.
+
+One mark is enough, with no spare: it is only rewritten while the whole log is synced, so if it is torn then no batch may be.
+`test/log.test.ts` runs the storage on a disk that forgets, with a crash at every step. Seed 46 found a hole in that rule: a cut
+from inside the mark to near the end left a torn mark and no batch, which passed for an empty log.
+
+Chromium had the same fault in another form. With one bit flipped, one sector zeroed or the end zeroed in its database file, it
+opened an empty database with no error, and only the `dataLoss` field of the upgrade event told. That is now `damaged`. With the file
+cut in half it kept 49 of 100 synced values and told nothing, which a page cannot notice.
+
 ## Choices without numbers
-- **Damage is an error, and a torn tail is not.** A bad batch in the log counts as torn only if the file ends inside it or one of its
-  sectors is all zeros. So damage in a batch that holds such a sector still passes for a tear.
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.
   Stored messages go in the cursor's transaction, so a view that is rebuilt from them has no repeats.
 - **The outbox never gives up**, unlike the Go peer's sends: a phone's user wants the post to go when it can. So one

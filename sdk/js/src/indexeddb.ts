@@ -1,6 +1,6 @@
 import { type IDBPDatabase, openDB } from "idb";
 import { Deferred } from "./deferred.js";
-import { ShardlineError } from "./errors.js";
+import { damagedError, ShardlineError } from "./errors.js";
 import type { Change, Entry, KeyRange, Storage } from "./storage.js";
 
 const STORE = "entries";
@@ -22,7 +22,19 @@ function lock(name: string): Promise<() => void> {
   });
 }
 
-const connect = (name: string) => openDB(name, 1, { upgrade: (db) => db.createObjectStore(STORE) });
+/** Chromium replaces a corrupt database with an empty one, and says so only in the event that sets that up. */
+async function connect(name: string): Promise<IDBPDatabase> {
+  let lost = false;
+  const db = await openDB(name, 1, {
+    upgrade(empty, _from, _to, _transaction, event) {
+      lost = "dataLoss" in event && event.dataLoss === "total";
+      empty.createObjectStore(STORE);
+    },
+  });
+  if (!lost) return db;
+  db.close();
+  throw damagedError(`the database ${JSON.stringify(name)}, which the browser has emptied`);
+}
 
 /** Storage for browsers. One tab at a time can have a database open. */
 export class IndexedDbStorage implements Storage {
@@ -94,8 +106,11 @@ export class IndexedDbStorage implements Storage {
   private async reconnect(): Promise<void> {
     try {
       this.db = await connect(this.db.name);
-    } finally {
       this.reconnecting = undefined;
+    } catch (error) {
+      // A second try would find the emptied database sound.
+      if (!(error instanceof ShardlineError)) this.reconnecting = undefined;
+      throw error;
     }
   }
 }

@@ -153,6 +153,18 @@ test("talk goes on after the browser has closed the database", async () => {
   await shown(page, '[data-state="saved"] .text').toEqual(["awake"]);
 });
 
+test("a database that is found corrupt while it is open takes no more posts", async () => {
+  const page = await visit("unlucky");
+  await page.evaluate(() => Object.defineProperty(IDBVersionChangeEvent.prototype, "dataLoss", { value: "total" }));
+  const session = await browser.newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: network.page, storageTypes: "indexeddb" });
+  for (const text of ["first", "second"]) {
+    await type(page, text);
+    await shown(page, "#notice").toEqual([expect.stringContaining("damaged")]);
+    await expect.poll(() => page.inputValue("#composer textarea")).toBe(text);
+  }
+});
+
 test.each([
   ["is damaged", () => Object.assign(Storage.prototype, { getItem: () => '[["general",0],[7' })],
   ["names no channel", () => Object.assign(Storage.prototype, { getItem: () => "[[null]]" })],

@@ -1,6 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
+import { copyFile, mkdtemp, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
@@ -32,19 +32,35 @@ test("IndexedDB keeps the contract", async () => {
   expect(await sandbox.call("exerciseIndexedDb")).toBe(200);
 });
 
-test("a log that is cut anywhere opens with whole batches, and takes more", async () => {
+test("a database that Chromium found corrupt does not pass for a new one", async () => {
+  let sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+  onTestFinished(() => sandbox.close());
+  await sandbox.load(1);
+  await sandbox.call("exerciseIndexedDb");
+  sandbox = await sandbox.restart(async () => {
+    const folder = join(sandbox.dir, "Default", "IndexedDB");
+    const logs = (await readdir(folder, { recursive: true })).filter((name) => name.endsWith(".log"));
+    for (const name of logs)
+      await writeFile(join(folder, name), (await readFile(join(folder, name))).fill(0, 1024, 1536));
+  });
+  await sandbox.load(1);
+  expect([await sandbox.call("tryIndexedDb"), await sandbox.call("tryIndexedDb")]).toEqual(["damaged", "opened"]);
+});
+
+test("a log that is cut anywhere after its last sync opens with whole batches, and takes more", async () => {
   const storage = await FileStorage.open(dir);
+  const { size: synced } = await stat(join(dir, "log"));
   const value = new Uint8Array([1]);
   await storage.write(
     [
       { put: "a", value },
       { put: "b", value },
     ],
-    true,
+    false,
   );
-  await storage.close();
   const log = await readFile(join(dir, "log"));
-  for (let length = 0; length <= log.length; length += length < log.length - 5 ? 5 : 1) {
+  await storage.close();
+  for (let length = synced; length <= log.length; length += length < log.length - 5 ? 5 : 1) {
     await writeFile(join(dir, "log"), log.subarray(0, length));
     const torn = await FileStorage.open(dir);
     await torn.write([{ put: "c", value }], false);
@@ -90,16 +106,17 @@ test("of those who race for a dead process's lock, one wins at most", async () =
   expect(await readdir(dir)).toEqual(["log"]);
 });
 
-/** The log of three batches, and where the second lies in it. */
-async function threeBatches(): Promise<{ log: Buffer; from: number; to: number }> {
+/** The log of three batches before it is closed, and where the second lies in it. */
+async function threeBatches(synced = "abc"): Promise<{ log: Buffer; from: number; to: number }> {
   const storage = await FileStorage.open(dir);
   const ends: number[] = [];
   for (const put of ["a", "b", "c"]) {
-    await storage.write([{ put, value: new Uint8Array(700).fill(1) }], true);
+    await storage.write([{ put, value: new Uint8Array(700).fill(1) }], synced.includes(put));
     ends.push((await stat(join(dir, "log"))).size);
   }
+  const log = await readFile(join(dir, "log"));
   await storage.close();
-  return { log: await readFile(join(dir, "log")), from: ends[0] ?? 0, to: ends[1] ?? 0 };
+  return { log, from: ends[0] ?? 0, to: ends[1] ?? 0 };
 }
 
 test("a damaged log is not taken for a shorter one", async () => {
@@ -114,8 +131,29 @@ test("a damaged log is not taken for a shorter one", async () => {
   expect(await readdir(dir)).toEqual(["log"]);
 });
 
+test("a synced log that has lost a sector or its end is damaged", async () => {
+  const { log, from, to } = await threeBatches();
+  const zeroed = [0, 512, 1024, 1536, 2048].map((at) => Buffer.from(log).fill(0, at, Math.min(at + 512, log.length)));
+  const cut = [0, from, to, log.length - 1].map((length) => log.subarray(0, length));
+  for (const [i, harmed] of [...zeroed, ...cut].entries()) {
+    await writeFile(join(dir, "log"), harmed);
+    await expect(FileStorage.open(dir), `case ${i}`).rejects.toMatchObject({ code: "damaged" });
+  }
+});
+
+test("the sample log is read as it was written", async () => {
+  await copyFile(new URL("data/sample-log", import.meta.url), join(dir, "log"));
+  const storage = await FileStorage.open(dir);
+  const entries = (await storage.last({ from: "a", to: "z" }, 9)).map(([key, value]) => [key, ...value]);
+  expect(entries).toEqual([
+    ["kept", 1, 2],
+    ["unsynced", 5],
+  ]);
+  await storage.close();
+});
+
 test("sectors that a power cut left empty end the log", async () => {
-  const { log, from } = await threeBatches();
+  const { log, from } = await threeBatches("a");
   for (const [start, end] of [
     [from, 1024],
     [1024, 1536],

@@ -51,7 +51,7 @@ export class Sandbox<Module extends Exports> {
   private targetId?: string;
 
   private constructor(
-    private readonly dir: string,
+    readonly dir: string,
     private readonly server: Server,
     private readonly chromium: ChildProcess,
     private readonly devTools: WebSocket,
@@ -64,7 +64,10 @@ export class Sandbox<Module extends Exports> {
   }
 
   static async open<Module extends Exports>(module: string): Promise<Sandbox<Module>> {
-    const dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
+    return Sandbox.start(await mkdtemp(join(tmpdir(), "shardline-js-")), await serve(module));
+  }
+
+  private static async start<Module extends Exports>(dir: string, server: Server): Promise<Sandbox<Module>> {
     const chromium = spawn(findChromium(), [...FLAGS, `--user-data-dir=${dir}`]);
     const url = await new Promise<string>((resolve, reject) => {
       createInterface(chromium.stderr).on("line", (line) => {
@@ -74,7 +77,7 @@ export class Sandbox<Module extends Exports> {
     });
     const devTools = new WebSocket(url);
     await once(devTools, "open");
-    return new Sandbox(dir, await serve(module), chromium, devTools);
+    return new Sandbox(dir, server, chromium, devTools);
   }
 
   /** Opens a fresh page in place of the last, with its main thread slowed by a factor. */
@@ -98,12 +101,23 @@ export class Sandbox<Module extends Exports> {
     return answer.result.value;
   }
 
+  /** Returns its successor, with the same profile and origin. */
+  async restart(whileStopped: () => Promise<void>): Promise<Sandbox<Module>> {
+    await this.stop();
+    await whileStopped();
+    return Sandbox.start(this.dir, this.server);
+  }
+
   async close(): Promise<void> {
+    await this.stop();
+    this.server.close();
+    await rm(this.dir, { recursive: true, maxRetries: 5 });
+  }
+
+  private async stop(): Promise<void> {
     this.sessionId = undefined;
     void this.command("Browser.close");
     await once(this.chromium, "exit");
-    this.server.close();
-    await rm(this.dir, { recursive: true, maxRetries: 5 });
   }
 
   private command(method: string, params = {}): Promise<Result> {

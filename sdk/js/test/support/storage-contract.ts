@@ -4,6 +4,13 @@ import { seeded } from "./talk.js";
 
 export const exerciseIndexedDb = () => exercise(() => IndexedDbStorage.open("contract"));
 
+/** "opened", or the code of the error. */
+export const tryIndexedDb = () =>
+  IndexedDbStorage.open("contract").then(
+    (storage) => storage.close().then(() => "opened"),
+    (error) => error.code,
+  );
+
 /** Runs random writes, reads and reopenings against a plain Map, and returns how many reads agreed. */
 export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Promise<number> {
   const random = seeded(7);

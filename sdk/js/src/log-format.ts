@@ -1,0 +1,73 @@
+import { deserialize, serialize } from "node:v8";
+import { crc32 } from "node:zlib";
+import { bigEndian, concat, equal, randomBytes, utf8 } from "./bytes.js";
+import { damagedError } from "./errors.js";
+import type { Change } from "./storage.js";
+
+// log:   signature (8) | salt (4) | mark | batches
+// mark:  the log's length at its last sync (8) | CRC-32 (4)
+// batch: length (4) | CRC-32 (4) | changes
+//
+// A torn batch and a damaged one look alike, so the mark tells them apart: a bad batch before it is
+// damage. It is rewritten in place, since damage to the log's end would take a trailing mark along.
+// Each batch's CRC goes on from the one before, and the first from the salt, so that a batch from
+// another place or an older log is bad too.
+const SIGNATURE = utf8("SHLNLOG1");
+const SALT_BYTES = 4;
+export const MARK_AT = SIGNATURE.length + SALT_BYTES;
+const FIRST_BATCH_AT = MARK_AT + 12;
+const BATCH_HEADER_BYTES = 8;
+
+function encodeMark(syncedBytes: number): Uint8Array {
+  const length = bigEndian(syncedBytes, 8);
+  return concat(length, bigEndian(crc32(length), 4));
+}
+
+/** Makes the bytes of one log, in order. */
+export class LogEncoder {
+  /** The log's length with every batch so far. */
+  bytes = FIRST_BATCH_AT;
+  private readonly salt = randomBytes(SALT_BYTES);
+  private crc = crc32(this.salt);
+
+  batch(changes: readonly Change[]): Uint8Array {
+    const body = serialize(changes);
+    this.crc = crc32(body, this.crc);
+    this.bytes += BATCH_HEADER_BYTES + body.length;
+    return concat(bigEndian(body.length, 4), bigEndian(this.crc, 4), body);
+  }
+
+  /** Says that every batch so far is synced. */
+  mark(): Uint8Array {
+    return encodeMark(this.bytes);
+  }
+
+  /** What comes before the batches. */
+  header(): Uint8Array {
+    return concat(SIGNATURE, this.salt, this.mark());
+  }
+}
+
+/** A mark is only rewritten when the log has a batch and is all synced, so a torn one stands for that. */
+function syncedBytes(log: Buffer): number {
+  const marked = Number(log.readBigUint64BE(MARK_AT));
+  const sound = Number.isSafeInteger(marked) && equal(encodeMark(marked), log.subarray(MARK_AT, FIRST_BATCH_AT));
+  return sound ? marked : Math.max(log.length, FIRST_BATCH_AT + 1);
+}
+
+/** Yields batches up to the first bad one, and throws if that one had been synced. */
+export function* decodeLog(log: Buffer, path: string): Generator<Change[]> {
+  if (log.length < FIRST_BATCH_AT || !equal(log.subarray(0, SIGNATURE.length), SIGNATURE)) {
+    throw damagedError(`the start of ${path}`);
+  }
+  let start = FIRST_BATCH_AT;
+  for (let crc = crc32(log.subarray(SIGNATURE.length, MARK_AT)); log.length - start > BATCH_HEADER_BYTES; ) {
+    const end = start + BATCH_HEADER_BYTES + log.readUInt32BE(start);
+    const body = log.subarray(start + BATCH_HEADER_BYTES, end);
+    crc = crc32(body, crc);
+    if (end > log.length || body.length === 0 || crc !== log.readUInt32BE(start + 4)) break;
+    yield deserialize(body);
+    start = end;
+  }
+  if (start < syncedBytes(log)) throw damagedError(`byte ${start} of ${path}`);
+}
