@@ -53,6 +53,18 @@ type DeniedError struct {
 
 func (e *DeniedError) Error() string { return "denied: " + e.Reason }
 
+// ExpiredError says that retention overtook a [History]: the messages after the last one yielded,
+// up to seq Through, are gone. A loop that goes on gets the rest. It is an [ErrUnavailable].
+type ExpiredError struct {
+	Through uint64
+}
+
+func (e *ExpiredError) Error() string {
+	return fmt.Sprintf("retention overtook the read, and has removed the messages up to #%d", e.Through)
+}
+
+func (e *ExpiredError) Unwrap() error { return ErrUnavailable }
+
 func invalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
 
 // publicError gives a bridge's problem its public type.

@@ -86,15 +86,13 @@ func (p *Peer) History(ctx context.Context, query Query) *History {
 func (h *History) End() End { return h.end }
 
 // Messages yields the range in order, verified, with flat memory. It carries on through the loss
-// of a bridge. An error is yielded last, and means that the answer is cut short.
+// of a bridge. An [*ExpiredError] marks a gap, after which the loop may go on. Any other error is
+// yielded last, and means that the answer is cut short.
 func (h *History) Messages() iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
-		err, begun := errOvertaken, false
-		for tries := 0; errors.Is(err, errOvertaken) && !begun && tries < overtakenTries; tries++ {
-			err = h.read(func(message Message) bool {
-				begun = true
-				return yield(message, nil)
-			})
+		err := errOvertaken
+		for tries := 0; errors.Is(err, errOvertaken) && tries < overtakenTries; tries++ {
+			err = h.read(yield)
 		}
 		if err != nil && !errors.Is(err, errLoopEnded) {
 			yield(Message{}, publicError(err))
@@ -102,7 +100,7 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 	}
 }
 
-func (h *History) read(yield func(Message) bool) error {
+func (h *History) read(yield func(Message, error) bool) error {
 	if err := checkChannels([]string{h.query.Channel}); err != nil {
 		return err
 	}
@@ -110,6 +108,7 @@ func (h *History) read(yield func(Message) bool) error {
 		return invalid(errors.New("the limit is negative"))
 	}
 	var first *wire.Span
+	begun := false
 	// Retention may overtake a descending read, and remove messages that it has yielded too.
 	unread := uint64(math.MaxUint64)
 	return h.node.Fetch(h.ctx, peer.Download{
@@ -123,14 +122,22 @@ func (h *History) read(yield func(Message) bool) error {
 				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC()}
 			case span.Epoch != first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < first.Through:
 				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
-			case span.ExpiredThrough != 0 && !h.query.Descending:
+			case span.ExpiredThrough == 0 || h.query.Descending:
+			case !begun:
 				return errOvertaken
+			default:
+				// Retention may have gone past the range's end.
+				h.end.ExpiredThrough = min(span.ExpiredThrough, first.Through)
+				if !yield(Message{}, &ExpiredError{Through: h.end.ExpiredThrough}) {
+					return errLoopEnded
+				}
+				return nil
 			}
 			h.end.ExpiredThrough = max(h.end.ExpiredThrough, min(span.ExpiredThrough, unread))
 			return nil
 		},
 		Run: func(_ int, run chain.Run) error {
-			if h.query.Descending {
+			if begun = true; h.query.Descending {
 				unread = run.After()
 			}
 			for i := range uint64(run.Len()) {
@@ -138,7 +145,7 @@ func (h *History) read(yield func(Message) bool) error {
 				if h.query.Descending {
 					seq = run.Through() - i
 				}
-				if !yield(messageOf(h.query.Channel, run.Record(seq))) {
+				if !yield(messageOf(h.query.Channel, run.Record(seq)), nil) {
 					return errLoopEnded
 				}
 			}

@@ -286,3 +286,32 @@ func TestAStalledDownloadKeepsLittleAndStillEndsWhole(t *testing.T) {
 		downloads.Wait()
 	})
 }
+
+func TestAHistoryThatRetentionOvertakesMarksTheGapAndGoesOn(t *testing.T) {
+	const old, count, keep = 40, 48, time.Minute
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond, Limits: func(l *netmap.Limits) { l.RetentionSeconds = int64(keep.Seconds()) }}
+	for pause, gone := range map[time.Duration]uint64{keep * 3 / 4: old, 2 * keep: count} {
+		testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+			peer := network.Peer(t)
+			for seq := 1; seq <= count; seq++ {
+				if must(peer.Send(t.Context(), "club", make([]byte, shardline.MaxPayloadBytes)))(t); seq == old {
+					time.Sleep(keep * 3 / 4)
+				}
+			}
+			history, at, gaps := peer.History(t.Context(), shardline.Query{Channel: "club"}), uint64(0), 0
+			for message, err := range history.Messages() {
+				if gap, ok := errors.AsType[*shardline.ExpiredError](err); ok && gap.Through == gone && at < gone {
+					at, gaps = gone, gaps+1
+				} else if at++; must(message, err)(t).Seq != at {
+					t.Fatalf("got #%d for #%d", message.Seq, at)
+				} else if at == 1 {
+					post(t, peer, "club", count+1, count+1)
+					time.Sleep(pause)
+				}
+			}
+			if at != count || gaps != 1 || history.End().ExpiredThrough != gone {
+				t.Errorf("after a pause of %v it ended at #%d, with %d gaps and %+v", pause, at, gaps, history.End())
+			}
+		})
+	}
+}

@@ -168,3 +168,10 @@ All had caught up in 4.4–8.4 s before and 4.1–8.7 s after, 5.9 s on average 
 
 **A stalled download keeps one first window.** It kept all its pages and its headroom: 34 MB of heap each after a fast start, and 1.6 MB
 now. Dropping every page was rejected, because a reader that is always slow would fetch a first window for each page that it takes.
+
+## A history that retention overtakes
+
+It used to fail as `ErrUnavailable`, which names no gap and throws the rest of the range away. Going on, with the gap only in the end
+marker, was rejected: a caller that stores messages as they come, and stops early, would never learn of it. So the loop gets an
+`ExpiredError` at the gap, and chooses. An HTTP answer has only message lines and an end line, so it is still cut short there, and the
+next request names the gap.
