@@ -103,11 +103,12 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	api.Attach(peer)
 	client := apiclient.Client{API: "http://" + listener.Addr().String(), Token: token}
 	if err := client.Save(f.options.Dir); err != nil {
 		return errors.Join(err, peer.Close())
 	}
+	// Whoever has seen the API answer may use the folder at once.
+	api.Attach(peer)
 	status := peer.Status()
 	logger.Info("started", "identity", status.Identity, "user", status.User, "shard", status.Shard, "api", client.API)
 	<-ctx.Done()

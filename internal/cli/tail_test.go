@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/localnet"
 	"github.com/shardline/shardline/internal/testnet"
 )
 
@@ -39,9 +40,15 @@ func (p *peerProcess) grant(channels ...string) {
 	check(os.WriteFile(filepath.Join(p.config, "grant"), []byte("\ufeff"+grant+" \r\n"), 0o600))
 }
 
+func (p *peerProcess) launch(flags ...string) {
+	p.running = start(p.t, append([]string{
+		"peer", "--network", p.network.Map.Network.String(), "--bridge", p.network.Map.Bridges[0].Address,
+		"--dir", p.dir, "--key", filepath.Join(p.config, "key"), "--grant", filepath.Join(p.config, "grant"),
+	}, flags...)...)
+}
+
 func (p *peerProcess) start() {
-	p.running = start(p.t, "peer", "--network", p.network.Map.Network.String(), "--bridge", p.network.Map.Bridges[0].Address,
-		"--dir", p.dir, "--key", filepath.Join(p.config, "key"), "--grant", filepath.Join(p.config, "grant"))
+	p.launch()
 	p.running.await("msg=started")
 }
 
@@ -112,5 +119,28 @@ func TestTailSaysOnceWhyItHasNotBegun(t *testing.T) {
 	testnet.Eventually(t, "tail tries again", func() bool { return asked.Load() > 3 })
 	if strings.Count(tail.output(), "the shard has no leader") != 1 {
 		t.Error("want the cause once")
+	}
+}
+
+// `up` takes the API's first answer to mean that commands can name the peer's folder.
+func TestAPeersFolderNamesItsAPIBeforeThatAnswers(t *testing.T) {
+	t.Parallel()
+	peer := newPeer(t, "a")
+	address, release, err := localnet.Reserve("")
+	check(err)
+	defer release.Close()
+	token, client := filepath.Join(peer.config, "token"), apiclient.Client{API: "http://" + address, Token: "secret"}
+	check(os.WriteFile(token, []byte(client.Token), 0o600))
+	for ctx, starts := testnet.Context(t), 0; starts < 5; starts++ {
+		peer.dir = t.TempDir()
+		peer.launch("--api", address, "--token-file", token)
+		// The request has to be waiting when the peer joins, so there is no pause between tries.
+		for _, err := client.Status(ctx); err != nil; _, err = client.Status(ctx) {
+			check(ctx.Err())
+		}
+		if _, err := apiclient.Load(peer.dir); err != nil {
+			t.Error(err)
+		}
+		peer.kill()
 	}
 }
