@@ -104,6 +104,9 @@ func badNodes(t *testing.T, c *cluster.Cluster) {
 			wantFailure(t, cluster.TryProgram(t, "", slices.Concat(bad.node, []string{bad.flag, bad.value})...), bad.cause)
 		})
 	}
+	endless := file("hosts.txt", strings.Repeat("#", wire.MaxFrameBytes+1))
+	wantFailure(t, cluster.Try(t, "", "network", "create", endless, "--shards", "1", "--dial-range", "127.0.0.1/32",
+		"--dir", filepath.Join(scratch, "network")), "hosts.txt is over the limit")
 	wantFailure(t, cluster.Try(t, "", "up", "--dir", filepath.Join(scratch, "new"), "--bridges", "2"), "--bridges must be 3")
 	if _, err := os.Stat(filepath.Join(scratch, "new")); err == nil {
 		t.Error("a refused up has made its folder")

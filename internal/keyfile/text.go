@@ -7,18 +7,23 @@ import (
 	"strings"
 )
 
-// ReadText reads a file without the space and byte order mark that an editor may put around it.
-// The limit makes a disk image or a device, named by mistake, fail at once.
-func ReadText(path string, limitBytes int64) (string, error) {
+// ReadSmall reads a whole file. The limit makes a disk image or a device, named by mistake, fail at once.
+func ReadSmall(path string, limitBytes int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(file, limitBytes+1))
 	if int64(len(text)) > limitBytes {
-		return "", fmt.Errorf("%s is over the limit of %d KiB", path, limitBytes>>10)
+		return nil, fmt.Errorf("%s is over the limit of %d KiB", path, limitBytes>>10)
 	}
+	return text, err
+}
+
+// ReadText reads a file without the space and byte order mark that an editor may put around it.
+func ReadText(path string, limitBytes int64) (string, error) {
+	text, err := ReadSmall(path, limitBytes)
 	return strings.Trim(string(text), "\ufeff \t\r\n"), err
 }
 

@@ -13,7 +13,9 @@ import (
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/cli"
+	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
 	"github.com/shardline/shardline/internal/operate"
 )
 
@@ -42,8 +44,9 @@ func warnOfWeaknesses(m *netmap.Map) {
 	}
 }
 
+// readHosts takes no more than a map can hold.
 func readHosts(path string) ([]netmap.Bridge, error) {
-	text, err := os.ReadFile(path)
+	text, err := keyfile.ReadSmall(path, wire.MaxFrameBytes)
 	if err != nil {
 		return nil, err
 	}
