@@ -299,6 +299,68 @@ func TestAPeerThatStartsOfflineAsksItsBackendOnceItGetsAMap(t *testing.T) {
 	}
 }
 
+// reopen starts the phone again from a folder that has a map.
+func (p *phone) reopen(t *testing.T, beforehand func()) {
+	dir := t.TempDir()
+	first := p.network.Peer(t, func(o *shardline.Options) { o.Dir, o.Identity = dir, nil })
+	time.Sleep(time.Second)
+	must(0, first.Close())(t)
+	beforehand()
+	p.Peer = p.network.Peer(t, func(o *shardline.Options) {
+		o.Dir, o.Identity, o.Bridges, o.Dial, o.NoWait = dir, nil, nil, p.network.Cables.Dial(phoneHost), true
+		o.Grant = func(ctx context.Context, identity string) (string, error) {
+			p.calls.Add(1)
+			return (*p.backend.Load())(ctx, identity)
+		}
+	})
+}
+
+func TestAPeerThatStartsOfflineWithAMapAsksItsBackendOnceItIsBack(t *testing.T) {
+	for _, away := range []grantFunc{failing, hanging} {
+		for lasts := 5 * time.Second; lasts < 3*time.Minute; lasts += 22 * time.Second {
+			withPhone(t, func(t *testing.T, p *phone) {
+				must(0, p.Close())(t)
+				p.setBackend(away)
+				p.reopen(t, func() { p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost }) })
+				p.beAway(t, lasts, away)
+				p.setBackend(p.renew)
+				if time.Sleep(3 * time.Second); p.Status().Bridge == "" {
+					t.Errorf("it has no bridge 3 s after an absence of %v", lasts)
+				}
+			})
+		}
+	}
+}
+
+func TestProbesDoNotHurryABackendThatIsDownOrCancelOneThatIsSlow(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		must(0, p.Close())(t)
+		p.setBackend(failing)
+		p.reopen(t, func() { p.network.Cables.Freeze(p.network.Map.Bridges[0].Name) })
+		if time.Sleep(5 * time.Minute); p.calls.Load() > 18 {
+			t.Errorf("the backend was called %d times in five minutes", p.calls.Load())
+		}
+		p.setBackend(slow(29*time.Second, p.renew))
+		if time.Sleep(65 * time.Second); p.Status().Bridge == "" {
+			t.Error("a backend that takes 29 s did not get the peer in")
+		}
+	})
+}
+
+func TestAPeerIsStaleWhileAChannelWaitsForTheBackend(t *testing.T) {
+	withPhone(t, func(t *testing.T, p *phone) {
+		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
+		p.beAway(t, 5*time.Minute, failing)
+		if time.Sleep(10 * time.Second); p.Status().State != shardline.StateStale {
+			t.Errorf("with its channel held, the peer is %s", p.Status().State)
+		}
+		p.setBackend(p.renew)
+		if expect(t, p.subscription, "club", 1, 3); p.Status().State != shardline.StateConnected {
+			t.Errorf("with its channel back, the peer is %s", p.Status().State)
+		}
+	})
+}
+
 // Bridges welcome the peer for its added grant, and reject the backend's, which is far from its renewal.
 func TestSubscribingAgainAndAgainGetsARejectedGrantReplaced(t *testing.T) {
 	for _, takes := range []time.Duration{0, 3 * time.Second} {

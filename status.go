@@ -16,7 +16,8 @@ const (
 	StateConnecting = uplink.Connecting
 	// StateConnected is the ordinary state.
 	StateConnected = uplink.Connected
-	// StateStale has a bridge, which lacks news from the home of a joined channel.
+	// StateStale has a bridge, but a joined channel gets no news: its home is out of reach, or it
+	// waits for a grant from the backend.
 	StateStale = uplink.Stale
 )
 

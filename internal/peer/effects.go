@@ -65,6 +65,23 @@ func (r renewing) Answering() bool                   { return r.core.Uplink.Answ
 func (r renewing) Ask(limit time.Duration)           { r.callBackend(limit) }
 func (r renewing) Abandon()                          { r.grants.abandon() }
 
+func (r renewing) HasMap() bool { return r.core.Map != nil }
+
+// Probe accepts any key, since the map may be old.
+func (r renewing) Probe(nth int) {
+	bridges := r.core.Map.Bridges
+	first := int(identity.Of(r.config.Key).Signer() >> 2)
+	r.hub.Go(func() {
+		l, err := r.endpoint.Dial(r.hub.Context(), bridges[(first+nth)%len(bridges)].Address, identity.Key{})
+		if err == nil {
+			l.Close()
+		}
+		now := r.hub.Lock()
+		defer r.hub.Unlock()
+		r.renewal.Probed(now, err == nil)
+	})
+}
+
 func (r renewing) MayRead(now time.Duration, channel string) bool {
 	return r.grants.mayRead(channel, r.networkTime(now))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -66,7 +67,7 @@ func (f *Folder) Key() (ed25519.PrivateKey, error) {
 
 func (f *Folder) path() string { return filepath.Join(f.dir, "network.json") }
 
-func (f *Folder) load(network, self identity.Key) (*netmap.Map, uplink.Membership, error) {
+func (f *Folder) load(network, self identity.Key, logger *slog.Logger) (*netmap.Map, uplink.Membership, error) {
 	if f == nil {
 		return nil, uplink.Membership{}, nil
 	}
@@ -89,6 +90,8 @@ func (f *Folder) load(network, self identity.Key) (*netmap.Map, uplink.Membershi
 		return nil, uplink.Membership{}, fmt.Errorf("%s: %w (the file is only a cache, and can be deleted)", f.path(), err)
 	}
 	if stored.Identity != self {
+		// A key file has no checksum, so damage to it can make another good key.
+		logger.Warn("the peer's key is not the one that it last ran with", "was", stored.Identity, "is", self)
 		return m, uplink.Membership{}, nil
 	}
 	return m, stored.Membership, nil

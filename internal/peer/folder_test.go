@@ -13,7 +13,7 @@ func TestAFolderOfAnotherFormatIsNotRead(t *testing.T) {
 	if err := os.WriteFile(folder.path(), []byte(`{"format":2}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := folder.load(identity.Key{}, identity.Key{}); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, _, err := folder.load(identity.Key{}, identity.Key{}, nil); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -113,7 +113,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 			p.grants.renewed = renewed
 			p.grants.dropVoid(p.networkTime(now))
 			p.core.Uplink.SetGrants(p.grants.tokens())
-			p.renewal.Review(now)
+			p.review(now)
 		}
 	})
 }

@@ -92,7 +92,7 @@ func Start(config Config) (*Peer, error) {
 		}
 		attach.ListenPort = uint32(address.Port())
 	}
-	stored, membership, err := config.Folder.load(config.Network, attach.Self)
+	stored, membership, err := config.Folder.load(config.Network, attach.Self, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -284,6 +284,9 @@ func (p *Peer) review(now time.Duration) {
 	}
 	p.renewal.Review(now)
 	state := p.core.Uplink.State(now)
+	if state == uplink.Connected && p.renewal.HoldsAny() {
+		state = uplink.Stale
+	}
 	if state == p.state {
 		return
 	}

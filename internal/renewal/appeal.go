@@ -136,6 +136,9 @@ func (r *Renewal) end(d denial) {
 // Holds reports whether a channel waits for the backend.
 func (r *Renewal) Holds(channel string) bool { return r.held.Get(channel) != denial{} }
 
+// HoldsAny reports whether any channel does.
+func (r *Renewal) HoldsAny() bool { return r.held.Len() > 0 }
+
 // Forget drops a channel that nobody watches any more.
 func (r *Renewal) Forget(channel string) {
 	r.held.Delete(channel)

@@ -35,6 +35,9 @@ type Peer interface {
 	Ask(limit time.Duration)
 	// Abandon cancels the call, whose end is then not reported.
 	Abandon()
+	HasMap() bool
+	// Probe begins a handshake with the map's nth bridge, in a ring, and ends in Probed.
+	Probe(nth int)
 	// Join follows channels again, and End ends a channel's subscriptions.
 	Join(channels []string)
 	End(channel string, problem *wire.Problem)
@@ -55,6 +58,7 @@ type Renewal struct {
 	calling   bool
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
+	probing        probing
 
 	// heardAt and heardWall are when a bridge was last heard, and backAt when the last absence ended.
 	heardAt, backAt time.Duration
@@ -75,7 +79,7 @@ type Renewal struct {
 func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
 	return &Renewal{
 		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
-		checked: map[string]bool{}, retriedAt: map[string]time.Duration{},
+		probing: probing{at: firstProbe}, checked: map[string]bool{}, retriedAt: map[string]time.Duration{},
 	}
 }
 
@@ -90,7 +94,9 @@ func (r *Renewal) renewAt() time.Duration {
 }
 
 // Deadline returns when Tick is next due.
-func (r *Renewal) Deadline() time.Duration {
+func (r *Renewal) Deadline() time.Duration { return min(r.callAt(), r.probeAt()) }
+
+func (r *Renewal) callAt() time.Duration {
 	switch {
 	case r.calling:
 		return wire.Never
@@ -100,9 +106,9 @@ func (r *Renewal) Deadline() time.Duration {
 	return max(r.retryAt, r.renewAt())
 }
 
-// Tick asks the backend, if that is due.
+// Tick asks the backend and probes a bridge, if those are due.
 func (r *Renewal) Tick(now time.Duration) {
-	if now < r.Deadline() {
+	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
 	r.calling = true
@@ -139,6 +145,7 @@ func (r *Renewal) endCall(now time.Duration) {
 func (r *Renewal) Heard(now time.Duration, wall time.Time) {
 	silence := max(now-r.heardAt, wall.Sub(r.heardWall))
 	r.heardAt, r.heardWall = now, wall
+	r.noteOnline(now)
 	if silence <= awayTime || r.appealing() && silence <= deniedAwayTime {
 		return
 	}
