@@ -1,6 +1,6 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -125,6 +125,16 @@ export class Network implements Stage {
     process.kill(this.node(name).pid, signal);
   }
 
+  /** On a busy machine a bridge's threads can run on well after the signal, so it waits for them where /proc shows them. */
+  async freeze(name: string | undefined): Promise<void> {
+    this.signal(name, "SIGSTOP");
+    const threads = `/proc/${this.node(name).pid}/task`;
+    const stateOf = (thread: string) => readFile(join(threads, thread, "status"), "utf8").catch(() => "");
+    for (const thread of await readdir(threads).catch(() => [])) {
+      while (/^State:\t[^T]/m.test(await stateOf(thread))) await sleep(5);
+    }
+  }
+
   /** Kills a bridge, and waits until its ports are free. */
   async kill(name: string | undefined): Promise<void> {
     this.signal(name, "SIGKILL");
@@ -146,7 +156,7 @@ export class Network implements Stage {
   }
 
   async fail(name: string | undefined, fault: Fault): Promise<void> {
-    if (fault === "frozen") return this.signal(name, "SIGSTOP");
+    if (fault === "frozen") return this.freeze(name);
     const { mute, deaf, bridges = 0, clients } = fault;
     const victim = this.node(name);
     const others = this.bridges.filter((bridge) => bridge !== victim).slice(0, bridges);
@@ -161,6 +171,10 @@ export class Network implements Stage {
 
   async until(name: string | undefined, path: "livez" | "readyz"): Promise<void> {
     while (!(await this.answers(name, path))) await sleep(50);
+  }
+
+  async links(name: string | undefined): Promise<number> {
+    return (await (await fetch(`${this.node(name).admin}/status`)).json()).links;
   }
 
   async mapVersion(name: string | undefined): Promise<number> {
