@@ -115,11 +115,13 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2})
 	kept := cluster.NewLedger(t)
-	writer, survivor := c.Peers[0], c.Leader(0)
+	writer := c.Peers[0]
 	reader := cluster.NewReader(t, c.Peers[1], url.Values{"channel": {"talk"}})
 	for range 20 {
 		kept.Post(writer, "talk")
 	}
+	// Only a seat that leads after the posts is sure to hold them all.
+	survivor := c.Leader(0)
 	backup, key := filepath.Join(t.TempDir(), "backup"), filepath.Join(c.Dir, "config", survivor.Name+".pem")
 	wantFailure(t, cluster.Try(t, "", "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "issuer.pem"), backup), "not signed with this bridge's key")
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", key, backup)
@@ -214,6 +216,8 @@ func TestStatusAndAlertsDescribeARunningNetwork(t *testing.T) {
 	channel := c.Channels("room")[1]
 	head := cluster.Must(c.Peers[0].Client.Heads(patient(t), channel))[0]
 	words := func(text string) string { return strings.Join(strings.Fields(text), " ") }
+	// A new shard hands its lead to the first seat within seconds.
+	cluster.Eventually(t, func() error { return containing(c.Leader(1).Name, c.Map().Shards[1].Seats[0]) })
 	wantText(t, words(c.Operate("status", "--channel", channel)), "home shard 1", "leader "+c.Leader(1).Name, fmt.Sprint("head ", head.Seq))
 	wantText(t, c.Operate("status"), "bridge-0", "bridge-1", "bridge-2", "LEADER")
 	wantText(t, words(cluster.Run(t, "status", "--peer", c.Peers[1].Dir)), "state connected", "shard 1", channel)

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -56,8 +58,20 @@ func (n *Node) Terminate() { n.t.Helper(); n.end(syscall.SIGTERM) }
 // Interrupt stops the process as Ctrl-C does, and waits until it has gone.
 func (n *Node) Interrupt() { n.t.Helper(); n.end(syscall.SIGINT) }
 
-// Pause freezes the process. Its connections stay open.
-func (n *Node) Pause() { n.t.Helper(); n.Signal(syscall.SIGSTOP) }
+// Pause freezes the process. Its connections stay open. On a busy machine its threads can run on
+// well after the signal, so Pause waits for them where /proc shows them.
+func (n *Node) Pause() {
+	n.t.Helper()
+	n.Signal(syscall.SIGSTOP)
+	Eventually(n.t, func() error {
+		for _, thread := range Must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID))) {
+			if status, err := os.ReadFile(thread); err == nil && !bytes.Contains(status, []byte("\nState:\tT")) {
+				return fmt.Errorf("%s has not stopped:\n%s", n.Name, status)
+			}
+		}
+		return nil
+	})
+}
 
 // Resume wakes a paused process.
 func (n *Node) Resume() { n.t.Helper(); n.Signal(syscall.SIGCONT) }

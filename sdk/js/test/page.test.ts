@@ -59,7 +59,7 @@ test("a conversation goes on while a bridge is killed, and the picture shows it"
 test("a page that crashes in mid-send neither loses nor repeats its posts", async () => {
   const page = await visit("mortal");
   // The bridges take the attempts only when they wake, so they save posts whose answers nobody gets.
-  for (const { name } of network.bridges) network.signal(name, "SIGSTOP");
+  for (const { name } of network.bridges) await network.freeze(name);
   await type(page, ...numbered("line", 5));
   await shown(page, '[data-state="sending"] .text').toEqual(numbered("line", 5));
   const session = await browser.newCDPSession(page);

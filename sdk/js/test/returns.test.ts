@@ -109,7 +109,7 @@ test("history that the primary cannot give comes from the standby, and a frozen 
   failing = network.node(client.status.bridge).web;
   expect((await client.history("far")).messages.map(textOf)).toEqual(["found"]);
   const { standby } = client.status;
-  network.signal(standby, "SIGSTOP");
+  await network.freeze(standby);
   refusals = 0;
   const page = client.history("far");
   await expect
