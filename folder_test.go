@@ -16,7 +16,7 @@ import (
 
 // harms returns a file with a bit flipped, a stretch zeroed and its end lost, at places all through it.
 func harms(sound []byte) (harmed [][]byte) {
-	for at := 0; at < len(sound); at++ {
+	for at := range sound {
 		// The map fills the middle of its file, and is signed.
 		if at > 120 && at < len(sound)-300 && at%50 != 0 {
 			continue

@@ -321,7 +321,9 @@ func TestAPeerThatStartsOfflineWithAMapAsksItsBackendOnceItIsBack(t *testing.T) 
 			withPhone(t, func(t *testing.T, p *phone) {
 				must(0, p.Close())(t)
 				p.setBackend(away)
-				p.reopen(t, func() { p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost }) })
+				p.reopen(t, func() {
+					p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+				})
 				p.beAway(t, lasts, away)
 				p.setBackend(p.renew)
 				if time.Sleep(3 * time.Second); p.Status().Bridge == "" {

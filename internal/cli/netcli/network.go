@@ -15,8 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/keyfile"
 	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/wire"
 	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 const (
