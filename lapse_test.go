@@ -339,7 +339,7 @@ func TestProbesDoNotHurryABackendThatIsDownOrCancelOneThatIsSlow(t *testing.T) {
 		must(0, p.Close())(t)
 		p.setBackend(failing)
 		p.reopen(t, func() { p.network.Cables.Freeze(p.network.Map.Bridges[0].Name) })
-		if time.Sleep(5 * time.Minute); p.calls.Load() > 18 {
+		if time.Sleep(5 * time.Minute); p.calls.Load() > 15 {
 			t.Errorf("the backend was called %d times in five minutes", p.calls.Load())
 		}
 		p.setBackend(slow(29*time.Second, p.renew))

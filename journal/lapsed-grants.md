@@ -34,5 +34,5 @@ grant was renewed. It tries again until the peer ends the channel.
 | Any frame between a last try and its denial ended the appeal. The denial then began another, until the renewal fell due. | A denial within 10 s of the last try is final. |
 | An app that kept subscribing on a rejected grant did not get back in, since each appeal ended as soon as the subscription gave up. | An appeal lasts until its call and the gap after it are over. |
 | A peer that started offline learned nothing from its return. | Its first map counts as a return. |
-| One with a stored map dialled nobody, and waited for its next call. | It probes a bridge with a handshake: every second while that fails, and every 30 s otherwise. A probe that ends failures is a return. Shorter gaps between calls were rejected: every such peer would hurry a backend that is down. |
+| One with a stored map dialled nobody, and waited for its next call. | It probes two bridges with a handshake: every second while both fail, and every 30 s otherwise. A probe that ends failures is a return. With one bridge, a frozen one passed for an outage. Shorter gaps between calls were rejected: every such peer would hurry a backend that is down. |
 | A peer with an added grant showed `connected` while a channel was held. | It is `stale`. |

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/hub"
@@ -68,17 +69,25 @@ func (r renewing) Abandon()                          { r.grants.abandon() }
 func (r renewing) HasMap() bool { return r.core.Map != nil }
 
 // Probe accepts any key, since the map may be old.
-func (r renewing) Probe(nth int) {
+func (r renewing) Probe(first, count int) {
 	bridges := r.core.Map.Bridges
-	first := int(identity.Of(r.config.Key).Signer() >> 2)
+	first += int(identity.Of(r.config.Key).Signer() >> 2)
 	r.hub.Go(func() {
-		l, err := r.endpoint.Dial(r.hub.Context(), bridges[(first+nth)%len(bridges)].Address, identity.Key{})
-		if err == nil {
-			l.Close()
+		ctx, reached := context.WithCancel(r.hub.Context())
+		defer reached()
+		var dials sync.WaitGroup
+		for i := range count {
+			dials.Go(func() {
+				if l, err := r.endpoint.Dial(ctx, bridges[(first+i)%len(bridges)].Address, identity.Key{}); err == nil {
+					l.Close()
+					reached()
+				}
+			})
 		}
+		dials.Wait()
 		now := r.hub.Lock()
 		defer r.hub.Unlock()
-		r.renewal.Probed(now, err == nil)
+		r.renewal.Probed(now, ctx.Err() != nil)
 	})
 }
 

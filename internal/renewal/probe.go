@@ -7,8 +7,10 @@ import (
 )
 
 // A peer that has a map and no grant dials no bridge, so nothing would tell it that its network is
-// back, and its next call of the backend may be a minute away. It probes a bridge meanwhile.
+// back, and its next call of the backend may be a minute away. It probes bridges meanwhile.
 const (
+	// probedAtOnce keeps one bridge's fault from passing for an outage, or hiding the end of one.
+	probedAtOnce = 2
 	// firstProbe leaves a backend that is well the time to answer.
 	firstProbe = 2 * time.Second
 	// offlineProbeGap follows a probe that failed, and onlineProbeGap any sign of a bridge.
@@ -19,7 +21,7 @@ const (
 type probing struct {
 	// at is when the next probe is due, or Never during one.
 	at time.Duration
-	// failures picks the bridge, so one that answers is kept and a dead one passes for an outage only once.
+	// failures picks the bridges, so those that answer are kept.
 	failures int
 	offline  bool
 }
@@ -34,11 +36,11 @@ func (r *Renewal) probeAt() time.Duration {
 func (r *Renewal) tickProbe(now time.Duration) {
 	if now >= r.probeAt() {
 		r.probing.at = wire.Never
-		r.peer.Probe(r.probing.failures)
+		r.peer.Probe(probedAtOnce*r.probing.failures, probedAtOnce)
 	}
 }
 
-// Probed ends a probe.
+// Probed ends a probe, and says whether it reached any bridge.
 func (r *Renewal) Probed(now time.Duration, reached bool) {
 	if !reached {
 		r.probing = probing{at: now + offlineProbeGap, failures: r.probing.failures + 1, offline: true}

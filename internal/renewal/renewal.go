@@ -36,8 +36,8 @@ type Peer interface {
 	// Abandon cancels the call, whose end is then not reported.
 	Abandon()
 	HasMap() bool
-	// Probe begins a handshake with the map's nth bridge, in a ring, and ends in Probed.
-	Probe(nth int)
+	// Probe begins handshakes with a run of the map's bridges, taken as a ring, and ends in Probed.
+	Probe(first, count int)
 	// Join follows channels again, and End ends a channel's subscriptions.
 	Join(channels []string)
 	End(channel string, problem *wire.Problem)

@@ -27,7 +27,7 @@ func (d *device) MayRead(now time.Duration, _ string) bool { return now+d.known 
 func (d *device) Ask(time.Duration)                        { d.asked++ }
 func (d *device) Abandon()                                 { d.abandoned++ }
 func (d *device) HasMap() bool                             { return false }
-func (d *device) Probe(int)                                {}
+func (d *device) Probe(int, int)                           {}
 func (d *device) Join(channels []string)                   { d.joined += len(channels) }
 func (d *device) End(string, *wire.Problem)                { d.ended++ }
 
