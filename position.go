@@ -3,7 +3,6 @@ package shardline
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/peercore"
 	"github.com/shardline/shardline/internal/uplink"
 	"github.com/shardline/shardline/internal/wire"
@@ -27,7 +26,8 @@ func At(cursor Cursor) Position { return Position{cursor: &cursor} }
 
 // AfterID starts just after the channel's newest message whose ID is not greater. If a force or a
 // restore has undone the ID's own message, it begins with a reset. The ID may be another
-// channel's, but then a reset can go unreported.
+// channel's, but then a reset can go unreported. Only [At] reports a rollback of hosts
+// within one epoch.
 func AfterID(id ID) Position { return Position{after: &id} }
 
 // Last starts with the newest n messages.
@@ -50,7 +50,8 @@ func (p *Peer) findResets(ctx context.Context, channels []string, from map[strin
 	cursors := map[string]Position{}
 	for i, channel := range channels {
 		if id := from[channel].after; id != nil && id.Epoch() < spans[i].Epoch && id.Shard() == p.home(channel) {
-			doubted, cursors[channel] = append(doubted, channel), At(cursorOf(chain.CursorAt(*id)))
+			// With its time, every ID of another channel would be off the chain.
+			doubted, cursors[channel] = append(doubted, channel), At(Cursor{Seq: id.Seq(), Epoch: id.Epoch()})
 		}
 	}
 	if len(doubted) == 0 {

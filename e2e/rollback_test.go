@@ -282,6 +282,12 @@ func testRollback(r *rollback, hosts int, away bool) {
 	running = append(append(running, far...), streamed)
 	resumed := []*localCopy{newCopy("resumed in shard 0"), newCopy("resumed in shard 1"), resumedStream}
 	stops := []func(){r.subscribe(resumed[0], homePeers[0]), r.subscribe(resumed[1], farPeers[0]), reader.Leave}
+	for range 3 * (hosts - 2) {
+		// The writer then knows of a later term than the snapshots will reach.
+		leader := r.Leader(0)
+		leader.Kill()
+		leader.Start()
+	}
 	r.post("lost", func(string) int { return lostPosts })
 	r.await(slices.Concat(running, resumed, []*localCopy{r.readHistory("history before", farPeers[0])}))
 	for _, stop := range stops {
@@ -409,4 +415,23 @@ func TestAFalseCursorResetsOnlyItsHolder(t *testing.T) {
 	if resets := reader.Notices(httpapi.EventReset); len(resets) > 0 {
 		t.Errorf("another reader got %+v", resets)
 	}
+}
+
+// Such an ID has another time than the message with its seq, as a lost one does.
+func TestAnotherChannelsIDIsNotTakenForALostMessage(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	ledger.Post(c.Peers[0], "talk")
+	foreign := ledger.Post(c.Peers[0], "news").Ack.ID
+	ledger.Post(c.Peers[0], "talk")
+	wantNoReset := func(when string) {
+		reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "after": {foreign.String()}})
+		if awaitDeliveries(t, reader, 1); len(reader.Notices(httpapi.EventReset)) > 0 || reader.Deliveries()[0].Seq != 2 {
+			t.Errorf("%s: got %+v and %+v", when, reader.Notices(httpapi.EventReset), reader.Deliveries())
+		}
+	}
+	wantNoReset("in its own epoch")
+	c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
+	ledger.Post(c.Peers[0], "talk")
+	wantNoReset("after a force")
 }
