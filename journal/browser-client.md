@@ -166,8 +166,9 @@ The second sync doubles a synced write of 1 KB. Medians of 500, old and new alte
 and 0.37 → 0.70 ms. Posts that come together share both syncs, and messages and cursors take none.
 
 One mark is enough, with no spare: it is only rewritten while the whole log is synced, so if it is torn then no batch may be.
-`test/log.test.ts` runs the storage on a disk that forgets, with a crash at every step. Seed 46 found a hole in that rule: a cut
-from inside the mark to near the end left a torn mark and no batch, which passed for an empty log.
+`test/log.test.ts` runs the storage on a disk that forgets, with a crash at every step. At first any bad mark counted as torn, and
+seeds 46 and 1247 found logs that had also lost their end, just at a batch's edge, and passed. Now each byte of a torn mark must come from
+an earlier mark or from that of the file's length.
 
 Chromium had the same fault in another form. With one bit flipped, one sector zeroed or the end zeroed in its database file, it
 opened an empty database with no error, and only the `dataLoss` field of the upgrade event told. That is now `damaged`. With the file

@@ -48,11 +48,14 @@ export class LogEncoder {
   }
 }
 
-/** A mark is only rewritten when the log has a batch and is all synced, so a torn one stands for that. */
-function syncedBytes(log: Buffer): number {
-  const marked = Number(log.readBigUint64BE(MARK_AT));
-  const sound = Number.isSafeInteger(marked) && equal(encodeMark(marked), log.subarray(MARK_AT, FIRST_BATCH_AT));
-  return sound ? marked : Math.max(log.length, FIRST_BATCH_AT + 1);
+/** Whether the good batches, which end at `ends`, hold all that the mark says was synced. */
+function reachMark(log: Buffer, ends: readonly number[]): boolean {
+  const [mark, marked] = [log.subarray(MARK_AT, FIRST_BATCH_AT), Number(log.readBigUint64BE(MARK_AT))];
+  if (ends.includes(marked) && equal(mark, encodeMark(marked))) return true;
+  // A mark is only rewritten while the whole log is synced, so a torn one mixes an earlier mark with that length's.
+  const whole = encodeMark(log.length);
+  const mixes = (earlier: Uint8Array) => mark.every((byte, i) => byte === earlier[i] || byte === whole[i]);
+  return ends.at(-1) === log.length && ends.some((end) => mixes(encodeMark(end)));
 }
 
 /** Yields batches up to the first bad one, and throws if that one had been synced. */
@@ -61,6 +64,7 @@ export function* decodeLog(log: Buffer, path: string): Generator<Change[]> {
     throw damagedError(`the start of ${path}`);
   }
   let start = FIRST_BATCH_AT;
+  const ends = [start];
   for (let crc = crc32(log.subarray(SIGNATURE.length, MARK_AT)); log.length - start > BATCH_HEADER_BYTES; ) {
     const end = start + BATCH_HEADER_BYTES + log.readUInt32BE(start);
     const body = log.subarray(start + BATCH_HEADER_BYTES, end);
@@ -68,6 +72,7 @@ export function* decodeLog(log: Buffer, path: string): Generator<Change[]> {
     if (end > log.length || body.length === 0 || crc !== log.readUInt32BE(start + 4)) break;
     yield deserialize(body);
     start = end;
+    ends.push(end);
   }
-  if (start < syncedBytes(log)) throw damagedError(`byte ${start} of ${path}`);
+  if (!reachMark(log, ends)) throw damagedError(`byte ${start} of ${path}`);
 }

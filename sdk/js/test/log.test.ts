@@ -5,7 +5,11 @@ import { ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
 const LOG = "device/log";
-const SEEDS = Array.from({ length: Number(process.env.SEEDS ?? 50) }, (_, seed) => seed + 1);
+/** These found holes in the rule for a torn mark. */
+const KEPT_SEEDS = [46, 1247];
+const SEEDS = [
+  ...new Set([...KEPT_SEEDS, ...Array.from({ length: Number(process.env.SEEDS ?? 50) }, (_, i) => i + 1)]),
+];
 
 let disk: ForgetfulDisk;
 vi.mock("../src/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
