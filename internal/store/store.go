@@ -57,6 +57,8 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	options := tuned(f.fs, events)
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
+	compactions := newCompactions()
+	options.Experimental.CompactionScheduler = compactions
 	var db *pebble.DB
 	opened := make(chan error, 1)
 	go func() {
@@ -74,6 +76,7 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
+	compactions.allow()
 	s := &Store{f, db, events}
 	if err = s.claim(network); err == nil && restored {
 		err = s.distrustBackup()
@@ -86,7 +89,7 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 
 func tuned(files vfs.FS, events *events) *pebble.Options {
 	options := &pebble.Options{
-		FS: files, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: &sharedDisk{FS: files}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize: 384 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: 1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },

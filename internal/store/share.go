@@ -1,0 +1,96 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A disk counts as slow for slowTime after the log has taken slowSync to sync.
+	slowSync = 100 * time.Millisecond
+	slowTime = 30 * time.Second
+	// leastPiece is about 30 ms of a disk that takes 4 MiB/s.
+	leastPiece = 128 << 10
+)
+
+// sharedDisk keeps flushes and compactions from holding up Pebble's log on a slow disk. Left alone they
+// keep 512 KiB in the disk's queue, and a sync of the log waits behind that several times.
+//
+// So a table is synced piece by piece. A piece is as large as what the log has written since the last,
+// or the memtables would fill faster than they are flushed, until Pebble stopped all writes.
+type sharedDisk struct {
+	vfs.FS
+	logged    atomic.Int64
+	slowUntil atomic.Pointer[time.Time]
+}
+
+func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	return d.watch(name, file, err)
+}
+
+func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.ReuseForWrite(from, to, category)
+	return d.watch(to, file, err)
+}
+
+func (d *sharedDisk) Unwrap() vfs.FS { return d.FS }
+
+func (d *sharedDisk) watch(name string, file vfs.File, err error) (vfs.File, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(name, ".log"):
+		return logFile{file, d}, nil
+	case strings.HasSuffix(name, ".sst"):
+		return &tableFile{File: file, disk: d, room: leastPiece, logged: d.logged.Load()}, nil
+	}
+	return file, nil
+}
+
+func (d *sharedDisk) slow() bool {
+	until := d.slowUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+type logFile struct {
+	vfs.File
+	disk *sharedDisk
+}
+
+func (f logFile) Write(p []byte) (int, error) {
+	f.disk.logged.Add(int64(len(p)))
+	return f.File.Write(p)
+}
+
+func (f logFile) SyncData() error {
+	began := time.Now()
+	err := f.File.SyncData()
+	if time.Since(began) > slowSync {
+		f.disk.slowUntil.Store(new(time.Now().Add(slowTime)))
+	}
+	return err
+}
+
+type tableFile struct {
+	vfs.File
+	disk *sharedDisk
+	// room is what is left of this piece, and logged the disk's count when that began.
+	room, logged int64
+}
+
+func (f *tableFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if f.room -= int64(n); err != nil || f.room > 0 {
+		return n, err
+	}
+	if f.disk.slow() {
+		err = f.SyncData()
+	}
+	logged := f.disk.logged.Load()
+	f.room, f.logged = max(logged-f.logged, leastPiece), logged
+	return n, err
+}
