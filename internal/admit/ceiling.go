@@ -3,18 +3,16 @@ package admit
 import (
 	"math"
 	"time"
+
+	"github.com/shardline/shardline/internal/replica"
 )
 
 const (
 	adjustEvery = 100 * time.Millisecond
-	// Until relapseTime after a strain, the overload is taken to be there still.
-	relapseTime = 10 * time.Second
 	// quietTime without a refusal is longer than the hints, so nobody is waiting to come back.
 	quietTime = 4 * time.Second
 	// A queue that waits under idleDelay shows disks with time to spare.
 	idleDelay = 50 * time.Millisecond
-	// A strain from subscribers shows in no queue here, so for backlogMemory a short one proves nothing.
-	backlogMemory = time.Minute
 	// roomTime bounds the room made for trailing seats after one overload. Otherwise a seat that kept
 	// falling behind would hold the ceiling down for ever.
 	roomTime = 20 * time.Second
@@ -28,14 +26,12 @@ type ceiling struct {
 	heaviest, safe float64
 
 	adjustedAt, strainedAt, refusedAt time.Duration
-	// backlogAt is the last strain that came from serving subscribers.
-	backlogAt time.Duration
 	// roomUntil is 0 until a seat has trailed since the last overload.
 	roomUntil time.Duration
 }
 
 func newCeiling() ceiling {
-	return ceiling{load: math.Inf(1), strainedAt: -relapseTime, backlogAt: -backlogMemory}
+	return ceiling{load: math.Inf(1), strainedAt: -time.Minute}
 }
 
 // inherit goes on from an earlier leader's ceiling, so that an election does not let a flood in afresh.
@@ -57,19 +53,21 @@ func (c *ceiling) bequest() float32 {
 
 func (c *ceiling) inForce() bool { return !math.IsInf(c.load, 1) }
 
+// stands reports whether a queue has formed. A short one that waits may be behind a stall, which is no
+// reason to refuse unless the shard is overloaded already. Then it must stay short enough to outlast an election.
+func (c *ceiling) stands(strain Strain) bool {
+	return strain.queues(1) || c.inForce() && strain.Delay > strain.Quickest+queueDelay
+}
+
 func (c *ceiling) adjust(now time.Duration, strain Strain) {
 	passed, calm := now-c.adjustedAt, now-c.strainedAt
 	if passed < adjustEvery {
 		return
 	}
-	// A short queue that is slow may be a stall, unless the shard has just been overloaded.
-	slow := strain.Delay > strainedDelay && (strain.Bytes >= ordinaryBytes || calm < relapseTime)
-	overloaded := slow || strain.queues(1) || strain.Backlog > strainedDelay || strain.Bytes > maxQueueBytes/2
+	slow := strain.Delay > strainedDelay && strain.Bytes >= ordinaryBytes
+	overloaded := slow || c.stands(strain) || strain.Backlog > replica.HeavyBacklog || strain.Bytes > maxQueueBytes/2
 	if overloaded {
 		c.roomUntil = 0
-	}
-	if strain.Backlog > strainedDelay {
-		c.backlogAt = now
 	}
 	switch {
 	case overloaded || strain.Trailing && c.makesRoom(now):
@@ -81,7 +79,7 @@ func (c *ceiling) adjust(now time.Duration, strain Strain) {
 		c.load = math.Inf(1)
 	case c.load < c.safe:
 		c.load = min(c.load*math.Exp(passed.Seconds()), c.safe)
-	case strain.Delay < idleDelay && now-c.backlogAt > backlogMemory:
+	case strain.Delay < strain.Quickest+idleDelay && !strain.Backlogged:
 		c.load *= math.Exp(passed.Seconds() * 0.7)
 	default:
 		// Strain shows only seconds after its cause, so a quick rise would overshoot.
@@ -101,7 +99,7 @@ func (c *ceiling) makesRoom(now time.Duration) bool {
 // refusesUser lets a user who has been quiet post at any size.
 func (c *ceiling) refusesUser(now time.Duration, user, post float64, strain Strain) bool {
 	most := c.load
-	if strain.queues(1) {
+	if c.stands(strain) {
 		most = min(most, ordinaryLoad)
 	}
 	return c.note(now, user >= 1 && user+post > most)

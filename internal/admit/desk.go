@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/apply"
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/meter"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/wire"
@@ -64,7 +65,10 @@ type Desk struct {
 	flights  map[apply.Name][]*flight
 	proposed []proposal
 	bytes    int
-	drain    drain
+	// saved foretells a new send's wait, which the oldest send's age shows only when seconds of work
+	// have already been let in.
+	saved    meter.Rate
+	quickest quickest
 	replies  []Reply
 }
 
@@ -82,7 +86,6 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 // none while a leader is settling in or handing over.
 func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 	status := d.follow()
-	d.drain.advance(now)
 	if !status.Open {
 		if d.replica.Leads() {
 			return 0, nil
@@ -93,11 +96,14 @@ func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
 		return len(requests), nil
 	}
 	if !d.serving {
-		d.serving = true
+		d.serving, d.quickest = true, quickest{at: now}
 		d.gate.ceiling.inherit(now, d.replica.Ceiling())
 	}
 	judge := apply.Judge{Find: d.ledger.Find, Now: d.replica.Now(), Cutoff: chain.Stamp(d.replica.Progress().Cutoff)}
-	strain := Strain{Saved: int(d.drain.perSecond), Backlog: d.replica.Backlog(), Trailing: d.replica.Trailing(), DiskFull: d.replica.Full()}
+	strain := Strain{
+		Quickest: d.quickest.wait, Saved: d.saved.PerSecond(now),
+		Backlog: d.replica.Backlog(), Backlogged: d.replica.Backlogged(), Trailing: d.replica.Trailing(), DiskFull: d.replica.Full(),
+	}
 	if len(d.proposed) > 0 {
 		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
 	}
@@ -241,14 +247,15 @@ func (d *Desk) propose(batch []*flight) {
 }
 
 // Applied answers the attempts in entries that the Replica has just been told are applied.
-func (d *Desk) Applied(changes *apply.Changes) {
+func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 	d.follow()
 	for len(d.proposed) > 0 && d.proposed[0].index <= changes.Progress.Index {
 		p := d.proposed[0]
 		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
+		d.quickest.note(now, now-p.flights[0].requests[0].Arrived)
 		holders := d.holders(p.index)
 		for i, f := range p.flights {
-			d.drain.perSecond += float64(f.requests[0].Bytes())
+			d.saved.Add(now, f.requests[0].Bytes())
 			d.land(f, changes.Outcomes[p.index][i], holders)
 		}
 	}

@@ -48,10 +48,14 @@ type Strain struct {
 	// Delay is how long the oldest unanswered send has waited, and Bytes the size of them all.
 	Delay time.Duration
 	Bytes int
+	// Quickest is the part of Delay that a send would wait even with no queue.
+	Quickest time.Duration
 	// Saved is the bytes saved in about the last second.
 	Saved int
 	// Backlog is how far behind the slowest bridge is in serving its peers.
 	Backlog time.Duration
+	// Backlogged is set if that has lately strained the shard. It shows in no queue here, so a short one proves nothing.
+	Backlogged bool
 	// Trailing is set while a follower works off a lag in the log.
 	Trailing bool
 	DiskFull bool

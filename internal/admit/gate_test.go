@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/meter"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -189,10 +190,10 @@ func TestAccountsAreBounded(t *testing.T) {
 func TestASlowDiskKeepsAShortQueue(t *testing.T) {
 	const step, bytesPerSecond = 10 * time.Millisecond, 1 << 20
 	var queue []Request
-	var saved drain
+	var saved meter.Rate
 	g, queued, credit, worst := NewGate(netmap.DefaultLimits()), 0, 0, time.Duration(0)
 	offer := func(now time.Duration, send *wire.Send) *wire.Problem {
-		strain := Strain{Bytes: queued, Saved: int(saved.perSecond)}
+		strain := Strain{Bytes: queued, Saved: saved.PerSecond(now)}
 		if len(queue) > 0 {
 			strain.Delay = now - queue[0].Arrived
 		}
@@ -210,11 +211,10 @@ func TestASlowDiskKeepsAShortQueue(t *testing.T) {
 		if i%50 == 0 && offer(now, post("ada", "club")) != nil && now > 5*time.Second {
 			t.Fatalf("the person was refused at %v", now)
 		}
-		saved.advance(now)
 		for credit += bytesPerSecond / int(time.Second/step); len(queue) > 0 && credit >= queue[0].Bytes(); queue = queue[1:] {
 			bytes := queue[0].Bytes()
 			credit, queued, worst = credit-bytes, queued-bytes, max(worst, now-queue[0].Arrived)
-			saved.perSecond += float64(bytes)
+			saved.Add(now, bytes)
 		}
 		if len(queue) == 0 {
 			credit = 0
@@ -307,12 +307,73 @@ func TestOnlyAnOverloadedShardMakesRoomForATrailingSeat(t *testing.T) {
 }
 
 func TestOrdinaryUseIsLetBackSoonAfterTheDisksAreIdle(t *testing.T) {
-	g := NewGate(netmap.DefaultLimits())
-	g.ceiling.inherit(0, lightLoad)
-	for i := range 1000 {
-		now := time.Duration(i) * 10 * time.Millisecond
-		if problem := g.Admit(now, post(strconv.Itoa(i%20), "square"), Strain{}); problem != nil && now > 4*time.Second {
-			t.Fatalf("at %v a channel of 100 posts a second got %v", now, problem)
+	for _, path := range []time.Duration{0, 300 * time.Millisecond} {
+		g := NewGate(netmap.DefaultLimits())
+		g.ceiling.inherit(0, lightLoad)
+		for i := range 1000 {
+			now := time.Duration(i) * 10 * time.Millisecond
+			problem := g.Admit(now, post(strconv.Itoa(i%20), "square"), Strain{Delay: path, Quickest: path})
+			if problem != nil && now > 4*time.Second {
+				t.Fatalf("at %v a channel of 100 posts a second, where a send takes %v, got %v", now, path, problem)
+			}
 		}
+	}
+}
+
+// The flood must not fill the seconds that an election may need, nor a far shard's round trip count as a queue.
+func TestAnOverloadedShardRefusesAFloodOnceAShortQueueStands(t *testing.T) {
+	const far = 350 * time.Millisecond
+	for strain, refuses := range map[Strain]bool{
+		{Delay: 300 * time.Millisecond}:                    false,
+		{Delay: 500 * time.Millisecond}:                    true,
+		{Delay: 300*time.Millisecond + far, Quickest: far}: false,
+		{Delay: 500*time.Millisecond + far, Quickest: far}: true,
+	} {
+		for _, ceiling := range []float32{0, 500} {
+			g, admitted := NewGate(netmap.DefaultLimits()), 0
+			g.ceiling.inherit(0, ceiling)
+			for range 100 {
+				if g.Admit(0, post("mallory", "square"), strain) == nil {
+					admitted++
+				}
+			}
+			if want := refuses && ceiling > 0; want && admitted > ordinaryLoad || !want && admitted < 100 {
+				t.Errorf("%+v under a ceiling of %v admitted %d of 100", strain, ceiling, admitted)
+			}
+			if problem := g.Admit(0, post("ada", "club"), strain); problem != nil {
+				t.Errorf("%+v refused a person: %v", strain, problem)
+			}
+		}
+	}
+}
+
+func TestTheQuickestWaitFollowsAPathAndNotAQueue(t *testing.T) {
+	var q quickest
+	now := time.Duration(0)
+	after := func(span, waited time.Duration) time.Duration {
+		for end := now + span; now < end; q.note(now, waited) {
+			now += 10 * time.Millisecond
+		}
+		return q.wait
+	}
+	if wait := after(10*time.Second, 300*time.Millisecond); wait != 300*time.Millisecond {
+		t.Errorf("a path of 300 ms counts as %v", wait)
+	}
+	if wait := after(2*time.Second, 2*time.Second); wait > 400*time.Millisecond {
+		t.Errorf("two seconds of a queue raised it to %v", wait)
+	}
+	if wait := after(time.Minute, 2*time.Second); wait+queueDelay > strainedDelay {
+		t.Errorf("a minute of a queue raised it to %v", wait)
+	}
+	if wait := after(10*time.Millisecond, time.Millisecond); wait != time.Millisecond {
+		t.Errorf("a quick answer left it at %v", wait)
+	}
+}
+
+func TestTheCeilingOnlyCreepsUpAfterAStrainFromSubscribers(t *testing.T) {
+	g := NewGate(netmap.DefaultLimits())
+	g.ceiling.inherit(0, ordinaryLoad)
+	if rate := flood(t, g, Strain{Backlogged: true}, func(int) *wire.Send { return post("mallory", "square") }); rate > 199 {
+		t.Errorf("a flood was back at %v a second", rate)
 	}
 }

@@ -112,7 +112,7 @@ func (s *seat) run(job stateJob, sweep *sweeper) error {
 	}
 	s.do(func() {
 		s.core.Applied(changes.Progress)
-		s.desk.Applied(changes)
+		s.desk.Applied(time.Since(s.host.started), changes)
 	})
 	sweep.consider(chain.Stamp(changes.Progress.Cutoff), time.Duration(s.retention.Load()))
 	return nil

@@ -225,7 +225,7 @@ func (b *bridge) work(p *process) {
 			b.disk.put(b.disk.now().withChanges(changes))
 			p.applies, p.applying = p.applies[1:], false
 			p.core.Applied(changes.Progress)
-			p.desk.Applied(changes)
+			p.desk.Applied(b.now, changes)
 		})
 	}
 	if !p.writing && len(p.writes) > 0 && (p.writes[0].Rebuild == nil || !p.applying) {

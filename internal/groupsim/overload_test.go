@@ -42,6 +42,20 @@ func TestAnElectionDoesNotLetAFloodInAfresh(t *testing.T) {
 	}
 }
 
+func TestEverySeatRemembersAStrainFromSubscribersForAMinute(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		c.process.core.ReportBacklog(2 * time.Second)
+		w.run(time.Second)
+		a.kill()
+		if w.run(50 * time.Second); !b.process.core.Backlogged() || !c.process.core.Backlogged() {
+			broken("the strain went with the leader")
+		}
+		if w.run(15 * time.Second); b.process.core.Backlogged() || c.process.core.Backlogged() {
+			broken("the seats keep reminding each other of the strain")
+		}
+	})
+}
+
 func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 	script(t, fair, func(w *world, a, _, c *bridge) {
 		expect := func(after time.Duration, trailing bool, of string) {

@@ -168,7 +168,7 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
 	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
 	if problem == nil {
-		o.drained(now, send.bytes())
+		o.saved.Add(now, send.bytes())
 		send.stake.noteSaved(now, send.bytes())
 	}
 	// An early refusal has passed no queue, and other answers are late because of an election.

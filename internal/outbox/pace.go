@@ -3,6 +3,8 @@ package outbox
 import (
 	"container/list"
 	"time"
+
+	"github.com/shardline/shardline/internal/meter"
 )
 
 const (
@@ -24,7 +26,7 @@ type pace struct {
 	flying, limit int
 	// starved are the lanes that wait for room in flight, in turn.
 	starved list.List
-	drain
+	saved   meter.Rate
 	// bookedUntil is when the sends that were refused so far will have had their turn.
 	bookedUntil time.Duration
 	// ackTime is how long an answer is given, until slowUntil.
@@ -34,6 +36,11 @@ type pace struct {
 	// congestedUntil is set once that has lasted.
 	congestedUntil time.Duration
 	cutAt          time.Duration
+}
+
+// drainRate returns the bytes that are being saved a second, or a trickle.
+func drainRate(saved *meter.Rate, now time.Duration) int {
+	return max(saved.PerSecond(now), minFlightBytes)
 }
 
 // patience returns how long a lane waits for an answer, besides the round trips.

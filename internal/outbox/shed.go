@@ -28,7 +28,7 @@ func (o *Outbox) Refusal(now time.Duration, frame *wire.Send) *wire.Problem {
 	switch bytes, paused := frame.HeldBytes(), o.paused(now, frame.Channel); {
 	case paused != nil:
 		return (&wire.Problem{Code: paused.Code, Detail: paused.Detail}).WithRetry(max(paused.Retry(), o.book(now, bytes)))
-	case now < o.congestedUntil && o.bytes-o.flying > max(o.perSecond(now), o.limit), o.overstakes(now, o.homeOf(frame.Channel)):
+	case now < o.congestedUntil && o.bytes-o.flying > max(drainRate(&o.saved, now), o.limit), o.overstakes(now, o.homeOf(frame.Channel)):
 		return tooSlow(o.book(now, bytes))
 	case o.sends >= maxSends || o.bytes+bytes > maxBytes:
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)
@@ -87,7 +87,7 @@ func (o *Outbox) onlyAsks(now time.Duration, send *Send) bool {
 // book returns a hint that queues behind the earlier ones, so that a backlog comes back little
 // faster than it can be saved. Refusing it over and over would take the processor from saving.
 func (o *Outbox) book(now time.Duration, bytes int) time.Duration {
-	turn := time.Duration(bytes) * time.Second / time.Duration(2*o.perSecond(now))
+	turn := time.Duration(bytes) * time.Second / time.Duration(2*drainRate(&o.saved, now))
 	if o.bookedUntil = max(o.bookedUntil, now+shedAge) + turn; o.bookedUntil > now+maxHint {
 		// Were all the rest given the longest hint, they would come back as one wave.
 		o.bookedUntil = now + maxHint/2

@@ -1,8 +1,9 @@
 package outbox
 
 import (
-	"math"
 	"time"
+
+	"github.com/shardline/shardline/internal/meter"
 )
 
 const (
@@ -12,29 +13,13 @@ const (
 	waryTime = 30 * time.Second
 )
 
-// drain is the bytes that were saved in about the second before drainAt.
-type drain struct {
-	saved   float64
-	drainAt time.Duration
-}
-
-func (d *drain) drained(now time.Duration, bytes int) {
-	d.saved, d.drainAt = d.saved*math.Exp(-(now-d.drainAt).Seconds())+float64(bytes), now
-}
-
-// perSecond returns the bytes that are being saved a second, or a trickle.
-func (d *drain) perSecond(now time.Duration) int {
-	d.drained(now, 0)
-	return max(int(d.saved), minFlightBytes)
-}
-
 // stake is what a peer has asked one home to save. Should its leader fail, all of that falls into
 // doubt, and the next leader has to save it however overloaded it is.
 type stake struct {
 	unsettled int
 	// movedAt is when the home last saved any of it, or was given the first.
 	movedAt time.Duration
-	drain
+	saved   meter.Rate
 }
 
 func (s *stake) add(now time.Duration, bytes int) {
@@ -46,7 +31,7 @@ func (s *stake) add(now time.Duration, bytes int) {
 
 func (s *stake) noteSaved(now time.Duration, bytes int) {
 	s.movedAt = now
-	s.drained(now, bytes)
+	s.saved.Add(now, bytes)
 }
 
 func (o *Outbox) stakeIn(home Home) *stake {
@@ -67,5 +52,5 @@ func (o *Outbox) overstakes(now time.Duration, home Home) bool {
 	if narrowed := now < o.congestedUntil && o.limit < flightBytes; !narrowed && !stalled && !o.strained(now, home) {
 		return false
 	}
-	return s.unsettled > max(int(float64(s.perSecond(now))*horizon.Seconds()), minFlightBytes)
+	return s.unsettled > max(int(float64(drainRate(&s.saved, now))*horizon.Seconds()), minFlightBytes)
 }

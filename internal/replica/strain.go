@@ -9,6 +9,9 @@ import (
 const (
 	// backlogTime is how long a report of backlog counts.
 	backlogTime = 1500 * time.Millisecond
+	// HeavyBacklog is the most that does not strain the shard. Every seat remembers more for heavyTime.
+	HeavyBacklog = time.Second
+	heavyTime    = time.Minute
 	// ceilingTime outlasts an election.
 	ceilingTime = 5 * time.Second
 	// A follower trails once it is trailTicks behind the other two. After chaseTicks of that it is
@@ -20,10 +23,11 @@ const (
 
 // strain is what the seats tell each other for the leader's admission.
 type strain struct {
-	backlog   time.Duration
-	backlogAt time.Duration
-	ceiling   float32
-	ceilingAt time.Duration
+	backlog    time.Duration
+	backlogAt  time.Duration
+	heavyUntil time.Duration
+	ceiling    float32
+	ceilingAt  time.Duration
 }
 
 // chase times how long a follower takes to sync what is already committed.
@@ -39,9 +43,26 @@ type chase struct {
 
 // ReportBacklog takes a bridge's word on how far behind it is. Followers pass it to the leader.
 func (r *Replica) ReportBacklog(backlog time.Duration) {
-	if backlog >= r.ownBacklog() {
+	if r.noteBacklog(backlog); backlog >= r.ownBacklog() {
 		r.strain.backlog, r.strain.backlogAt = backlog, r.clock.elapsed
 	}
+}
+
+func (r *Replica) noteBacklog(backlog time.Duration) {
+	if backlog > HeavyBacklog {
+		r.strain.heavyUntil = r.clock.elapsed + heavyTime
+	}
+}
+
+// Backlogged reports whether any seat has had a heavy backlog in the last minute, under any leader.
+func (r *Replica) Backlogged() bool { return r.clock.elapsed < r.strain.heavyUntil }
+
+// toldBacklog is what an envelope says. Followers hear only from the leader, so it speaks for all.
+func (r *Replica) toldBacklog() time.Duration {
+	if r.Leads() {
+		return r.Backlog()
+	}
+	return r.ownBacklog()
 }
 
 func (r *Replica) ownBacklog() time.Duration {

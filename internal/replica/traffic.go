@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -13,7 +15,7 @@ func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
-	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.ownBacklog().Milliseconds()), r.recovered(), r.Ceiling()
+	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.toldBacklog().Milliseconds()), r.recovered(), r.Ceiling()
 	if r.Leads() {
 		e.Everywhere = r.everywhere
 	}
@@ -107,6 +109,7 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 
 func (r *Replica) hear(from int, e *savepb.Envelope) {
 	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
+	r.noteBacklog(time.Duration(e.BacklogMs) * time.Millisecond)
 	r.clock.sample(from, chain.Stamp(e.Wall))
 	if r.hard.Epoch == r.layout.Epoch {
 		r.everywhere = max(r.everywhere, e.Everywhere)
