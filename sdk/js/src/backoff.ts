@@ -14,7 +14,12 @@ export class Backoff {
 
   fail(now: number, hintMs = 0): void {
     const spread = Math.min(FIRST_MS * 2 ** this.failures++, this.longestMs);
-    this.notBefore = Math.max(this.notBefore, now + hintMs + this.random() * spread);
+    this.heed(now, hintMs + this.random() * spread);
+  }
+
+  /** For a hint that the bridge has scattered itself, or that names the sender's turn. */
+  heed(now: number, hintMs: number): void {
+    this.notBefore = Math.max(this.notBefore, now + hintMs);
   }
 
   reset(): void {

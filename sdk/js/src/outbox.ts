@@ -18,6 +18,9 @@ import type { Writer } from "./writer.js";
 const PREFIX = "outbox/";
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
+/** While answers are slow, hedges are too few to spend one on a frozen standby. So it is pinged, and must answer. */
+const PING_GAP_MS = 1000;
+const PING_ANSWER_MS = 400;
 
 /** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
 export interface Receipt {
@@ -27,7 +30,7 @@ export interface Receipt {
   readonly savedBy: readonly string[];
 }
 
-/** "queued" until the first attempt; "waiting" after a refusal, until the bridge's hint has passed. */
+/** "queued" until the first attempt; "waiting" once it is refused or held back, until the next. */
 export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
 
 export interface Post {
@@ -132,6 +135,9 @@ export class Outbox implements Decisions<Entry> {
   tick(now: number): void {
     if (!this.uplink.primary?.welcomed) return;
     const moment = this.moment(now);
+    const { standby } = this.uplink;
+    const doubted = standby?.welcomed && this.attempts.size > 0 && this.pace.slow(now);
+    if (doubted && now - standby.pingedAt > PING_GAP_MS) standby.ping();
     const turns = [...this.pipelines];
     this.pace.flying = turns.reduce((sum, [, pipeline]) => sum + pipeline.flying, 0);
     for (const [channel, pipeline] of turns) {
@@ -166,9 +172,10 @@ export class Outbox implements Decisions<Entry> {
     const { channel, key, salt, payload, signature } = entry;
     const attempt = ++this.lastAttempt;
     this.attempts.set(attempt, this.pipelines.get(channel));
-    const link = viaStandby && standby?.welcomed ? standby : primary;
-    link?.send({ case: "send", value: { attempt, channel, key, salt, payload, signature, ...terms } });
+    const silent = standby?.askedAt && performance.now() - standby.askedAt > PING_ANSWER_MS + 2 * standby.rttMs;
+    const link = viaStandby && standby?.welcomed && !silent ? standby : primary;
     if (entry.state !== "sending") this.update(entry, "sending");
+    link?.send({ case: "send", value: { attempt, channel, key, salt, payload, signature, ...terms } });
     return attempt;
   }
 

@@ -51,10 +51,15 @@ export class Pace {
     return Math.max(now < this.forgetAt ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS);
   }
 
+  /** Whether answers have lately stood in a queue. */
+  slow(now: number): boolean {
+    return this.patienceMs(now) >= 2 * QUEUED_MS;
+  }
+
   /** Pays for a quick hedge, unless the allowance is spent or the silence may be a queue. */
   affordHedge(weight: number, now: number): boolean {
     const paidAt = Math.max(this.hedgesPaidAt, now) + weight / HEDGE_BYTES_PER_MS;
-    if (paidAt > now + HEDGE_BURST_MS || this.patienceMs(now) >= 2 * QUEUED_MS) return false;
+    if (paidAt > now + HEDGE_BURST_MS || this.slow(now)) return false;
     this.hedgesPaidAt = paidAt;
     return true;
   }
@@ -76,7 +81,9 @@ export class Pace {
     const prompt = queuedMs < QUEUED_MS;
     const change = prompt ? weight : -weight / 2;
     const most = Math.min(FIRST_WINDOW_BYTES + 2 * this.flying, LARGEST_WINDOW_BYTES);
-    this.window = Math.max(Math.min(this.window + change, most), prompt ? clearWindow(rttMs) : 0, 1);
+    // The queue may be all others' doing, so late answers alone leave a few posts in flight, as in the Go peer.
+    const least = Math.max(prompt ? clearWindow(rttMs) : 0, Math.min(this.window + weight, FIRST_WINDOW_BYTES));
+    this.window = Math.max(Math.min(this.window + change, most), least);
     if (2 * queuedMs < 0.75 * this.patienceMs(now)) return;
     this.slowestMs = queuedMs;
     this.forgetAt = now + MEMORY_MS;

@@ -1,17 +1,18 @@
 import { Backoff, RETRY_MS } from "./backoff.js";
-import { fromProblem, type ShardlineError } from "./errors.js";
+import { fromProblem, ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
 import { type Pace, weightOf } from "./pace.js";
 import type { Draft } from "./statements.js";
 
 /** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
 const ATTEMPT_LIFE_MS = 15_000;
-const LONGEST_HEDGE_MS = 10_000;
-/** Hedges slow down this much at most, as the Go peer's do, besides the time that a slow link needs for the post. */
-const MAX_SLOWDOWN = 5;
+/** Hedges are this far apart at most, as the Go peer's are, besides the time that a slow link needs for the post. */
+const LONGEST_HEDGE_MS = 1500;
 const SLOW_LINK_BYTES_PER_MS = 16;
 /** How long a stall gets quick hedges, which outlasts an election at round trips of 300 ms. */
 const QUICK_MS = 3500;
+/** A post that has stood in line this long, besides the path's time, may be late. A Go peer would refuse it. */
+const HELD_MS = 1000;
 const MAX_FLIGHT = 64;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 32;
@@ -58,7 +59,14 @@ interface Slot<T> {
   uncertain: boolean;
   expiresMs: number;
   ack?: Ack;
+  /** When the first tick saw it, or its last wait ended. */
+  since?: number;
+  /** Why it waits, from when the app is told until its next attempt. */
+  held?: ShardlineError;
 }
+
+/** An attempt of this run of the program may have been saved. */
+const inDoubt = ({ open, uncertain, expiresMs }: Slot<unknown>) => open.size > 0 || (uncertain && expiresMs > 0);
 
 /**
  * One channel's unsettled posts. Each attempt names the post before it, so the home saves them in
@@ -128,14 +136,10 @@ export class Pipeline<T extends Draft> {
   }
 
   tick({ now, networkMs, rttMs }: Moment): void {
+    this.holdNew(now);
     if (this.sent > 0) this.hedge(now, rttMs);
-    if (now < this.backoff.notBefore) return;
-    if (this.sent === 0) this.progressAt = now;
-    for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
-      if (this.sent >= this.flight || (this.hedges === 0 && !this.pace.hasRoom)) break;
-      this.pace.flying += weightOf(slot.post.payload);
-      if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
-    }
+    if (now >= this.backoff.notBefore) this.fill(now, networkMs);
+    this.holdLate(now, rttMs);
   }
 
   takeAck(ack: Ack, { now, networkMs, rttMs }: Moment): void {
@@ -165,14 +169,53 @@ export class Pipeline<T extends Draft> {
       this.popFailed(slot, error, now);
     } else if (!slot.ack && (current || (oldest && error.code === "overloaded"))) {
       this.refused = error.code === "overloaded";
-      if (this.refused) this.out.waiting(slot.post, error);
+      if (this.refused) this.hold(this.slots.indexOf(slot), error);
       // A bridge that cannot reach the home may be alone in that.
       const elsewhere = code === Code.UNAVAILABLE || code === Code.DRAINING;
       if (elsewhere) this.hedges ||= 1;
       else this.pace.setBack();
-      this.backoff.fail(now, error.retryAfterMs);
+      if (this.refused && error.retryAfterMs > 0) this.backoff.heed(now, error.retryAfterMs);
+      else this.backoff.fail(now, error.retryAfterMs);
       this.newRound(1, this.round.viaStandby !== elsewhere);
     }
+  }
+
+  private fill(now: number, networkMs: number): void {
+    if (this.sent === 0) this.progressAt = now;
+    for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
+      const needsRoom = this.hedges === 0 && (slot.held || !inDoubt(slot));
+      if (this.sent >= this.flight || (needsRoom && !this.pace.hasRoom)) break;
+      this.pace.flying += weightOf(slot.post.payload);
+      if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
+    }
+  }
+
+  /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
+  private hold(first: number, error: ShardlineError): void {
+    for (const slot of this.slots.slice(first)) {
+      if (slot.held || slot.ack) continue;
+      slot.held = error;
+      this.out.waiting(slot.post, error);
+    }
+  }
+
+  private holdNew(now: number): void {
+    let first = this.slots.length;
+    for (let slot = this.slots[first - 1]; slot && slot.since === undefined; slot = this.slots[--first - 1]) {
+      slot.since = now;
+    }
+    const error = this.slots[first - 1]?.held;
+    if (error) this.hold(first, error);
+  }
+
+  /** Leaves out the posts in doubt and a stalled channel's oldest, which are being repeated. */
+  private holdLate(now: number, rttMs: number): void {
+    let first = Math.max(this.sent, Math.min(this.hedges, 1));
+    let slot = this.slots[first];
+    while (slot && !slot.held && (slot.ack || inDoubt(slot))) slot = this.slots[++first];
+    if (!slot || slot.held || now - (slot.since ?? now) < HELD_MS + this.pace.pathMs(rttMs)) return;
+    const code = this.hedges > 0 ? "unavailable" : "overloaded";
+    this.hold(first, new ShardlineError(code, "the bridges answer more slowly than this client sends", HELD_MS));
   }
 
   /**
@@ -183,7 +226,7 @@ export class Pipeline<T extends Draft> {
   private hedge(now: number, rttMs: number): void {
     const firstMs = this.pace.patienceMs(now);
     const uploadMs = (this.slots[0]?.post.payload.length ?? 0) / SLOW_LINK_BYTES_PER_MS;
-    const patienceMs = Math.min(firstMs * 2 ** this.hedges, firstMs * MAX_SLOWDOWN + uploadMs, LONGEST_HEDGE_MS);
+    const patienceMs = Math.min(firstMs * 2 ** this.hedges, LONGEST_HEDGE_MS + uploadMs);
     const overdue = now - this.progressAt > patienceMs + this.pace.pathMs(rttMs);
     if (overdue || this.hedges > 0) this.stalledAt ??= now;
     const recent = this.stalledAt !== undefined && now - this.stalledAt < QUICK_MS;
@@ -204,6 +247,8 @@ export class Pipeline<T extends Draft> {
     const { round } = this;
     const before = this.slots[this.sent - 1]?.post;
     const behind = before ? { key: before.key, salt: before.salt } : this.barrier;
+    if (slot.held) slot.since = at;
+    slot.held = undefined;
     slot.expiresMs = Math.max(slot.expiresMs, expiresMs);
     const terms = { epoch: this.epoch, expiresMs: BigInt(expiresMs), behind };
     slot.open.set(this.out.attempt(slot.post, terms, round.viaStandby), { round, at });

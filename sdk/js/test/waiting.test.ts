@@ -1,0 +1,136 @@
+import { create } from "@bufbuild/protobuf";
+import { afterEach, beforeAll, expect, test, vi } from "vitest";
+import type { Outgoing } from "../src/frames.js";
+import { type Ack, AckSchema, Code } from "../src/gen/wire_pb.js";
+import { Outbox, type Post } from "../src/outbox.js";
+import { loadSha256 } from "../src/sha256.js";
+import { numbered } from "./support/talk.js";
+
+const STEP_MS = 10;
+
+type Answer = { afterMs: number; problem?: { code: Code; retryMs?: number } } | undefined;
+
+beforeAll(loadSha256);
+afterEach(() => void vi.useRealTimers());
+
+/** An outbox on a virtual clock, with two links to a home that answers as it is told. */
+class Rig {
+  answer: (key: string) => Answer = () => ({ afterMs: STEP_MS });
+  standbyFrozen = false;
+  readonly attempts: { key: string; at: number }[] = [];
+  readonly changes: { key: string; state: Post["state"]; hintMs?: number; at: number }[] = [];
+  private acks: { ack: Ack; due: number }[] = [];
+  private readonly outbox: Outbox;
+
+  constructor() {
+    vi.useFakeTimers({ toFake: ["performance"] });
+    const uplink = {
+      primary: this.link(() => false),
+      standby: this.link(() => this.standbyFrozen),
+      networkMs: () => 0,
+    };
+    const signer = { identity: { sign: async () => new Uint8Array() }, network: { bytes: new Uint8Array(32) } };
+    this.outbox = new Outbox(uplink as never, { write: async () => {} } as never, signer as never, (post) => {
+      this.changes.push({ key: post.key, state: post.state, hintMs: post.error?.retryAfterMs, at: performance.now() });
+    });
+  }
+
+  send(channel: string, key: string): Promise<Post> {
+    return this.outbox.add(channel, new Uint8Array(1000), key);
+  }
+
+  pass(ms: number): void {
+    for (const end = performance.now() + ms; performance.now() < end; vi.advanceTimersByTime(STEP_MS)) {
+      const now = performance.now();
+      const due = this.acks.filter(({ due }) => due <= now);
+      this.acks = this.acks.filter(({ due }) => due > now);
+      for (const { ack } of due) this.outbox.takeAck(ack);
+      this.outbox.tick(now);
+    }
+  }
+
+  private link(frozen: () => boolean) {
+    const link = {
+      welcomed: true,
+      rttMs: 2,
+      pingedAt: 0,
+      askedAt: undefined as number | undefined,
+      ping() {
+        link.pingedAt = performance.now();
+        if (frozen()) link.askedAt ??= link.pingedAt;
+      },
+      send: (frame: Outgoing) => {
+        if (frame.case !== "send" || frozen()) return;
+        const { attempt, key = "" } = frame.value;
+        const [at, answer] = [performance.now(), this.answer(key)];
+        this.attempts.push({ key, at });
+        const ack = create(AckSchema, { attempt, id: new Uint8Array(16), problem: answer?.problem });
+        if (answer) this.acks.push({ ack, due: at + answer.afterMs });
+      },
+    };
+    return link;
+  }
+}
+
+const refuse = (retryMs: number) => ({ afterMs: STEP_MS, problem: { code: Code.OVERLOADED, retryMs } });
+
+test("a refusal is told at once to the post, to all behind it, and to those that come while it waits", async () => {
+  const rig = new Rig();
+  rig.answer = (key) => (key === "first" ? refuse(3000) : { afterMs: STEP_MS, problem: { code: Code.OUT_OF_ORDER } });
+  const posts = await Promise.all(["first", ...numbered("behind", 20)].map((key) => rig.send("c", key)));
+  rig.pass(50);
+  posts.push(await rig.send("c", "later"));
+  rig.pass(STEP_MS);
+  for (const { state, error } of posts) expect([state, error?.retryAfterMs]).toEqual(["waiting", 3000]);
+  rig.answer = () => ({ afterMs: STEP_MS });
+  rig.pass(3500);
+  for (const { state } of posts) expect(state).toBe("saved");
+});
+
+test("a post that is refused again and again waits only for each hint", async () => {
+  const rig = new Rig();
+  rig.answer = () => refuse(500);
+  await rig.send("c", "k");
+  rig.pass(10_000);
+  const gaps = rig.attempts.slice(1).map(({ at }, i) => at - (rig.attempts[i]?.at ?? 0));
+  expect(new Set(gaps)).toEqual(new Set([500 + STEP_MS]));
+});
+
+test("a queue that others cause leaves a light sender its posts in several channels", async () => {
+  const rig = new Rig();
+  rig.answer = () => ({ afterMs: 1400 });
+  for (let i = 0; i < 120; i++) {
+    await rig.send(`channel ${i % 12}`, `post ${i}`);
+    rig.pass(500);
+  }
+  expect(rig.changes.filter(({ state }) => state === "saved").length).toBeGreaterThan(110);
+});
+
+test("a post that stands in line behind slow answers says so within a second and the path's time", async () => {
+  const rig = new Rig();
+  rig.answer = () => ({ afterMs: 1400 });
+  const posts = await Promise.all(numbered("post", 60).map((key, i) => rig.send(`channel ${i % 12}`, key)));
+  rig.pass(1100);
+  for (const { key, state, error } of posts) {
+    const attempted = rig.attempts.some((attempt) => attempt.key === key);
+    expect([state, error?.retryAfterMs]).toEqual(attempted ? ["sending", undefined] : ["waiting", 1000]);
+  }
+  expect(rig.attempts.length).toBeLessThan(posts.length);
+});
+
+test.each([false, true])(
+  "after slow answers a lost attempt is repeated within 1.6 s (standby frozen: %s)",
+  async (frozen) => {
+    const rig = new Rig();
+    for (const afterMs of [STEP_MS, 1400]) {
+      rig.answer = () => ({ afterMs });
+      await rig.send("c", `answered after ${afterMs}`);
+      rig.pass(afterMs + 2 * STEP_MS);
+    }
+    [rig.standbyFrozen, rig.answer] = [frozen, () => undefined];
+    const sentAt = performance.now();
+    await rig.send("c", "lost");
+    rig.pass(1600);
+    expect(rig.attempts.filter(({ key, at }) => key === "lost" && at > sentAt)).toHaveLength(1);
+  },
+);
