@@ -96,7 +96,7 @@ func (d *devices) openPhones() error {
 		p, err := load.OpenPhone(d.Name+"/"+name, d.Name+"/"+user, i, phone.Config{
 			Bin: filepath.Dir(program), Dir: filepath.Join(storage, name), Network: d.network, Bridges: d.webs,
 			Channels: []string{d.Channels[i%len(d.Channels)]}, Grant: d.grant(name, user, i, true),
-		})
+		}, d.Out)
 		if err != nil {
 			return err
 		}

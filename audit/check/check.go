@@ -56,7 +56,9 @@ type checker struct {
 	seen map[*record.Post]bool
 	// inDoubt has the sends that were open when a window of doubt began.
 	inDoubt map[outbox][]doubt
-	report  *Report
+	// holds has the times for which phones held posts back under overload.
+	holds  map[postName][]hold
+	report *Report
 }
 
 // Check holds a record against every promise. Slack is how far apart its machines' clocks may be.
@@ -64,6 +66,7 @@ func Check(r *record.Record, slack time.Duration) *Report {
 	c := &checker{Record: r, slack: slack, channels: map[string]*channel{}, seen: map[*record.Post]bool{}, report: newReport(r)}
 	c.gather()
 	c.gatherDoubts()
+	c.gatherHolds()
 	for _, ch := range c.channels {
 		c.checkChannel(ch)
 	}

@@ -51,6 +51,14 @@ var tales = []tale{
 		s.whole.Call, s.whole.CompleteUntil = call(50, record.OK), at(50)
 		s.window(record.Stall, 60, 70)
 	}},
+	{"a phone's post that waits under overload, and is then on time", "", func(s *story) { s.hold(11, 30, 30) }},
+	{"one that is late after its wait", check.OnTime, func(s *story) { s.hold(11, 25.9, 30) }},
+	{"one whose app is told too late", check.OnTime, func(s *story) { s.hold(15.1, 30, 30) }},
+	{"one whose app gets no hint", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Notices[0].Hint = 0 }},
+	{"one that a leader had taken before its wait ended", check.OnTime, func(s *story) { s.hold(11, 30, 29.8) }},
+	{"one that is saved with no end to its wait", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Notices = s.Notices[:1] }},
+	{"one that waits before any overload", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].From = at(12) }},
+	{"one that waits long after it", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].To = at(20) }},
 	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
 	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
 	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},

@@ -169,6 +169,19 @@ func (s *story) retry(first record.Outcome, again float64) {
 	post.Attempts = slices.Insert(post.Attempts, 0, failed)
 }
 
+// hold has a phone begin a fifth post at second 10, say that it waits between two times, and get it into the log at
+// a third. It is delivered at second 31. The bridges are overloaded from second 9 to 40.
+func (s *story) hold(from, to, taken float64) {
+	s.save(message(5, 0, taken, "k5"))
+	attempt := &s.Posts[4].Attempts[0]
+	attempt.Patient, attempt.Began, attempt.Ended, s.events[5].At = true, at(10), at(31), at(31)
+	s.Notices = []*record.Notice{
+		{Peer: "p", Channel: "c", Key: "k5", At: at(from), Hint: time.Second},
+		{Peer: "p", Channel: "c", Key: "k5", At: at(to)},
+	}
+	s.window(record.Overload, 9, 40)
+}
+
 // restoreLater has a backup of second 3.5 restored in an outage from second 59 to 60. The new epoch's
 // first post is sent at the given time.
 func (s *story) restoreLater(sent float64) {

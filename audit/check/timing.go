@@ -19,7 +19,7 @@ func (c *checker) checkDeadline(r *reader, m *saved, e *record.Event) (waited de
 }
 
 // deadline returns when a message was sent, and by when a subscriber must have it. The clock starts at the first
-// attempt, or the first after one that failed to save it, and again when an excuse ends.
+// attempt, or the first after one that failed to save it or after a hold, and again when an excuse ends.
 // A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
 func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time) {
 	ch, attempts := c.channel(m.Channel), m.post.Attempts
@@ -36,6 +36,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 			start = next
 		}
 	}
+	start = c.afterHolds(m, start, excuses)
 	for i, w := range excuses {
 		if again && w.From <= came || ch.savedByForce(m, w) {
 			excuses[i] = &record.Window{From: start, To: w.To}

@@ -41,13 +41,16 @@ type file struct {
 	vfs.File
 	node     *Node
 	unsynced []byte
+	// written counts the file's bytes, and the device will have taken the first queued of them at takenAt.
+	written, queued int64
+	takenAt         time.Time
 }
 
 func (f *file) Write(p []byte) (int, error) {
 	if f.node.get().NoSpace {
 		return 0, syscall.ENOSPC
 	}
-	f.unsynced = append(f.unsynced, p...)
+	f.unsynced, f.written = append(f.unsynced, p...), f.written+int64(len(p))
 	return len(p), nil
 }
 
@@ -69,12 +72,28 @@ func (f *file) Sync() error {
 	for began := time.Now(); time.Since(began) < f.syncTime(); {
 		time.Sleep(poll)
 	}
+	for range syncTrips {
+		f.queueThrough(f.written)
+		time.Sleep(time.Until(f.takenAt))
+	}
 	return errors.Join(f.flush(), f.File.SyncData())
 }
 
 func (f *file) SyncData() error { return f.Sync() }
 
-// SyncTo may promise nothing.
-func (f *file) SyncTo(int64) (bool, error) { return false, nil }
+// SyncTo promises nothing. As on Linux, it waits for the last such call's bytes and then queues its own.
+func (f *file) SyncTo(offset int64) (bool, error) {
+	time.Sleep(time.Until(f.takenAt))
+	f.queueThrough(offset)
+	return false, nil
+}
+
+func (f *file) queueThrough(offset int64) {
+	bytes := max(offset-f.queued, 0)
+	f.queued += bytes
+	if rate := f.node.get().DiskBytesPerSecond; rate > 0 {
+		f.takenAt = f.node.device.queue(bytes, rate)
+	}
+}
 
 func (f *file) Close() error { return errors.Join(f.flush(), f.File.Close()) }

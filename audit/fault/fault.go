@@ -32,6 +32,8 @@ type Conditions struct {
 	SyncTime time.Duration
 	// SyncBytesPerSecond, if set, makes a sync take longer the more it has to write.
 	SyncBytesPerSecond int
+	// DiskBytesPerSecond, if set, is shared by all files, so a sync also waits for what others have written.
+	DiskBytesPerSecond int
 	// FreeBytes, if set, is what the disk says it has left.
 	FreeBytes uint64
 	// NoSpace fails every write.
@@ -39,7 +41,10 @@ type Conditions struct {
 }
 
 // Node holds the conditions of a running node.
-type Node struct{ conditions atomic.Pointer[Conditions] }
+type Node struct {
+	conditions atomic.Pointer[Conditions]
+	device     device
+}
 
 // Set replaces the conditions.
 func (n *Node) Set(c Conditions) { n.conditions.Store(&c) }

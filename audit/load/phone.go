@@ -31,7 +31,12 @@ type Phone struct {
 }
 
 // OpenPhone starts a phone. Even and odd indexes take the two ways to exactly-once that docs/javascript.md gives.
-func OpenPhone(name, user string, index int, config phone.Config) (*Phone, error) {
+func OpenPhone(name, user string, index int, config phone.Config, out *record.Writer) (*Phone, error) {
+	config.Notify = func(n phone.Notice) {
+		out.Write(record.Entry{Notice: &record.Notice{
+			Peer: name, Channel: n.Channel, Key: n.Key, At: record.TimeOf(time.UnixMilli(n.Ms)), Hint: time.Duration(n.HintMs) * time.Millisecond,
+		}})
+	}
 	p := &Phone{config: config, ownCursors: index%2 == 1}
 	p.Peer = &Peer{Name: name, User: user, client: p}
 	return p, p.start()

@@ -49,6 +49,14 @@ type Config struct {
 	// Bin is the folder that Build has filled.
 	Bin   string                                                     `json:"-"`
 	Grant func(ctx context.Context, identity string) (string, error) `json:"-"`
+	// Notify takes each Notice, in order.
+	Notify func(Notice) `json:"-"`
+}
+
+// Notice says that a post has begun to wait, with a hint, or has ceased to. Ms is the phone's time.
+type Notice struct {
+	Channel, Key string
+	Ms, HintMs   int64
 }
 
 // Request is one of those in phone.mjs, named by its "kind".
@@ -104,12 +112,17 @@ func (p *Process) read(out io.Reader, config Config) {
 		var head struct {
 			Call     int
 			Identity string
+			Notice   *Notice
 		}
 		if lines.Decode(&reply) != nil || json.Unmarshal(reply, &head) != nil {
 			return
 		}
 		if head.Identity != "" {
 			go p.grant(config, head.Identity)
+			continue
+		}
+		if head.Notice != nil {
+			config.Notify(*head.Notice)
 			continue
 		}
 		p.mu.Lock()

@@ -39,9 +39,22 @@ const grant = (identity) =>
     granted = ({ token, error }) => (error ? reject(new Error(error)) : resolve(token));
     say({ kind: "grant", identity });
   });
-const opened = FileStorage.open(dir).then((storage) =>
-  Client.open({ network, bridges, channels, storage, grant, WebSocket: CuttableSocket }),
-);
+// A post that waits has a hint. One from before a restart may have waited then.
+function reportWaits(client) {
+  const waiting = new Set(client.outbox);
+  const report = (post) => {
+    const { channel, key, state, error } = post;
+    if (state === "waiting") waiting.add(post);
+    else if (!waiting.delete(post)) return;
+    say({ notice: { channel, key, ms: Date.now(), hintMs: state === "waiting" ? error.retryAfterMs : 0 } });
+  };
+  client.outbox.forEach(report);
+  client.on("post", report);
+  return client;
+}
+const opened = FileStorage.open(dir)
+  .then((storage) => Client.open({ network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
+  .then(reportWaits);
 
 const requests = {
   cut(_, request, reply) {

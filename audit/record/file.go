@@ -74,6 +74,8 @@ type Record struct {
 	// Events are by stream, in the order they came.
 	Events  map[string][]*Event
 	Windows []*Window
+	// Notices are in the order they came from each phone.
+	Notices []*Notice
 }
 
 // Add takes in an entry.
@@ -89,6 +91,8 @@ func (r *Record) Add(entry Entry) {
 		r.Streams = append(r.Streams, entry.Stream)
 	case entry.Window != nil:
 		r.Windows = append(r.Windows, entry.Window)
+	case entry.Notice != nil:
+		r.Notices = append(r.Notices, entry.Notice)
 	case entry.Event != nil:
 		if r.Events == nil {
 			r.Events = map[string][]*Event{}

@@ -43,6 +43,7 @@ type Entry struct {
 	Stream *Stream `json:"stream,omitempty"`
 	Event  *Event  `json:"event,omitempty"`
 	Window *Window `json:"window,omitempty"`
+	Notice *Notice `json:"notice,omitempty"`
 }
 
 // Outcome is how a call ended.
@@ -110,6 +111,16 @@ type Post struct {
 // Acked reports whether any attempt was acknowledged.
 func (p *Post) Acked() bool {
 	return slices.ContainsFunc(p.Attempts, func(a Attempt) bool { return a.Outcome == OK })
+}
+
+// Notice is the TypeScript client's word to its app that a post waits, or does so no more.
+type Notice struct {
+	Peer    string `json:"peer"`
+	Channel string `json:"channel"`
+	Key     string `json:"key"`
+	At      Time   `json:"at"`
+	// Hint is set if the post waits.
+	Hint time.Duration `json:"hint,omitempty"`
 }
 
 // Message is one that a client read.

@@ -132,7 +132,7 @@ func (r *rig) openPhone(index int) *load.Phone {
 	if r.lapses && index < r.Phones/2 {
 		config.Grant = r.lapse(name, user, true)
 	}
-	p := need(load.OpenPhone(name, user, index, config))
+	p := need(load.OpenPhone(name, user, index, config, r.out))
 	r.closers = append(r.closers, p)
 	return p
 }

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -96,4 +97,37 @@ func (r *rig) overload(lasts time.Duration, meanwhile func()) {
 	began := time.Now()
 	meanwhile()
 	r.rest(lasts + outage - time.Since(began))
+}
+
+// cappedDisks follows the overload of docs/audit.md on many machines. Unlike overload, it fills Pebble's
+// memtables, whose flushes then share each disk with the log.
+func cappedDisks(r *rig) {
+	const lasts, gap = 10 * outage, 18 * time.Second
+	r.operate("network", "set", "--user-message-rate", "1000")
+	for _, b := range r.bridges {
+		b.set(fault.Conditions{DiskBytesPerSecond: 4 << 20})
+		defer b.set(fault.Conditions{})
+	}
+	defer r.label("12 floods of 800 posts a second, and disks that take 4 MiB/s")()
+	defer r.note(record.Window{Kind: record.Overload})()
+	for i := range 12 {
+		name := fmt.Sprint("flooder-", i)
+		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
+		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, 800, 1000, lasts)
+	}
+	began, crashed := time.Now(), make(chan error, 1)
+	go func() {
+		var err error
+		for _, p := range r.phones {
+			time.Sleep(2 * outage)
+			err = errors.Join(err, r.load.Crash(p, 150*time.Millisecond, time.Second))
+		}
+		crashed <- err
+	}()
+	defer func() { must(<-crashed) }()
+	r.rest(gap - time.Duration(r.random.Int64N(int64(4*time.Second))))
+	r.freeze(r.busiest(), 10*time.Second)
+	r.rest(gap)
+	r.down(r.busiest(), "disk kept", 10*time.Second, func() {})
+	r.rest(lasts - time.Since(began))
 }

@@ -51,6 +51,7 @@ var Scenarios = []Scenario{
 	{Name: "floods", About: "a burst of 1,000, one flooding sender, then a crowd of them", play: floods},
 	{Name: "overload", About: "several times what the disks can take, in many channels", play: overload, conditions: true, refuses: true},
 	{Name: "overload-faults", About: "the same, with one leader frozen and another killed", play: overloadFaults, conditions: true, refuses: true},
+	{Name: "capped-disks", About: "twelve floods on disks that flushes share, with phones, a freeze and a kill", play: cappedDisks, conditions: true, refuses: true, Phones: 4},
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
