@@ -85,26 +85,7 @@ The last turn then came up to 34 s after a return, and the simulator's `chaos` (
 meshes were still being built at its end. The first guess was turns left booked by peers that had moved on; giving those back
 changed nothing. One seat had 400 real returners, so the last turn now comes after 24 s. Seeds 9000 to 9024 pass.
 
-## Saturated machines
-
-**Not mended.** On one day the same four-core machines cost 221 to 248 µs a delivery, where they had cost 133 to 166, and ran about 80% busy.
-The stand-in then broke the 5 s.
-
-| commit | cores a machine | CPU a delivery | power loss | heal | late | machines with over 100 late |
-| --- | --- | --- | --- | --- | --- | --- |
-| 32959cd, seed 73 | 4 | 248 µs | 6.2 s | 23 s | 255,582 | 32 |
-| 7b9cc5a, the same trace and machines, 5 minutes later | 4 | 231 µs | 1.35 s | 12.6 s | 23,364 | 8 |
-| 3d1f735, seed 76, new machines | 4 | 226 µs | 2.6 s | 18.5 s | 181,931 | 23 |
-| 3d1f735, the same trace, new machines | 8 | 221 µs | 1.37 s | 2.4 s | 0 | 0 |
-
-Lateness goes by machine: one is either on time or 10 to 20 s late for all its 782 peers, whose acks are late too. Nearly all are machines that
-stayed connected, not the ones that return. Nothing was lost, repeated or misordered.
-
-- **A guess at the cause.** Once a machine's queues pass about 1.3 s, its peers fail over, repair and dial all at once, which keeps the queues long.
-  The peers' logs were not kept, so that is not shown.
-- **Whether the newer code is worse is open.** Both its runs were, but the first had more time stolen by the hosts than the old code's one run, and a
-  collapse has a threshold. The mesh hardly changed between them, and side by side the CPU a delivery is level.
-- **Not tried:** alternating the two on one set of machines, and a peer that backs off its dials while both its bridges are slow.
+Slower machines later broke the 5 s in another way: see [congested links](congested-links.md).
 
 ## One full shard
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // TLS moves one record with each system call. For a frame larger than a record, the socket
@@ -14,6 +15,10 @@ const (
 	recordBytes    = 16 << 10
 	readAheadBytes = 64 << 10
 )
+
+// idleProbeTime replaces Go's 15 s. Most links between peers are idle, and their probes would be a
+// tenth of a peer's packets. It is still short enough to keep a NAT's mapping.
+const idleProbeTime = 2 * time.Minute
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -49,7 +54,13 @@ type socket struct {
 	failure  error
 }
 
-func newSocket(conn net.Conn) *socket { return &socket{Conn: conn, direct: newDirect(conn)} }
+func newSocket(conn net.Conn) *socket {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		// It fails only on a socket that has ended, which the first read reports.
+		_ = tcp.SetKeepAlivePeriod(idleProbeTime)
+	}
+	return &socket{Conn: conn, direct: newDirect(conn)}
+}
 
 func (s *socket) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 && s.frameBytes > recordBytes {

@@ -65,6 +65,9 @@ func (n *Node) startLadder(now time.Duration, ch *channel) {
 	if l.newest > ch.window.Head.Seq {
 		l.step, l.target = awaitingParent, l.newest
 		l.next = now + parentTime + time.Duration(ch.depth())*(hopTime+n.Uplink.RTT()/2)
+		if n.congested() {
+			l.next = min(l.next, now+congestedParentTime)
+		}
 		n.waiting.Put(ch, ch)
 	}
 }
@@ -84,29 +87,41 @@ func (n *Node) advanceLadder(now time.Duration, ch *channel) {
 }
 
 func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
-	l, rtt := &ch.ladder, n.Uplink.RTT()
+	l := &ch.ladder
 	switch l.step {
 	case awaitingParent:
-		if l.strikes++; l.strikes >= maxStrikes && ch.parent != nil {
-			n.abandon(now, ch, ch.parent)
+		if n.congested() {
+			n.pullBehind(now, pulls)
+			return
 		}
+		n.strike(now, ch, maxStrikes)
 		for _, other := range []*neighbour{ch.parent, ch.lazy} {
 			if other != nil {
 				n.ask(now, other, ch, pulls)
 			}
 		}
 		if ch.lazy != nil || ch.grafting != nil && !ch.fed {
-			l.step, l.next = askedNeighbour, now+lazyTime+rtt
+			l.step, l.next = askedNeighbour, now+lazyTime+n.Uplink.RTT()
 			return
 		}
 	case askedNeighbour:
-		if ch.lazy != nil && !ch.ladder.answered {
+		if ch.lazy != nil && !ch.ladder.answered && !n.congested() {
 			n.abandon(now, ch, ch.lazy)
 		}
 	default:
 		n.Uplink.Suspect(now)
 	}
-	l.step, l.next = askedBridge, now+bridgeTime+rtt
+	n.askBridge(now, ch, pulls)
+}
+
+func (n *Node) strike(now time.Duration, ch *channel, limit int) {
+	if ch.ladder.strikes++; ch.ladder.strikes >= limit && ch.parent != nil {
+		n.abandon(now, ch, ch.parent)
+	}
+}
+
+func (n *Node) askBridge(now time.Duration, ch *channel, pulls *pulls) {
+	ch.ladder.step, ch.ladder.next = askedBridge, now+bridgeTime+n.Uplink.RTT()+n.Uplink.Lag()
 	if n.bridge != 0 {
 		pulls.add(n.bridge, ch)
 	}

@@ -102,8 +102,8 @@ func (n *Node) ask(now time.Duration, other *neighbour, ch *channel, pulls *pull
 }
 
 func (n *Node) dropSilent(now time.Duration) {
-	// A tick this late shows that the node itself was not listening.
-	paused := now-n.answerBy > silenceTime/2
+	// A tick this late shows that the node itself was not listening, and a queue may hold the answer.
+	paused := now-n.answerBy > silenceTime/2 || n.congested()
 	n.answerBy = wire.Never
 	for other := range n.neighbours.All {
 		switch {
@@ -144,6 +144,7 @@ func (n *Node) reach(now time.Duration, contact *wire.Contact) *neighbour {
 func (n *Node) tidyNeighbours(now time.Duration) {
 	for ch := range n.channels.All {
 		n.goBack(now, ch)
+		n.seek(now, ch)
 	}
 	for other := range n.neighbours.All {
 		switch {

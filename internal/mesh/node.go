@@ -51,6 +51,8 @@ type Effects interface {
 type Uplink interface {
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
+	// Lag is zero unless the node's link is congested.
+	Lag() time.Duration
 	// Suspect has the bridge checked, and replaced by the standby if it does not answer.
 	Suspect(now time.Duration)
 }
@@ -92,6 +94,8 @@ type Node struct {
 	memory            follow.Budget
 	// answerBy is the earliest of the neighbours'.
 	answerBy time.Duration
+	// dialAt is set while contacts wait because of congestion.
+	dialAt time.Duration
 	// starts counts the windows that have been begun.
 	starts uint64
 }

@@ -21,6 +21,7 @@ type rig struct {
 	*Node
 	closed, pruned []wire.LinkID
 	join           *wire.Join
+	lag            time.Duration
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -37,6 +38,7 @@ func (r *rig) Advanced(string)                         {}
 func (r *rig) Denied(string, *wire.Problem)            {}
 func (r *rig) NetworkMs(now time.Duration) int64       { return now.Milliseconds() }
 func (r *rig) RTT() time.Duration                      { return 0 }
+func (r *rig) Lag() time.Duration                      { return r.lag }
 func (r *rig) Suspect(time.Duration)                   {}
 
 func newRig() *rig {

@@ -49,7 +49,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	for _, e := range ch.served {
 		n.relay(ch, e)
 	}
-	if ch.parent != nil && from != ch.parent {
+	if ch.parent != nil && from != ch.parent && !n.congested() {
 		// The parent need not send what a repair has brought.
 		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
 	}

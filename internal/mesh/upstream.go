@@ -78,7 +78,7 @@ func (n *Node) sendGraft(ch *channel, other *neighbour, eager bool) {
 
 // seek fills whichever edge the channel lacks from its contacts: a parent first, then a lazy one.
 func (n *Node) seek(now time.Duration, ch *channel) {
-	for len(ch.contacts) > 0 && ch.grafting == nil && (ch.parent == nil || ch.lazy == nil) {
+	for len(ch.contacts) > 0 && ch.grafting == nil && (ch.parent == nil || ch.lazy == nil) && n.takeDial(now) {
 		other := n.reach(now, ch.contacts[0])
 		ch.contacts = ch.contacts[1:]
 		switch {
@@ -96,10 +96,9 @@ func (n *Node) seek(now time.Duration, ch *channel) {
 // goBack has a leaf without a parent try its former one, whenever that is no longer shunned. A bridge
 // offers only its own peers, so it may have none if the parent or the leaf came back on another.
 func (n *Node) goBack(now time.Duration, ch *channel) {
-	if n.ListenPort == 0 && ch.fed && ch.grafting == nil && ch.returns > 0 && n.shunned[ch.former.key.Hop()] <= now {
+	if n.ListenPort == 0 && ch.fed && ch.grafting == nil && len(ch.contacts) == 0 && ch.returns > 0 && n.shunned[ch.former.key.Hop()] <= now {
 		ch.returns--
 		ch.contacts = append(ch.contacts, ch.former.contact())
-		n.seek(now, ch)
 	}
 }
 
@@ -109,7 +108,7 @@ func (n *Node) graft(now time.Duration, ch *channel, other *neighbour, wait time
 	} else {
 		other.edges++
 	}
-	ch.grafting, ch.graftBy = other, now+wait
+	ch.grafting, ch.graftBy = other, now+wait+n.slack()
 	n.waiting.Put(ch, ch)
 	n.sendGraft(ch, other, true)
 	if ch.told = (footing{paused: ch.fed && ch.hasChildren()}); ch.told.paused {

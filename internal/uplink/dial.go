@@ -141,7 +141,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 	}
 	if !c.welcomed {
 		// TCP, TLS and Hello took a round trip each.
-		u.measure((now - c.opened) / 3)
+		u.measure(c, (now-c.opened)/3)
 		c.welcomed, c.pinged, c.failures = true, now, 0
 	}
 	standbyWait := u.jitter(standbySpread)

@@ -92,7 +92,7 @@ type Uplink struct {
 	crowding crowding
 	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
 	movedAt, restUntil time.Duration
-	rtt                time.Duration
+	rtt, lag           time.Duration
 	// clock is network time less the driver's.
 	clock time.Duration
 }
@@ -113,7 +113,8 @@ type conn struct {
 	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
 	answeredAt time.Duration
 	// paged is when its last page came. A Ping's answer may be queued behind more.
-	paged time.Duration
+	paged  time.Duration
+	rhythm rhythm
 	// stale is how many of the peer's home shards its last beat called stale: those of joined
 	// channels, and those of late reads.
 	stale                           int

@@ -40,7 +40,7 @@ func (u *Uplink) overdueAt(c *conn) time.Duration {
 	if !c.awaited {
 		return wire.Never
 	}
-	return max(c.pinged, c.paged) + pingTime + 2*u.rtt
+	return max(c.pinged, c.paged) + pingTime + 2*min(u.rtt+u.Lag(), maxRTT)
 }
 
 // watchAt returns when the standby is to be asked or given up, and when the primary is.
@@ -128,10 +128,13 @@ func (u *Uplink) ping(now time.Duration, c *conn) {
 func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	u.setClock(now, c, beat.TimeMs)
 	u.noteStale(now, c, beat.Stale)
+	if c == &u.primary && beat.Echo == 0 {
+		u.timeBeat(now)
+	}
 	switch {
 	case beat.Echo != 0:
 		c.awaited, c.answeredAt = false, now
-		u.measure(now - c.pinged)
+		u.measure(c, now-c.pinged)
 		if c == &u.standby && now >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
 		} else if c == &u.primary {
@@ -162,7 +165,10 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 
 // measure follows a falling round trip at once and a rising one slowly, since a queue or a pause
 // only ever lengthens a sample.
-func (u *Uplink) measure(sample time.Duration) {
+func (u *Uplink) measure(c *conn, sample time.Duration) {
+	if c == &u.primary && u.rtt != 0 {
+		u.noteLag((sample - u.rtt) / 2)
+	}
 	sample = min(sample, maxRTT)
 	if u.rtt == 0 || sample < u.rtt {
 		u.rtt = sample

@@ -84,6 +84,7 @@ type region struct {
 	// mail has the events for each other region, from the even steps and from the odd ones.
 	mail     [2][][]event
 	requests []event
+	queue    queue
 	tally
 }
 
@@ -120,7 +121,7 @@ func (r *region) runUntil(end time.Duration) {
 		case e.task != nil:
 			e.task()
 		case e.end != nil:
-			e.end.arrive(e.message)
+			e.end.enter(e)
 		case e.at == e.host.armedAt:
 			e.host.ring()
 		}

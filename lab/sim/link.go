@@ -24,6 +24,8 @@ type end struct {
 	id   wire.LinkID
 	// The last frame left at sentAt and arrives at dueAt.
 	sentAt, dueAt time.Duration
+	// The last frame for this end joined its queue at enteredAt, and leaves it at throughAt.
+	enteredAt, throughAt time.Duration
 	// held are the frames that wait for the handshake, a retransmission or a thaw.
 	held                     []wire.Message
 	role                     wire.Role
@@ -67,6 +69,7 @@ func (h *host) dial(address string) *end {
 	near := &end{host: h}
 	h.register(near)
 	h.region.count().Dials++
+	h.charge(handshakePackets)
 	to, now := h.world.hosts[address], h.region.now
 	if to == nil {
 		near.far = &end{host: h, closed: true}
@@ -108,6 +111,7 @@ func (e *end) handshake(life int, deadline time.Duration) {
 		e.later(minRetransmit, func() { e.handshake(life, deadline) })
 	default:
 		e.opening = false
+		h.charge(handshakePackets)
 		h.register(e)
 		e.drain(0)
 	}
@@ -137,6 +141,7 @@ func (e *end) Send(message wire.Message) {
 	}
 	r := e.host.region
 	if e.sentAt != r.now {
+		e.host.charge(1)
 		e.sentAt, e.dueAt = r.now, max(e.dueAt, r.now+e.host.oneWay(e.far.host))
 	}
 	r.post(event{at: e.dueAt, host: e.far.host, end: e.far, message: message})

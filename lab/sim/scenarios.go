@@ -67,12 +67,24 @@ var Scenarios = withChaos([]Scenario{
 	single("mesh-split", relaysTarget, splitMesh),
 	single("lossy-links", promise, lossyLinks),
 	single("broken-links", promise, breakLinks),
+
+	congested("congested-relays-frozen", upon(0.3, true, freezePeer)),
+	congested("congested-relays-withhold", upon(0.3, true, corrupt(withhold))),
+	congested("congested-bridge-frozen", freezeBridge),
 })
 
 // single begins a fault a tenth of the way through the posting, and ends it by two fifths.
 func single(name string, target time.Duration, begin fault) Scenario {
 	return Scenario{Name: name, target: target, fault: begin, script: func(w *world) {
 		w.inflict(begin, w.Warmup+w.Duration/10+w.between(0, time.Second), w.between(w.Duration/20, 3*w.Duration/10))
+	}}
+}
+
+// congested is a single fault while the peers share links with little room to spare.
+func congested(name string, begin fault) Scenario {
+	return Scenario{Name: name, target: promise, script: func(w *world) {
+		w.at(w.Warmup, func() { shareLinks(w) })
+		single(name, promise, begin).script(w)
 	}}
 }
 
