@@ -133,7 +133,10 @@ export class Outbox implements Decisions<Entry> {
   }
 
   tick(now: number): void {
-    if (!this.uplink.primary?.welcomed) return;
+    if (!this.uplink.primary?.welcomed) {
+      if (this.pipelines.size > 0) this.pace.offline(now);
+      return;
+    }
     const moment = this.moment(now);
     const { standby } = this.uplink;
     const doubted = standby?.welcomed && this.attempts.size > 0 && this.pace.slow(now);

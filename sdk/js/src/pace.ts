@@ -16,6 +16,8 @@ const LARGEST_WINDOW_BYTES = 1 << 20;
 /** What quick hedges may take of a phone's link and of the bridges, and how much of that at once. */
 const HEDGE_BYTES_PER_MS = 32;
 const HEDGE_BURST_MS = 1000;
+/** How long a backlog takes the place of quick hedges, from the client's return. */
+const BACKLOG_MS = 5000;
 
 export const weightOf = (payload: Uint8Array) => POST_BYTES + payload.length;
 
@@ -62,6 +64,11 @@ export class Pace {
     if (paidAt > now + HEDGE_BURST_MS || this.slow(now)) return false;
     this.hedgesPaidAt = paidAt;
     return true;
+  }
+
+  /** Posts wait for a link. They may come back with a crowd's, and are late already, so they get no quick hedges. */
+  offline(now: number): void {
+    this.hedgesPaidAt = now + BACKLOG_MS;
   }
 
   /** A channel's home has fallen silent, which may be one shard's fault and no queue at all. */

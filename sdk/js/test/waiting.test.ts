@@ -17,6 +17,7 @@ afterEach(() => void vi.useRealTimers());
 class Rig {
   answer: (key: string) => Answer = () => ({ afterMs: STEP_MS });
   standbyFrozen = false;
+  readonly primary = this.link(() => false);
   readonly attempts: { key: string; at: number }[] = [];
   readonly changes: { key: string; state: Post["state"]; hintMs?: number; at: number }[] = [];
   private acks: { ack: Ack; due: number }[] = [];
@@ -25,7 +26,7 @@ class Rig {
   constructor() {
     vi.useFakeTimers({ toFake: ["performance"] });
     const uplink = {
-      primary: this.link(() => false),
+      primary: this.primary,
       standby: this.link(() => this.standbyFrozen),
       networkMs: () => 0,
     };
@@ -134,3 +135,13 @@ test.each([false, true])(
     expect(rig.attempts.filter(({ key, at }) => key === "lost" && at > sentAt)).toHaveLength(1);
   },
 );
+
+test("a backlog from a time offline is not hedged quickly, since a crowd may have come back with it", async () => {
+  const rig = new Rig();
+  [rig.primary.welcomed, rig.answer] = [false, () => undefined];
+  await Promise.all(numbered("post", 4).map((key) => rig.send("c", key)));
+  rig.pass(1000);
+  rig.primary.welcomed = true;
+  rig.pass(4000);
+  expect(rig.attempts.length).toBeLessThan(10);
+});
