@@ -48,5 +48,5 @@ had 1,030 sends in doubt when the leader froze, more than its ration, and the sl
 paused the peer in the last 30 s saves nothing.
 
 After that overload, polite channels were still refused for 13 to 17 s: the ceiling crept up, and each refusal put off its lifting. It now doubles each
-second while sends wait under 50 ms. That does not help where a round trip or a sync takes longer, and a new leader does not know whether subscribers
-caused the last strain.
+second while sends wait under 50 ms. [Later](capped-disks.md) that became 50 ms over the quickest wait, and every seat came to remember a strain from
+subscribers.
