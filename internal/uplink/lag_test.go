@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,41 @@ func TestAPingMayWaitInTheQueueThatBeatsDo(t *testing.T) {
 		if limit := u.overdueAt(&u.primary) - u.primary.pinged; limit != want {
 			t.Errorf("with beats %d ms late, a ping is overdue after %v, want %v", late, limit, want)
 		}
+	}
+}
+
+func TestAPrimaryThatIsFurtherThanTheStandbyIsNoQueue(t *testing.T) {
+	roundTrips := map[wire.LinkID]time.Duration{1: 300 * time.Millisecond, 2: step}
+	p, welcomeAt := &pinger{}, map[wire.LinkID]time.Duration{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	congestedFor := func(lasting time.Duration) (congested time.Duration) {
+		for end := p.now + lasting; p.now < end; p.now += step {
+			dialled := p.last
+			if u.Tick(p.now); p.last > dialled {
+				welcomeAt[p.last] = p.now + 3*roundTrips[p.last]
+			}
+			if welcomeAt[p.last] == p.now {
+				u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+			}
+			if p.now%wire.BeatEvery == 0 && u.primary.welcomed {
+				u.Receive(p.now, 1, wire.Wrap(&wire.Beat{}))
+			}
+			if i := slices.IndexFunc(p.waiting, func(sent ping) bool { return p.now >= sent.at+roundTrips[sent.link] }); i >= 0 {
+				u.Receive(p.now, p.waiting[i].link, wire.Wrap(&wire.Beat{Echo: 1}))
+				p.waiting = slices.Delete(p.waiting, i, i+1)
+			}
+			if u.Lag() > 0 {
+				congested += step
+			}
+		}
+		return congested
+	}
+	if congested := congestedFor(time.Minute); congested > 0 || p.last != 2 {
+		t.Errorf("with steady links, %d of them, it was congested for %v of a minute", p.last, congested)
+	}
+	roundTrips[1] *= 2
+	if congestedFor(wire.PingEvery+wire.BeatEvery) == 0 {
+		t.Error("a ping that took twice as long was no sign of a queue")
 	}
 }

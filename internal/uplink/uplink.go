@@ -115,6 +115,8 @@ type conn struct {
 	// paged is when its last page came. A Ping's answer may be queued behind more.
 	paged  time.Duration
 	rhythm rhythm
+	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.
+	rtt time.Duration
 	// stale is how many of the peer's home shards its last beat called stale: those of joined
 	// channels, and those of late reads.
 	stale                           int

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/wire"
@@ -163,18 +164,21 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 	}
 }
 
-// measure follows a falling round trip at once and a rising one slowly, since a queue or a pause
-// only ever lengthens a sample.
+// measure judges a sample by its own link's round trip, since the standby may be much nearer.
 func (u *Uplink) measure(c *conn, sample time.Duration) {
-	if c == &u.primary && u.rtt != 0 {
-		u.noteLag((sample - u.rtt) / 2)
+	if usual := cmp.Or(c.rtt, u.rtt); c == &u.primary && usual != 0 {
+		u.noteLag((sample - usual) / 2)
 	}
-	sample = min(sample, maxRTT)
-	if u.rtt == 0 || sample < u.rtt {
-		u.rtt = sample
-	} else {
-		u.rtt += (sample - u.rtt) / 8
+	c.rtt, u.rtt = nextRTT(c.rtt, sample), nextRTT(u.rtt, min(sample, maxRTT))
+}
+
+// nextRTT follows a falling round trip at once and a rising one slowly, since a queue or a pause
+// only ever lengthens a sample.
+func nextRTT(rtt, sample time.Duration) time.Duration {
+	if rtt == 0 || sample < rtt {
+		return sample
 	}
+	return rtt + (sample-rtt)/8
 }
 
 func (u *Uplink) setClock(now time.Duration, from *conn, timeMs int64) {
