@@ -9,11 +9,9 @@ import (
 // startAfresh joins a channel again from nothing, since its bridge has another chain. That follows a
 // rollback of the home which no new epoch has marked.
 func (n *Node) startAfresh(now time.Duration, ch *channel) {
-	n.release(now, ch)
-	*ch = n.newChannel(ch.name)
+	n.restart(now, ch)
 	ch.afreshMs = n.Uplink.NetworkMs(now)
 	n.announce([]*channel{ch})
-	n.Effects.Advanced(ch.name)
 }
 
 // mayBeLost reports whether a run is from before the channel started afresh. The seals on lost

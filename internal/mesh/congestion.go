@@ -32,6 +32,23 @@ func (n *Node) pullBehind(now time.Duration, pulls *pulls) {
 	}
 }
 
+// seekAll tries the contacts that have had to wait. While dials are scarce the order is drawn, or
+// else a channel whose contacts all fail would take every one.
+func (n *Node) seekAll(now time.Duration) {
+	var seekers []*channel
+	for ch := range n.channels.All {
+		if ch.seeking() {
+			seekers = append(seekers, ch)
+		}
+	}
+	if n.dialAt != 0 {
+		n.Rand.Shuffle(len(seekers), func(i, j int) { seekers[i], seekers[j] = seekers[j], seekers[i] })
+	}
+	for _, ch := range seekers {
+		n.seek(now, ch)
+	}
+}
+
 // takeDial reports whether the node may try a contact now. A wait that has begun is kept to its end,
 // or else all the peers behind one queue would dial as it cleared.
 func (n *Node) takeDial(now time.Duration) bool {

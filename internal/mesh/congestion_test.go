@@ -76,3 +76,31 @@ func TestAContactThatHadToWaitIsDialledWithoutAnotherOffer(t *testing.T) {
 		t.Error("it has no parent")
 	}
 }
+
+func TestAChannelWhoseContactsFailDoesNotTakeEveryDial(t *testing.T) {
+	for failing, sound := range map[string]string{"club": "square", "square": "club"} {
+		d := newDialler()
+		d.lag = 200 * time.Millisecond
+		d.LinkDown(0, parent)
+		d.Join([]string{"square"})
+		d.FromBridge(0, wire.Wrap(chain.At(0, chain.Hash{}).Frame("square", nil)))
+		offer := func(channel string, keys ...identity.Key) {
+			frame := &wire.Introduce{Channel: channel, Ticket: &wire.Ticket{}}
+			for _, key := range keys {
+				frame.Contacts = append(frame.Contacts, &wire.Contact{Identity: key[:], Address: "192.0.2.2:7400"})
+			}
+			d.FromBridge(d.now, wire.Wrap(frame))
+		}
+		for ; d.channels.Get(sound).grafting == nil; d.beat() {
+			if d.now > 10*dialSpread {
+				t.Fatalf("all of its %d dials in %v were for %s", d.last-parent, d.now, failing)
+			}
+			// A bridge makes an orphan an offer every 6 s.
+			if second := byte(d.now / time.Second); second%6 == 0 {
+				offer(failing, identity.Key{3, second}, identity.Key{4, second}, identity.Key{5, second})
+				offer(sound, identity.Key{2})
+			}
+			d.LinkDown(d.now, d.last)
+		}
+	}
+}

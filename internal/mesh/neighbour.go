@@ -144,8 +144,8 @@ func (n *Node) reach(now time.Duration, contact *wire.Contact) *neighbour {
 func (n *Node) tidyNeighbours(now time.Duration) {
 	for ch := range n.channels.All {
 		n.goBack(now, ch)
-		n.seek(now, ch)
 	}
+	n.seekAll(now)
 	for other := range n.neighbours.All {
 		switch {
 		case other.edges > 0:

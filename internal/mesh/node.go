@@ -125,13 +125,17 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 	var restarted []*channel
 	for ch := range n.channels.All {
 		if first || m.Shards[ch.home].Epoch != ch.epoch {
-			n.release(now, ch)
-			*ch = n.newChannel(ch.name)
+			n.restart(now, ch)
 			restarted = append(restarted, ch)
-			n.Effects.Advanced(ch.name)
 		}
 	}
 	n.announce(restarted)
+}
+
+func (n *Node) restart(now time.Duration, ch *channel) {
+	n.release(now, ch)
+	*ch = n.newChannel(ch.name)
+	n.Effects.Advanced(ch.name)
 }
 
 func (n *Node) newChannel(name string) channel {

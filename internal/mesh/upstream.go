@@ -76,9 +76,13 @@ func (n *Node) sendGraft(ch *channel, other *neighbour, eager bool) {
 	})
 }
 
+func (u *upstream) seeking() bool {
+	return len(u.contacts) > 0 && u.grafting == nil && (u.parent == nil || u.lazy == nil)
+}
+
 // seek fills whichever edge the channel lacks from its contacts: a parent first, then a lazy one.
 func (n *Node) seek(now time.Duration, ch *channel) {
-	for len(ch.contacts) > 0 && ch.grafting == nil && (ch.parent == nil || ch.lazy == nil) && n.takeDial(now) {
+	for ch.seeking() && n.takeDial(now) {
 		other := n.reach(now, ch.contacts[0])
 		ch.contacts = ch.contacts[1:]
 		switch {
