@@ -48,6 +48,14 @@ run shorter than that sees none, and overstates the saving by an eighth.
 The simulator then got a shared queue, and shows the same. With a bridge frozen and 17 packets a second for each peer, 6 of 24 runs took 10 to 26 s
 without the rule and none over 4.8 s with it. With 14, all 24 took 20 to 39 s without it, and 3 took over 5 s with it.
 
+## Missed at first
+
+- Pings were judged by the peer's one round trip, which follows the nearer bridge. With the primary 300 ms away and the standby 10 ms, a peer on
+  idle links was congested for 28 s of its first minute. Each link now has its own. The simulator has one round trip for all pairs, and could not show it.
+- Channels took the scarce dials in a fixed order, so one whose contacts all failed took 18 of 18. The order is now drawn.
+- At the seed and size that `go test` runs, all three `congested-…` scenarios pass without the rule. At 300 peers and seeds 1 to 8, the two with failed
+  relays still do, and `congested-bridge-frozen` fails 3 times at 2 ms and once at 300 ms. `TestASharedLinkRecoversFromAFailover` runs those at 2 ms.
+
 ## What did not help, and what is left
 
 - A longer wait for the parent, by depth and lag, made a real failure cost a second more. Over 300 ms round trips a shorter one helps: capped at

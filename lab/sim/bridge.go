@@ -242,7 +242,9 @@ func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run) {
 	b.roster.Deliver(now, channel, run)
 }
 
-func (b *bridge) Undo(channel string) { b.roster.Undo(channel) }
+func (b *bridge) Undo(channel string) {
+	b.region.violate("%s took %s for rolled back, which no scenario does", b.name, channel)
+}
 
 func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
 

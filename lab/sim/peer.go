@@ -99,6 +99,11 @@ func (p *peer) receive(from *end, message wire.Message) {
 			from.Send(wire.SignedMap(p.core.Map.Signed))
 		}
 		return
+	case *wire.Joined:
+		// Only a new epoch, which one end has yet to hear of, can leave a head off the chain.
+		if m.Problem.GetCode() == wire.Code_CODE_UNAVAILABLE && p.core.Map.EpochOf(m.Channel) == 0 {
+			p.region.violate("%s was told that %s was rolled back, which no scenario does", p.name, m.Channel)
+		}
 	case *wire.Hello:
 		if remote := from.far.host; !p.core.Mesh.Accept(now, from.id, remote.key, remote.address.Addr()) {
 			p.Close(from.id, nil)

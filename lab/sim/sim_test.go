@@ -70,6 +70,13 @@ func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
 	runFar(t, "bridge-deaf", 40022, 300)
 }
 
+// A queue outlasts its cause in only some runs, so one seed does not show that peers hold still.
+func TestASharedLinkRecoversFromAFailover(t *testing.T) {
+	for seed := int64(1); seed <= 8; seed++ {
+		runSeed(t, "congested-bridge-frozen", seed, 300, 2*time.Millisecond)
+	}
+}
+
 func runFull(t *testing.T, scenario string) *sim.Report {
 	t.Helper()
 	report := run(t, sim.Config{
@@ -112,11 +119,15 @@ func TestAKillDisplacesNoMemberThatHasNoStandby(t *testing.T) {
 }
 
 func runFar(t *testing.T, scenario string, seed int64, peers int) {
+	runSeed(t, scenario, seed, peers, 300*time.Millisecond)
+}
+
+func runSeed(t *testing.T, scenario string, seed int64, peers int, roundTrip time.Duration) {
 	t.Run(fmt.Sprint(scenario, "/", seed), func(t *testing.T) {
 		t.Parallel()
 		report := run(t, sim.Config{
 			Scenario: scenario, Seed: seed, Peers: peers, Shards: 2, Bridges: 4,
-			RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+			RoundTrip: roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 		})
 		if len(report.Violations) > 0 {
 			t.Error(report)
