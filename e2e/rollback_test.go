@@ -312,8 +312,11 @@ func testRollback(r *rollback, hosts int, away bool) {
 	if r.offline.Store(false); away {
 		eachNode(others, (*cluster.Node).Resume)
 	}
-	r.subscribe(resumed[0], r.open(0, nil))
-	r.subscribe(resumed[1], r.open(1, nil))
+	for shard := range 2 {
+		peer := r.open(shard, nil)
+		r.subscribe(resumed[shard], peer)
+		r.wantAlarm("peer", r.Node(peer.Status().Bridge))
+	}
 	reader.Resume(r.Peers[1])
 	r.await(slices.Concat(running, resumed), keptPosts)
 	if err := r.faults([]*localCopy{r.readHistory("history after", farPeers[0])}, nil); err != nil {
@@ -325,7 +328,6 @@ func testRollback(r *rollback, hosts int, away bool) {
 	for name := range fed {
 		r.wantAlarm("feed", r.Node(name))
 	}
-	r.wantAlarm("peer", r.seats...)
 }
 
 // checkReadsAfter goes on in the first channel from the ID of a lost message.
@@ -352,13 +354,12 @@ func signsAt(bridge *cluster.Node, by string) bool {
 	return regexp.MustCompile(`shardline_rollback_signs_total\{by="` + by + `",shard="0"\} [1-9]`).MatchString(cluster.Must(bridge.Get("/metrics")))
 }
 
-// wantAlarm checks that one of the bridges has told its operator of shard 0, on the word of a feed or a peer.
-func (r *rollback) wantAlarm(by string, bridges ...*cluster.Node) {
+// wantAlarm checks that a bridge has told its operator of shard 0, on the word of a feed or a peer.
+func (r *rollback) wantAlarm(by string, bridge *cluster.Node) {
 	r.t.Helper()
-	if !slices.ContainsFunc(bridges, func(bridge *cluster.Node) bool {
-		return signsAt(bridge, by) && strings.Contains(string(cluster.Must(os.ReadFile(bridge.Log))), "has been rolled back")
-	}) {
-		r.t.Errorf("no bridge has counted and logged a sign from a %s", by)
+	line := map[string]string{"feed": "has lost saved messages that it fed", "peer": "rolled back or the cursor is false"}[by]
+	if !signsAt(bridge, by) || !strings.Contains(string(cluster.Must(os.ReadFile(bridge.Log))), line) {
+		r.t.Errorf("%s has not counted and logged a sign from a %s", bridge.Name, by)
 	}
 }
 

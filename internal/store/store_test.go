@@ -271,6 +271,12 @@ func TestSpansAgreeWithFilteringEveryMessage(t *testing.T) {
 				t.Fatalf("with %d gone, %v: %s", gone, query, complaint)
 			}
 		}
+		for _, id := range ids {
+			query := &wire.Query{Channel: "club", After: chain.CursorAt(id)}
+			if span := must(view.Spans([]*wire.Query{query}))[0]; span.ResetTo != nil || span.After.Seq != max(id.Seq(), gone) {
+				t.Errorf("with %d gone, a message's own cursor %v got %v", gone, query.After, span)
+			}
+		}
 		view.Close()
 	}
 }
@@ -293,6 +299,12 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 		onChain := seq == 0 || seq == after && ids[seq-1].Epoch() == query.After.Epoch
 		if onChain != (span.ResetTo == nil) || !onChain && span.ResetTo.Seq != after {
 			return fmt.Sprintf("want the cursor at %d, on the chain: %v; got %v", after, onChain, span)
+		}
+	}
+	for _, cursor := range []*wire.Cursor{span.After, span.ResetTo} {
+		// A client that came back with another time would be reset.
+		if seq := cursor.GetSeq(); seq >= max(gone, 1) && cursor.TimeMs != ids[seq-1].Stamp().UnixMilli() {
+			return fmt.Sprintf("%v has not the time of %v", cursor, ids[seq-1])
 		}
 	}
 	var want []uint64
