@@ -82,7 +82,7 @@ func (p *Peer) History(ctx context.Context, query Query) *History {
 	return &History{ctx: ctx, node: p.node, query: query}
 }
 
-// End is valid once a loop over Messages has finished without an error.
+// End is valid once a loop over Messages has finished with no error but an [*ExpiredError].
 func (h *History) End() End { return h.end }
 
 // Messages yields the range in order, verified, with flat memory. It carries on through the loss

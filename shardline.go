@@ -61,7 +61,7 @@ type Options struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// NoWait has Open return without waiting for a bridge.
 	NoWait bool
-	// Logger gets changes of state. The default discards them.
+	// Logger gets changes of state, and warnings. The default discards them.
 	Logger *slog.Logger
 }
 

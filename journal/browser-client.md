@@ -172,7 +172,11 @@ an earlier mark or from that of the file's length.
 
 Chromium had the same fault in another form. With one bit flipped, one sector zeroed or the end zeroed in its database file, it
 opened an empty database with no error, and only the `dataLoss` field of the upgrade event told. That is now `damaged`. With the file
-cut in half it kept 49 of 100 synced values and told nothing, which a page cannot notice.
+cut in half it kept 49 of 100 synced values and told nothing, which a page cannot notice. An origin's databases share that file: all are
+emptied, and only the first to be opened is told. A witness in another browser store was not built, since it would take an app's own
+`deleteDatabase` for damage.
+
+A log from before the mark was refused as `damaged`, which an app answers by deleting it. It is now `incompatible`.
 
 ## Choices without numbers
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.

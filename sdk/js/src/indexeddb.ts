@@ -22,7 +22,7 @@ function lock(name: string): Promise<() => void> {
   });
 }
 
-/** Chromium replaces a corrupt database with an empty one, and says so only in the event that sets that up. */
+/** Chromium empties all of an origin's databases if one is corrupt, and tells only the next to be set up. */
 async function connect(name: string): Promise<IDBPDatabase> {
   let lost = false;
   const db = await openDB(name, 1, {
@@ -33,7 +33,7 @@ async function connect(name: string): Promise<IDBPDatabase> {
   });
   if (!lost) return db;
   db.close();
-  throw damagedError(`the database ${JSON.stringify(name)}, which the browser has emptied`);
+  throw damagedError("this site's databases, which the browser has emptied");
 }
 
 /** Storage for browsers. One tab at a time can have a database open. */

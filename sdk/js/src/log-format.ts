@@ -1,7 +1,7 @@
 import { deserialize, serialize } from "node:v8";
 import { crc32 } from "node:zlib";
 import { bigEndian, concat, equal, randomBytes, utf8 } from "./bytes.js";
-import { damagedError } from "./errors.js";
+import { damagedError, ShardlineError } from "./errors.js";
 import type { Change } from "./storage.js";
 
 // log:   signature (8) | salt (4) | mark | batches
@@ -58,10 +58,19 @@ function reachMark(log: Buffer, ends: readonly number[]): boolean {
   return ends.at(-1) === log.length && ends.some((end) => mixes(encodeMark(end)));
 }
 
+/** Before format 1 a log was batches alone, each with a CRC of its own. */
+function isUnnumbered(log: Buffer): boolean {
+  if (log.length < BATCH_HEADER_BYTES) return false;
+  const body = log.subarray(BATCH_HEADER_BYTES, BATCH_HEADER_BYTES + log.readUInt32BE(0));
+  return body.length > 0 && crc32(body) === log.readUInt32BE(4);
+}
+
 /** Yields batches up to the first bad one, and throws if that one had been synced. */
 export function* decodeLog(log: Buffer, path: string): Generator<Change[]> {
   if (log.length < FIRST_BATCH_AT || !equal(log.subarray(0, SIGNATURE.length), SIGNATURE)) {
-    throw damagedError(`the start of ${path}`);
+    // An app answers damage by deleting the storage, with its unsent posts.
+    if (isUnnumbered(log)) throw new ShardlineError("incompatible", `${path} is older than format 1`);
+    throw damagedError(`the start of ${path}, unless that log has a later format than 1`);
   }
   let start = FIRST_BATCH_AT;
   const ends = [start];

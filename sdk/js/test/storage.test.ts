@@ -32,7 +32,8 @@ test("IndexedDB keeps the contract", async () => {
   expect(await sandbox.call("exerciseIndexedDb")).toBe(200);
 });
 
-test("a database that Chromium found corrupt does not pass for a new one", async () => {
+/** Chromium, started again after a sector of its database "contract" was zeroed. */
+async function withCorruptDatabase(): Promise<Sandbox<typeof contract>> {
   let sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
   onTestFinished(() => sandbox.close());
   await sandbox.load(1);
@@ -44,7 +45,17 @@ test("a database that Chromium found corrupt does not pass for a new one", async
       await writeFile(join(folder, name), (await readFile(join(folder, name))).fill(0, 1024, 1536));
   });
   await sandbox.load(1);
+  return sandbox;
+}
+
+test("a database that Chromium found corrupt does not pass for a new one", async () => {
+  const sandbox = await withCorruptDatabase();
   expect([await sandbox.call("tryIndexedDb"), await sandbox.call("tryIndexedDb")]).toEqual(["damaged", "opened"]);
+});
+
+test("Chromium tells of corruption to the first database that an origin opens, whichever that is", async () => {
+  const sandbox = await withCorruptDatabase();
+  expect(await sandbox.call("tryIndexedDb", "another")).toBe("damaged");
 });
 
 test("a log that is cut anywhere after its last sync opens with whole batches, and takes more", async () => {
@@ -150,6 +161,13 @@ test("the sample log is read as it was written", async () => {
     ["unsynced", 5],
   ]);
   await storage.close();
+});
+
+test("a sound log from before format 1 is refused as such, and left as it is", async () => {
+  const log = await readFile(new URL("data/unnumbered-log", import.meta.url));
+  await writeFile(join(dir, "log"), log);
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "incompatible" });
+  expect(await readFile(join(dir, "log"))).toEqual(log);
 });
 
 test("sectors that a power cut left empty end the log", async () => {

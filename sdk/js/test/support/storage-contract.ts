@@ -5,8 +5,8 @@ import { seeded } from "./talk.js";
 export const exerciseIndexedDb = () => exercise(() => IndexedDbStorage.open("contract"));
 
 /** "opened", or the code of the error. */
-export const tryIndexedDb = () =>
-  IndexedDbStorage.open("contract").then(
+export const tryIndexedDb = (name = "contract") =>
+  IndexedDbStorage.open(name).then(
     (storage) => storage.close().then(() => "opened"),
     (error) => error.code,
   );
