@@ -221,22 +221,25 @@ func TestAHistoryThatRetentionOvertakesBeforeItsFirstMessageBeginsAgain(t *testi
 	config := testnet.Config{Shards: 4, Bridges: 4, RoundTrip: roundTrip, Limits: func(l *netmap.Limits) { l.RetentionSeconds = 8 }}
 	// The cut falls, in one of these, between the range and its first page.
 	for cut := roundTrip / 2; cut < 4*roundTrip; cut += roundTrip / 2 {
-		testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
-			home := network.Map.Home("club")
-			var reader *shardline.Peer
-			for shard := 0; reader == nil || network.Map.HasSeat(reader.Status().Bridge, home); shard++ {
-				reader = network.Peer(t, inShard(shard%4), func(o *shardline.Options) { o.Dial = network.Cables.Dial("reader") })
-			}
-			writer := network.Peer(t)
-			post(t, writer, "club", 1, 3)
-			time.Sleep(time.Second)
-			time.AfterFunc(cut, func() { network.Cables.Cut(func(_, to string) bool { return to == "reader" }) })
-			time.AfterFunc(6*time.Second, func() { writer.SendAsync("club", nil) })
-			time.AfterFunc(10*time.Second, network.Cables.Heal)
-			history := reader.History(t.Context(), shardline.Query{Channel: "club", Limit: 1})
-			if got := seqs(t, history); len(got) != 1 || got[0] != history.End().ExpiredThrough+1 {
-				t.Errorf("cut at %v: got %v and %+v", cut, got, history.End())
-			}
+		t.Run(cut.String(), func(t *testing.T) {
+			t.Parallel()
+			testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+				home := network.Map.Home("club")
+				var reader *shardline.Peer
+				for shard := 0; reader == nil || network.Map.HasSeat(reader.Status().Bridge, home); shard++ {
+					reader = network.Peer(t, inShard(shard%4), func(o *shardline.Options) { o.Dial = network.Cables.Dial("reader") })
+				}
+				writer := network.Peer(t)
+				post(t, writer, "club", 1, 3)
+				time.Sleep(time.Second)
+				time.AfterFunc(cut, func() { network.Cables.Cut(func(_, to string) bool { return to == "reader" }) })
+				time.AfterFunc(6*time.Second, func() { writer.SendAsync("club", nil) })
+				time.AfterFunc(10*time.Second, network.Cables.Heal)
+				history := reader.History(t.Context(), shardline.Query{Channel: "club", Limit: 1})
+				if got := seqs(t, history); len(got) != 1 || got[0] != history.End().ExpiredThrough+1 {
+					t.Errorf("cut at %v: got %v and %+v", cut, got, history.End())
+				}
+			})
 		})
 	}
 }

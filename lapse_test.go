@@ -316,19 +316,22 @@ func (p *phone) reopen(t *testing.T, beforehand func()) {
 }
 
 func TestAPeerThatStartsOfflineWithAMapAsksItsBackendOnceItIsBack(t *testing.T) {
-	for _, away := range []grantFunc{failing, hanging} {
+	for name, away := range map[string]grantFunc{"fails": failing, "hangs": hanging} {
 		for lasts := 5 * time.Second; lasts < 3*time.Minute; lasts += 22 * time.Second {
-			withPhone(t, func(t *testing.T, p *phone) {
-				must(0, p.Close())(t)
-				p.setBackend(away)
-				p.reopen(t, func() {
-					p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+			t.Run(fmt.Sprintf("the backend %s/away %v", name, lasts), func(t *testing.T) {
+				t.Parallel()
+				withPhone(t, func(t *testing.T, p *phone) {
+					must(0, p.Close())(t)
+					p.setBackend(away)
+					p.reopen(t, func() {
+						p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+					})
+					p.beAway(t, lasts, away)
+					p.setBackend(p.renew)
+					if time.Sleep(3 * time.Second); p.Status().Bridge == "" {
+						t.Errorf("it has no bridge 3 s after an absence of %v", lasts)
+					}
 				})
-				p.beAway(t, lasts, away)
-				p.setBackend(p.renew)
-				if time.Sleep(3 * time.Second); p.Status().Bridge == "" {
-					t.Errorf("it has no bridge 3 s after an absence of %v", lasts)
-				}
 			})
 		}
 	}

@@ -29,9 +29,11 @@ type Cables struct {
 }
 
 // OnVirtualTime runs a test on a network with a RoundTrip, whose clock moves only while all of it waits.
-// Under the race detector it slows the whole process, so it should not run beside tests on real time.
+// Under the race detector the test runs in a process of its own, so all its checks belong inside this call.
 func OnVirtualTime(t *testing.T, config Config, test func(*testing.T, *Network)) {
-	spareRaceDetector(t)
+	if ranApart(t) {
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
 		// The clock stops with the test, and what has been closed may still have timers to wait for.
 		t.Cleanup(func() { time.Sleep(time.Minute) })

@@ -4,4 +4,4 @@ package testnet
 
 import "testing"
 
-func spareRaceDetector(*testing.T) {}
+func ranApart(*testing.T) bool { return false }
