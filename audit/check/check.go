@@ -94,6 +94,9 @@ func Check(r *record.Record, slack time.Duration) *Report {
 	if c.report.Saved == 0 || len(c.report.delays) == 0 {
 		c.breach(Evidence, "the record has no saved post that was delivered live")
 	}
+	if c.report.Resets == 0 && slices.ContainsFunc(r.Windows, func(w *record.Window) bool { return w.SameEpoch }) {
+		c.breach(Evidence, "hosts went back, and no subscriber was reset")
+	}
 	return c.report
 }
 

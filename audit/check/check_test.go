@@ -59,6 +59,30 @@ var tales = []tale{
 	{"one that is saved with no end to its wait", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Notices = s.Notices[:1] }},
 	{"one that waits before any overload", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].From = at(12) }},
 	{"one that waits long after it", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].To = at(20) }},
+	{"one that its phone takes up again soon after the hint", "", func(s *story) { s.idle(16.9) }},
+	{"one that its phone leaves lying", check.OnTime, func(s *story) { s.idle(17.1) }},
+	{"one that lies as long as its hint says", "", func(s *story) { s.idle(25); s.Notices[0].Hint = 10 * time.Second }},
+	{"one that lies while its phone is away", "", func(s *story) { s.idle(25); s.window(record.Away, 16, 22) }},
+	{"one that lies while only more posts begin to wait", check.OnTime, func(s *story) {
+		s.hold(11, 30, 30)
+		for _, n := range s.Notices[1 : len(s.Notices)-1] {
+			n.Hint = time.Second
+		}
+	}},
+	{"one that lies while its phone sends to another channel", check.OnTime, func(s *story) {
+		s.hold(11, 30, 30)
+		for _, n := range s.Notices[1 : len(s.Notices)-1] {
+			n.Channel = "other"
+		}
+	}},
+	{"one that a Go peer took over, and was late with", check.OnTime, func(s *story) {
+		s.hold(11, 30, 30)
+		saving := s.Posts[4].Attempts[0]
+		saving.Peer, saving.Began, saving.Patient = "q", at(20), false
+		s.Posts[4].Attempts = []record.Attempt{{Call: call(10, record.Dropped), Patient: true}, saving}
+	}},
+	{"a phone refused with no overload", check.Available, func(s *story) { s.notify("k4", 4, time.Second) }},
+	{"a phone refused in a stall", "", func(s *story) { s.notify("k4", 50, time.Second); s.window(record.Stall, 45, 55) }},
 	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
 	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
 	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},
@@ -315,6 +339,26 @@ var tales = []tale{
 		repeat.Call, s.Posts[4].Attempts[0].Peer = call(12, record.OK), "q"
 		s.Posts[4].Attempts = append(s.Posts[4].Attempts, repeat)
 	}},
+	{"a rollback, and its reset", "", func(s *story) { s.rollBack(3) }},
+	{"a rollback with no reset", check.Reset, func(s *story) { s.rollBack() }},
+	{"a lost message again after its reset", check.Reset, func(s *story) {
+		s.rollBack(3, 3)
+		s.events = slices.Insert(s.events, 6, s.events[4])
+	}},
+	{"a lost message behind a new one, until the next reset", check.Reset, func(s *story) {
+		lost := message(5, 0, 5, "lost")
+		s.save(lost)
+		s.events = s.events[:5]
+		s.rollBack(3)
+		s.events = append(s.events, &record.Event{Kind: record.EventMessage, At: at(10.3), Message: &lost},
+			&record.Event{Kind: record.EventReset, At: at(11), Channel: "c", Seq: 4})
+	}},
+	{"a rollback whose reset goes too far", check.Reset, func(s *story) { s.rollBack(2) }},
+	{"a rollback whose new message is skipped", check.ExactlyOnce, func(s *story) { s.rollBack(3); s.events = s.events[:6] }},
+	{"a rollback whose new message is late", check.OnTime, func(s *story) { s.rollBack(3); s.events[6].At = at(15.1) }},
+	{"a lost message read after a rollback", check.History, func(s *story) { s.rollBack(3); s.ask(record.Query{}, 1, 2, 3, 4) }},
+	{"a rollback that loses more than it must", check.Survives, func(s *story) { s.rollBack(3); s.Windows[0].From = at(5) }},
+	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},
 }
 

@@ -19,10 +19,14 @@ type reader struct {
 	held  map[string][]*saved
 	// had is the posts that it got or started after. It outlasts a reset, after which any may come under a new ID.
 	had map[*record.Post]bool
+	// takenBack is the messages that a reset has had it discard.
+	takenBack map[*saved]bool
 }
 
 func (c *checker) checkStream(stream *record.Stream) {
-	r := &reader{Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}, had: map[*record.Post]bool{}}
+	r := &reader{
+		Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}, had: map[*record.Post]bool{}, takenBack: map[*saved]bool{},
+	}
 	events := c.Events[stream.Name]
 	for _, e := range events {
 		switch e.Kind {
@@ -118,6 +122,8 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)
 	case m.acked == never && m.epoch > 0 && slices.ContainsFunc(r.held[m.Channel], m.rivals):
 		c.breach(Reset, "%s got %s #%d at %v, and no reset had taken back the other message of its key", r.Name, m.Channel, m.Seq, e.At)
+	case c.channel(m.Channel).undoneFor(r, m):
+		c.breach(Reset, "%s got %s #%d through %s at %v, and had been told of the change that undid it", r.Name, m.Channel, m.Seq, r.via, e.At)
 	}
 	r.place[m.Channel], r.held[m.Channel] = m.Seq, append(r.held[m.Channel], m)
 	if c.lapsed(r.via, m.Time, e.At) {
@@ -152,6 +158,9 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
 	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e):
 		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
+	}
+	for _, m := range held[keep:] {
+		r.takenBack[m] = true
 	}
 	r.place[e.Channel], r.held[e.Channel] = e.Seq, held[:keep]
 	c.report.Resets++

@@ -17,26 +17,23 @@ type postName struct{ channel, key string }
 // hold is a phone's refusal: its app was told at from that a post waits, and the client went on with it at to.
 type hold struct{ from, to record.Time }
 
-// gatherHolds keeps the waits that began in an overload, and cuts them off where refusals must have ended.
 func (c *checker) gatherHolds() {
-	type phonePost struct {
-		peer string
-		postName
-	}
 	c.holds = map[postName][]hold{}
-	began := map[phonePost]record.Time{}
+	lines := map[outbox][]*record.Notice{}
 	for _, n := range c.Notices {
-		post := phonePost{n.Peer, postName{n.Channel, n.Key}}
-		from, waits := began[post]
-		if n.Hint > 0 {
-			began[post] = cmp.Or(from, n.At)
-			continue
-		}
-		delete(began, post)
-		for _, w := range c.windows(record.Overload, n.Channel) {
-			if end := w.To.Add(deliveryTime); waits && w.From <= from.Add(c.slack) && from <= end {
-				c.holds[post.postName] = append(c.holds[post.postName], hold{from, min(n.At, end)})
-				c.report.held[post.postName] += min(n.At, end).Sub(from)
+		line := outbox{n.Peer, n.Channel}
+		lines[line] = append(lines[line], n)
+		c.checkNotice(n)
+	}
+	for _, notices := range lines {
+		began := map[string]int{}
+		for i, n := range notices {
+			first, waits := began[n.Key]
+			if n.Hint > 0 && !waits {
+				began[n.Key] = i
+			} else if n.Hint == 0 && waits {
+				delete(began, n.Key)
+				c.addHold(notices[first : i+1])
 			}
 		}
 	}
@@ -45,10 +42,51 @@ func (c *checker) gatherHolds() {
 	}
 }
 
+// checkNotice wants the same excuse for a phone's refusal as for any other sender's.
+func (c *checker) checkNotice(n *record.Notice) {
+	excuses := slices.Concat(c.windows(record.Overload, n.Channel), c.excuses(n.Peer, n.Channel))
+	if n.Overloaded && !c.touches(record.Call{Began: n.At, Ended: n.At}, excuses) {
+		c.breach(Available, "%s held %s back from %s at %v, for an overload that there was not", n.Peer, n.Key, n.Channel, n.At)
+	}
+}
+
+// addHold takes a phone's notices for a channel, from the start of one post's wait to its end. It keeps a wait that
+// began in an overload, and cuts it off where refusals must have ended.
+func (c *checker) addHold(notices []*record.Notice) {
+	first, last := notices[0], notices[len(notices)-1]
+	post := postName{first.Channel, first.Key}
+	for _, w := range c.windows(record.Overload, first.Channel) {
+		if end := w.To.Add(deliveryTime); w.From <= first.At.Add(c.slack) && first.At <= end {
+			c.report.held[post] += min(last.At, end).Sub(first.At)
+			c.holds[post] = append(c.holds[post], hold{first.At, min(last.At, end, c.idleFrom(notices))})
+		}
+	}
+}
+
+// idleFrom returns when a phone had last gone on with a channel's waiting posts, if it then left them all lying
+// for 5 s beyond its hints. Other senders repeat a send after its hint, and a phone must do that itself.
+func (c *checker) idleFrom(notices []*record.Notice) record.Time {
+	tried, hint, excuses := notices[0].At, time.Duration(0), c.excuses(notices[0].Peer, notices[0].Channel)
+	for _, n := range notices {
+		if hint = max(hint, n.Hint); n.Hint > 0 {
+			continue
+		}
+		if n.At > dueAfter(tried, hint+deliveryTime, excuses) {
+			return tried
+		}
+		tried = n.At
+	}
+	return never
+}
+
 // afterHolds starts a post's clock again where its phone went on with it, as a repeat of a refused send does.
 // The app must have been told before the post was overdue, and no leader may have taken the post by then.
-func (c *checker) afterHolds(m *saved, start record.Time, excuses []*record.Window) record.Time {
+// A phone's wait gives no time to another kind of peer that has taken the post over.
+func (c *checker) afterHolds(m *saved, last record.Attempt, start record.Time, excuses []*record.Window) record.Time {
 	for _, h := range c.holds[postName{m.Channel, m.Key}] {
+		if !last.Patient && last.Outcome == record.OK {
+			h.to = min(h.to, last.Began)
+		}
 		if h.from <= dueAfter(start, deliveryTime, excuses) && h.to <= m.Time.Add(stampLead+c.slack) {
 			start = max(start, h.to)
 		}

@@ -14,6 +14,7 @@ import (
 // saved is a message that anyone saw, in an ack or by reading.
 type saved struct {
 	record.Message
+	// epoch also counts the rollbacks before it, which the checker takes for forces.
 	epoch uint32
 	// post is nil if nobody sent it.
 	post *record.Post
@@ -78,6 +79,13 @@ func (ch *channel) mayUndo(first, last *saved, reset *record.Event) bool {
 	})
 }
 
+// undoneFor reports whether no later epoch has a message, and a reader has been reset past it or holds one of theirs.
+func (ch *channel) undoneFor(r *reader, m *saved) bool {
+	held := r.held[ch.name]
+	told := r.takenBack[m] || len(held) > 0 && held[len(held)-1].epoch > m.epoch
+	return told && m.epoch < ch.final().epoch && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > m.epoch && l.has(m) })
+}
+
 // revived reports whether one restore undid a message, and a later one brought it back.
 func (ch *channel) revived(m *saved) bool {
 	return ch.final().has(m) && slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > m.epoch && !l.has(m) })
@@ -137,7 +145,7 @@ func (c *checker) see(m record.Message) *saved {
 		if err != nil {
 			c.breach(Genuine, "%s #%d has the ID %q", m.Channel, m.Seq, m.ID)
 		}
-		known = &saved{Message: m, epoch: id.Epoch(), acked: never, seen: never}
+		known = &saved{Message: m, epoch: id.Epoch() + c.rollbacksBefore(m), acked: never, seen: never}
 		ch.byID[m.ID] = known
 	} else if known.Message != m {
 		c.breach(OneMessage, "one ID stands for both %+v and %+v", known.Message, m)

@@ -175,11 +175,32 @@ func (s *story) hold(from, to, taken float64) {
 	s.save(message(5, 0, taken, "k5"))
 	attempt := &s.Posts[4].Attempts[0]
 	attempt.Patient, attempt.Began, attempt.Ended, s.events[5].At = true, at(10), at(31), at(31)
-	s.Notices = []*record.Notice{
-		{Peer: "p", Channel: "c", Key: "k5", At: at(from), Hint: time.Second},
-		{Peer: "p", Channel: "c", Key: "k5", At: at(to)},
+	s.notify("k5", from, time.Second)
+	for try := from + 4; try < to; try += 4 {
+		s.notify("earlier", try, 0)
 	}
+	s.notify("k5", to, 0)
 	s.window(record.Overload, 9, 40)
+}
+
+func (s *story) notify(key string, seconds float64, hint time.Duration) {
+	s.Notices = append(s.Notices, &record.Notice{Peer: "p", Channel: "c", Key: key, At: at(seconds), Hint: hint, Overloaded: hint > 0})
+}
+
+// idle is a hold in which the phone tries nothing.
+func (s *story) idle(to float64) {
+	s.hold(11, to, to)
+	s.Notices, s.events[5].At = slices.Delete(s.Notices, 1, len(s.Notices)-1), at(to+1)
+}
+
+// rollBack has hosts go back to second 3.5 in an outage at 6, and give seq 4 to another message, after any resets.
+func (s *story) rollBack(resets ...uint64) {
+	s.window(record.Forced, 3.5, 9).SameEpoch = true
+	s.window(record.Stall, 6, 9)
+	for _, seq := range resets {
+		s.events = append(s.events, &record.Event{Kind: record.EventReset, At: at(9), Channel: "c", Seq: seq})
+	}
+	s.save(message(4, 0, 10, "k5"))
 }
 
 // restoreLater has a backup of second 3.5 restored in an outage from second 59 to 60. The new epoch's

@@ -29,6 +29,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 	for i, a := range attempts {
 		excuses = append(append(excuses, c.absencesUntil(a.Peer, m.known())...), c.doubts(m.Channel, a.Call)...)
 		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(attempts) {
+			start = c.afterHolds(m, a, start, excuses)
 			break
 		}
 		next := attempts[i+1].Began
@@ -36,7 +37,6 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 			start = next
 		}
 	}
-	start = c.afterHolds(m, start, excuses)
 	for i, w := range excuses {
 		if again && w.From <= came || ch.savedByForce(m, w) {
 			excuses[i] = &record.Window{From: start, To: w.To}

@@ -74,6 +74,16 @@ func (c *checker) outageOf(forced *record.Window, channel string) record.Time {
 	return from
 }
 
+// rollbacksBefore counts the times that a message's shard had gone back within an epoch. Only its time can tell.
+func (c *checker) rollbacksBefore(m record.Message) (count uint32) {
+	for _, w := range c.windows(record.Forced, m.Channel) {
+		if w.SameEpoch && c.outageOf(w, m.Channel).Add(clockError) < m.Time {
+			count++
+		}
+	}
+	return count
+}
+
 // lastOutage returns when the bridges were last stalled, forced, or unable to write.
 func (c *checker) lastOutage(channel string) (ended record.Time) {
 	for _, w := range slices.Concat(c.windows(record.Stall, channel), c.windows(record.Forced, channel), c.windows(record.Unwritable)) {

@@ -35,6 +35,7 @@ func OpenPhone(name, user string, index int, config phone.Config, out *record.Wr
 	config.Notify = func(n phone.Notice) {
 		out.Write(record.Entry{Notice: &record.Notice{
 			Peer: name, Channel: n.Channel, Key: n.Key, At: record.TimeOf(time.UnixMilli(n.Ms)), Hint: time.Duration(n.HintMs) * time.Millisecond,
+			Overloaded: n.Code == "overloaded",
 		}})
 	}
 	p := &Phone{config: config, ownCursors: index%2 == 1}

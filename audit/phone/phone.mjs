@@ -9,6 +9,9 @@ const { dir, network, bridges, channels } = JSON.parse(process.argv[2]);
 // All that it has said must outlive a SIGKILL, and process.stdout queues in memory once the pipe is full.
 const say = (line) => writeFileSync(1, `${JSON.stringify(line)}\n`);
 const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
+// The rig keeps cursors in the Go package's form.
+const toRig = ({ seq = 0, epoch = 0, time }) => ({ seq, epoch, time_ms: time });
+const fromRig = ({ seq, epoch, time_ms }) => ({ seq, epoch, time: time_ms });
 
 // In a cut nothing passes, and a dial tries again once a second, as TCP repeats a lost SYN.
 let cut = false;
@@ -46,7 +49,7 @@ function reportWaits(client) {
     const { channel, key, state, error } = post;
     if (state === "waiting") waiting.add(post);
     else if (!waiting.delete(post)) return;
-    say({ notice: { channel, key, ms: Date.now(), hintMs: state === "waiting" ? error.retryAfterMs : 0 } });
+    say({ notice: { channel, key, ms: Date.now(), code: error?.code, hintMs: state === "waiting" ? error.retryAfterMs : 0 } });
   };
   client.outbox.forEach(report);
   client.on("post", report);
@@ -85,14 +88,14 @@ const requests = {
     reply({ kind: "status", state: client.status.state });
     for (const channel of cursors ? [] : channels) {
       const [last] = await client.stored(channel, 1);
-      reply({ kind: "stored", channel, cursor: { seq: last?.seq ?? 0, epoch: last?.epoch ?? 0 } });
+      reply({ kind: "stored", channel, cursor: toRig(last ?? {}) });
     }
     for (const channel of channels) {
       const handler = ({ kind, messages, cursor, error }) => {
         if (kind === "ended") reply({ kind: "failed", code: error.code, detail: error.message });
-        else reply({ kind, channel, messages: messages?.map(plain), cursor: cursor && { seq: cursor.seq, epoch: cursor.epoch } });
+        else reply({ kind, channel, messages: messages?.map(plain), cursor: cursor && toRig(cursor) });
       };
-      client.subscribe(channel, handler, { start: "beginning", after: cursors?.[channel] });
+      client.subscribe(channel, handler, { start: "beginning", after: cursors && fromRig(cursors[channel]) });
     }
   },
 };

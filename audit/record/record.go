@@ -121,6 +121,8 @@ type Notice struct {
 	At      Time   `json:"at"`
 	// Hint is set if the post waits.
 	Hint time.Duration `json:"hint,omitempty"`
+	// Overloaded says that it waits for that reason, and not because the home is silent.
+	Overloaded bool `json:"overloaded,omitempty"`
 }
 
 // Message is one that a client read.
@@ -250,6 +252,8 @@ type Window struct {
 	// Silent marks a window in which no news can reach a subscriber, whose status must say so.
 	// Its process runs, and its subscription must outlast the window.
 	Silent bool `json:"silent,omitempty"`
+	// SameEpoch marks a Forced that nobody ordered: hosts went back to snapshots, and their shards went on.
+	SameEpoch bool `json:"same_epoch,omitempty"`
 	// Back, if set, is how soon after an Away its peers must be connected again.
 	Back time.Duration `json:"back,omitempty"`
 }
