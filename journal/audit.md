@@ -327,3 +327,36 @@ took 4.62 s in `returns-far`, 4.24 s in `far`, 3.13 s in `overload-faults` and 2
 On 8 real machines at 3d1f735, the documented faults held every promise over 5.0 million deliveries (seeds 101 to 103; the slowest 1.59 s). The
 overload run (104 to 106) still broke `on-time`, and nothing else. Two Go posts took 5.02 s. Phones' posts took up to 39.6 s, where they had taken 28.6 at
 2d8e126, all the slowest in one channel; that was not traced. Refusals outlasted the overload by 4.3 s, where they had by 17.6.
+
+## A phone's waits, read a second time
+
+3b3a5f2 restarts a phone's 5 s at the end of a wait that its app was told of. The old check was wrong for a refused post: it timed a
+phone from its first call, and a Go sender from its last refusal. It was right about the run at 3d1f735, where the client held most posts
+back without a word, and that record still fails, 38,657 times. Without its notices the run below would fail too, 22,137 times.
+
+The new check was looser for a phone in three ways. Five planted faults passed it:
+
+| What passed | Now |
+| --- | --- |
+| A phone said `waiting` once, and tried nothing until 5 s after the overload. The audit repeats a Go send after its hint, so there each wait needs a new refusal. | A wait counts only while the phone takes up one of the channel's waiting posts within 5 s of each hint's end. |
+| A phone reported an overload where there was none, such as a light user's beside one flooder. Only lateness would have shown it. | It breaks `available`, as a Go refusal does. `phones-flooded` puts phones beside floods. |
+| A phone's wait covered for a Go peer that had taken its post over. | It does not. |
+
+The 100 ms by which a message's time may precede a wait's end stays. On real machines, 1,309 of 1,316 waits ended at most 1 ms after that time,
+and the other seven 0.2 to 12 s after it, which the check does not credit. A Go sender gets 1 s.
+
+On 8 real machines at dd09462, the overload with seeds 104 to 106 held every promise under both versions, over 1.09 million deliveries. The slowest took
+3.52 s. Phones held 1,084 posts, for 5.2 s at the median and 14.2 s at most; nearly all were in or behind a burst of 100. From first call to delivery, refusals included,
+a single post took up to 11.4 s from a phone and 6.5 s from a Go peer. The killed bridge started only when its cap was lifted, after 20 s.
+
+## Rollbacks of whole hosts
+
+The checker takes a rollback for a force, and counts it into a message's epoch by the message's time. So every check of a restore applies.
+
+| Finding at dd09462, with seed 1 | Cause |
+| --- | --- |
+| Go and HTTP readers got lost messages after their `reset`, or behind new ones, and then a second `reset`: 21 breaches in `rollbacks`, 5 in `rollbacks-fed`. | A subscription that the home had placed went on from the peer's live window, by `seq` alone, before that window had started afresh. The old checker saw only the second reset, so it now looks for the message too. |
+| A phone that had been dead for 21 s got 252 messages late, by about 0.1 s at most. | It took 2 s to start and connect, and 3.1 s for about 5,000 messages. |
+| A phone's post came after later ones from the user's other devices, 7 times. | The scenario's first draft killed phones just after acks that the rollback then undid. They sent those posts again, which is allowed. It now kills them once the hosts are down. |
+
+That first draft also ran three scenarios on six cores, and all three were late, by up to 68 s.
