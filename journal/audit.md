@@ -339,8 +339,11 @@ The new check was looser for a phone in three ways. Five planted faults passed i
 | What passed | Now |
 | --- | --- |
 | A phone said `waiting` once, and tried nothing until 5 s after the overload. The audit repeats a Go send after its hint, so there each wait needs a new refusal. | A wait counts only while the phone takes up one of the channel's waiting posts within 5 s of each hint's end. |
-| A phone reported an overload where there was none, such as a light user's beside one flooder. Only lateness would have shown it. | It breaks `available`, as a Go refusal does. `phones-flooded` puts phones beside floods. |
+| A bridge refused a phone with no overload, or a light one beside a single flooder. Only lateness would have shown it. | It breaks `available`, as a Go refusal does. `phones-flooded` puts phones beside floods. |
 | A phone's wait covered for a Go peer that had taken its post over. | It does not. |
+
+One tightening was wrong at first. It forbade any `waiting` for an overload where there was none, and `returns-far` broke it 4 times with seed 1. Those posts had stood
+in the client's own line for 1 s and three round trips, as its manual says they may, and were saved after 2.9 s. Such a wait is allowed, and moves no clock.
 
 The 100 ms by which a message's time may precede a wait's end stays. On real machines, 1,309 of 1,316 waits ended at most 1 ms after that time,
 and the other seven 0.2 to 12 s after it, which the check does not credit. A Go sender gets 1 s.

@@ -42,11 +42,11 @@ func (c *checker) gatherHolds() {
 	}
 }
 
-// checkNotice wants the same excuse for a phone's refusal as for any other sender's.
+// checkNotice wants the same excuse for a bridge that refuses a phone as for one that refuses any other sender.
 func (c *checker) checkNotice(n *record.Notice) {
 	excuses := slices.Concat(c.windows(record.Overload, n.Channel), c.excuses(n.Peer, n.Channel))
-	if n.Overloaded && !c.touches(record.Call{Began: n.At, Ended: n.At}, excuses) {
-		c.breach(Available, "%s held %s back from %s at %v, for an overload that there was not", n.Peer, n.Key, n.Channel, n.At)
+	if n.Refused && !c.touches(record.Call{Began: n.At, Ended: n.At}, excuses) {
+		c.breach(Available, "the send of %s to %s through %s was refused at %v", n.Key, n.Channel, n.Peer, n.At)
 	}
 }
 

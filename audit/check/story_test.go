@@ -184,7 +184,7 @@ func (s *story) hold(from, to, taken float64) {
 }
 
 func (s *story) notify(key string, seconds float64, hint time.Duration) {
-	s.Notices = append(s.Notices, &record.Notice{Peer: "p", Channel: "c", Key: key, At: at(seconds), Hint: hint, Overloaded: hint > 0})
+	s.Notices = append(s.Notices, &record.Notice{Peer: "p", Channel: "c", Key: key, At: at(seconds), Hint: hint, Refused: hint > 0})
 }
 
 // idle is a hold in which the phone tries nothing.

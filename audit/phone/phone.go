@@ -57,7 +57,7 @@ type Config struct {
 type Notice struct {
 	Channel, Key string
 	Ms, HintMs   int64
-	Code         string
+	Code, Detail string
 }
 
 // Request is one of those in phone.mjs, named by its "kind".

@@ -49,7 +49,8 @@ function reportWaits(client) {
     const { channel, key, state, error } = post;
     if (state === "waiting") waiting.add(post);
     else if (!waiting.delete(post)) return;
-    say({ notice: { channel, key, ms: Date.now(), code: error?.code, hintMs: state === "waiting" ? error.retryAfterMs : 0 } });
+    const { code, message, retryAfterMs } = state === "waiting" ? error : {};
+    say({ notice: { channel, key, ms: Date.now(), code, detail: message, hintMs: retryAfterMs } });
   };
   client.outbox.forEach(report);
   client.on("post", report);

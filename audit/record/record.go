@@ -121,8 +121,8 @@ type Notice struct {
 	At      Time   `json:"at"`
 	// Hint is set if the post waits.
 	Hint time.Duration `json:"hint,omitempty"`
-	// Overloaded says that it waits for that reason, and not because the home is silent.
-	Overloaded bool `json:"overloaded,omitempty"`
+	// Refused says that it waits for a bridge's refusal, and not only in the client's own line.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // Message is one that a client read.
