@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -125,7 +126,7 @@ func (s *Subscription) absorb(result fetched) {
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:
 		s.announce(spanNotices(l, result.span)...)
-		l.epoch, l.target, l.checked = result.span.Epoch, result.span.Through, l.checking
+		l.epoch, l.target, l.checked, l.proof = result.span.Epoch, result.span.Through, l.checking, follow.ProofOf(result.span)
 		s.expect(l, result.span.Through-min(result.span.After.GetSeq(), result.span.Through))
 		l.caughtUp = l.caughtUp && l.expected == 0
 	case result.run.Len() > 0:

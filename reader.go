@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
 )
 
@@ -138,14 +139,20 @@ func (s *Subscription) pollLane(live *peer.Live, l *lane) {
 		return
 	}
 	window, epoch := live.Window(l.channel)
-	at, unchecked := cursor.Seq, window.Start > l.checked
+	at, verdict := cursor.Seq, follow.Unproved
+	if epoch == l.epoch && window.Start <= l.checked {
+		verdict = l.proof.Judge(window, at)
+	}
+	if verdict == follow.Refuted {
+		live.StartAfresh(l.channel)
+	}
 	s.reach(l, at)
-	for run, ok := window.Next(at); ok && epoch == l.epoch && !unchecked; run, ok = window.Next(at) {
+	for run, ok := window.Next(at); ok && verdict == follow.Sound; run, ok = window.Next(at) {
 		s.ready = append(s.ready, step{notice{lane: l}, run})
 		at = run.Through()
 		s.reach(l, at)
 	}
-	switch behind := unchecked || epoch > l.epoch || at < l.target || epoch == l.epoch && at < window.Head.Seq; {
+	switch behind := window.Start > l.checked || epoch > l.epoch || at < l.target || epoch == l.epoch && at < window.Head.Seq; {
 	case behind && at > cursor.Seq:
 		s.mark(l)
 	case behind:

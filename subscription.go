@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/crowd"
+	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -50,6 +51,8 @@ type lane struct {
 	epoch uint32
 	// checked is the Start of the live window at that time, and checking that for which it last asked.
 	checked, checking uint64
+	// proof is what the home said then.
+	proof follow.Proof
 	// target is the head at which the lane is caught up.
 	target uint64
 	// expected is how many messages its catch-up has still to bring.
@@ -158,7 +161,7 @@ func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
 
 func (s *Subscription) place(live *peer.Live, l *lane, from Position, span *wire.Span, fetching bool) {
 	window, _ := live.Window(l.channel)
-	l.checked, l.checking = window.Start, window.Start
+	l.checked, l.checking, l.proof = window.Start, window.Start, follow.ProofOf(span)
 	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, span.Through, fetching
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.

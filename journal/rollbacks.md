@@ -30,3 +30,6 @@ The TypeScript client was first measured with the bridges already mended. It ski
 Seals on lost messages still verify. In the first version a peer that had just been reset was introduced to a relay that had not
 yet heard, took the lost messages again, and was reset twice. A bridge now offers no relay whose head is in doubt, and a peer that
 has started afresh takes nothing older from a neighbour.
+
+The audit's `rollbacks` then found a window that was stale for up to a second after the hosts returned or a peer thawed. A subscription whose cursor the home
+had just checked took lost messages from it, by number alone, and was reset a second time. It now holds the window against the home's answer first.

@@ -6,7 +6,14 @@ import (
 	"github.com/shardline/shardline/internal/chain"
 )
 
-// startAfresh joins a channel again from nothing, since its bridge has another chain. That follows a
+// StartAfresh is startAfresh on a reader's word.
+func (n *Node) StartAfresh(now time.Duration, name string) {
+	if ch := n.channels.Get(name); ch != nil {
+		n.startAfresh(now, ch)
+	}
+}
+
+// startAfresh joins a channel again from nothing, since its bridge or home has another chain. That follows a
 // rollback of the home which no new epoch has marked.
 func (n *Node) startAfresh(now time.Duration, ch *channel) {
 	n.restart(now, ch)

@@ -3,6 +3,7 @@ package peer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/uplink"
@@ -23,6 +24,7 @@ type Watcher interface {
 // Live is the peer's channels, for use while Locked runs.
 type Live struct {
 	peer *Peer
+	now  time.Duration
 	// left are the channels that nobody watches any more.
 	left []string
 }
@@ -31,6 +33,7 @@ type Live struct {
 func (p *Peer) Locked(use func(*Live)) {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
+	p.live.now = now
 	use(&p.live)
 	p.core.Mesh.Leave(now, p.live.left)
 	p.live.left = nil
@@ -84,3 +87,6 @@ func (l *Live) remove(watcher Watcher, channel string) (last bool) {
 func (l *Live) Window(channel string) (*follow.Window, uint32) {
 	return l.peer.core.Mesh.Window(channel)
 }
+
+// StartAfresh empties a channel's window, which the home has refuted, and joins the channel again.
+func (l *Live) StartAfresh(channel string) { l.peer.core.Mesh.StartAfresh(l.now, channel) }
