@@ -54,11 +54,8 @@ without the rule and none over 4.8 s with it. With 14, all 24 took 20 to 39 s wi
   idle links was congested for 28 s of its first minute. Each link now has its own. The simulator has one round trip for all pairs, and could not show it.
 - Channels took the scarce dials in a fixed order, so one whose contacts all failed took 18 of 18. The order is now drawn.
 - At the seed and size that `go test` runs, all three `congested-…` scenarios pass without the rule. At 300 peers and seeds 1 to 8, the two with failed
-  relays still do, and `congested-bridge-frozen` fails 3 times at 2 ms and once at 300 ms. `TestASharedLinkRecoversFromAFailover` runs those at 2 ms.
-The relay faults need 14 to fail without it, so `TestASharedLinkRecoversFromAFailover` is the test that guards the rule.
-
-A review found two faults in the first version. A far primary's pings were judged by a near standby's round trip, so an idle peer counted as congested
-for half of its time. And the few dials always went to the first channel that wanted one, even if its contacts all failed.
+  relays still do, and `congested-bridge-frozen` fails 3 times at 2 ms and once at 300 ms. `TestASharedLinkRecoversFromAFailover` runs those at 2 ms,
+  and so guards the rule. The relay faults fail without it only at 14 packets a second for each peer.
 
 ## What did not help, and what is left
 

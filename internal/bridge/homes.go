@@ -87,7 +87,7 @@ func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire
 func (b *Bridge) fetchPage(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
 	m := b.netmap.Load()
 	shard := m.Home(channel)
-	// Saved records never change, so this bridge's own seat will do if it has them.
+	// Saved records never change while a seat runs, so this bridge's own seat will do if it has them.
 	if m.HasSeat(b.name, shard) {
 		if run, problem := b.host.Page(channel, epoch, after, through); problem == nil {
 			return run, nil

@@ -58,7 +58,7 @@ type EventsRequest struct {
 	Channels []From `json:"channels"`
 }
 
-// From says where one channel's events start. With none of the four, that is now.
+// From says where one channel's events start. With only Channel set, that is now.
 type From struct {
 	Channel string `json:"channel"`
 	// After is a message ID, or "start".

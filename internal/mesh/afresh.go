@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/chain"
 )
 
-// StartAfresh is startAfresh on a reader's word.
+// StartAfresh joins a channel again from nothing, for a reader that has found its window off the home's chain.
 func (n *Node) StartAfresh(now time.Duration, name string) {
 	if ch := n.channels.Get(name); ch != nil {
 		n.startAfresh(now, ch)

@@ -57,6 +57,7 @@ func (n *Node) takeDial(now time.Duration) bool {
 	}
 	waited := n.dialAt != 0
 	if n.dialAt = 0; n.congested() {
+		// The 1 keeps it from 0, which means that no wait has begun.
 		n.dialAt = now + 1 + time.Duration(n.Rand.Int64N(int64(dialSpread)))
 		return waited
 	}

@@ -106,7 +106,7 @@ func (r *Renewal) callAt() time.Duration {
 	return max(r.retryAt, r.renewAt())
 }
 
-// Tick asks the backend and probes a bridge, if those are due.
+// Tick asks the backend and probes bridges, if those are due.
 func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return

@@ -9,7 +9,7 @@ import (
 const (
 	// backlogTime is how long a report of backlog counts.
 	backlogTime = 1500 * time.Millisecond
-	// HeavyBacklog is the most that does not strain the shard. Every seat remembers more for heavyTime.
+	// HeavyBacklog is where strain begins. Every seat remembers a longer one for heavyTime, in case it comes to lead.
 	HeavyBacklog = time.Second
 	heavyTime    = time.Minute
 	// ceilingTime outlasts an election.

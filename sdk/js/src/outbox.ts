@@ -22,7 +22,7 @@ const MAX_BYTES = 64 << 20;
 const PING_GAP_MS = 1000;
 const PING_ANSWER_MS = 400;
 
-/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
+/** The network's word that a post is on two bridges' disks. It is also the cursor after the post, without `time`. */
 export interface Receipt {
   readonly id: string;
   readonly seq: number;
