@@ -363,3 +363,15 @@ The checker takes a rollback for a force, and counts it into a message's epoch b
 | A phone's post came after later ones from the user's other devices, 7 times. | The scenario's first draft killed phones just after acks that the rollback then undid. They sent those posts again, which is allowed. It now kills them once the hosts are down. |
 
 That first draft also ran three scenarios on six cores, and all three were late, by up to 68 s.
+
+## Seed 54
+
+At 164b342, 50 of 51 scenarios held in one run: 688,465 posts and 14.8 million deliveries in all. The slowest timed delivery took 3.94 s in `far`,
+3.63 s in `returns-far` and 3.06 s in `capped-disks`, where phones held 614 posts for up to 16.2 s. With the stale window mended, `rollbacks` and
+`rollbacks-fed` held over 1,123 resets, and their slowest delivery took 1.95 s.
+
+`full-disks` broke `on-time` 32 times: two posts took 10.02 s. Both went through `shardline send` in the last 5 s of the stall. The bridges refuse
+with a hint of 10 s there, and the command waits and repeats by itself, so the record shows no refusal. A Go sender that was refused at the same moment
+took as long, and passed. Other scenarios with refusals leave that command out for this reason.
+
+No real machines could be had for this commit. The last runs on them are the overload at dd09462 and the manual's faults at 3d1f735.
