@@ -74,8 +74,12 @@ func ExampleAt() {
 		_, err := peer.Send(ctx, "news", []byte(text))
 		check(err)
 	}
+	var stored shardline.Cursor
+	for seen, err := range peer.History(ctx, shardline.Query{Channel: "news", Limit: 1}).Messages() {
+		check(err)
+		stored = seen.Cursor()
+	}
 
-	stored := shardline.Cursor{Seq: 1}
 	subscription, err := peer.Subscribe(ctx, map[string]shardline.Position{"news": shardline.At(stored)})
 	check(err)
 	for event, err := range subscription.Events(ctx) {

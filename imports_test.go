@@ -15,7 +15,7 @@ func list(t *testing.T, format, pkg string) []string {
 func TestCoresImportNoIO(t *testing.T) {
 	t.Parallel()
 	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "hub", "store"}
-	for _, core := range []string{"admit", "apply", "replica", "crowd", "feed", "follow", "mesh", "outbox", "peercore", "renewal", "roster", "uplink"} {
+	for _, core := range []string{"admit", "apply", "replica", "crowd", "feed", "follow", "mesh", "meter", "outbox", "peercore", "renewal", "roster", "uplink"} {
 		for _, imported := range list(t, `{{join .Imports " "}}`, "./internal/"+core) {
 			if slices.Contains(banned, strings.TrimPrefix(imported, "github.com/shardline/shardline/internal/")) {
 				t.Errorf("the core %s imports %s", core, imported)

@@ -375,3 +375,5 @@ with a hint of 10 s there, and the command waits and repeats by itself, so the r
 took as long, and passed. Other scenarios with refusals leave that command out for this reason.
 
 No real machines could be had for this commit. The last runs on them are the overload at dd09462 and the manual's faults at 3d1f735.
+
+The product was mended and the scenario left alone: the hint for a full disk is now 2 s, so a post that is refused just before space is freed is still on time.

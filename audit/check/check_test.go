@@ -84,6 +84,11 @@ var tales = []tale{
 	{"a phone refused with no overload", check.Available, func(s *story) { s.notify("k4", 4, time.Second) }},
 	{"a post that only stands in its phone's line", "", func(s *story) { s.notify("k4", 4, time.Second); s.Notices[0].Refused = false }},
 	{"a phone refused in a stall", "", func(s *story) { s.notify("k4", 50, time.Second); s.window(record.Stall, 45, 55) }},
+	{"a phone refused without a hint", check.Answered, func(s *story) {
+		s.notify("k4", 50, 0)
+		s.Notices[0].Refused = true
+		s.window(record.Stall, 45, 55)
+	}},
 	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
 	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
 	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},

@@ -48,6 +48,9 @@ func (c *checker) checkNotice(n *record.Notice) {
 	if n.Refused && !c.touches(record.Call{Began: n.At, Ended: n.At}, excuses) {
 		c.breach(Available, "the send of %s to %s through %s was refused at %v", n.Key, n.Channel, n.Peer, n.At)
 	}
+	if n.Refused && n.Hint <= 0 {
+		c.breach(Answered, "the send of %s to %s through %s was refused without a hint", n.Key, n.Channel, n.Peer)
+	}
 }
 
 // addHold takes a phone's notices for a channel, from the start of one post's wait to its end. It keeps a wait that

@@ -39,8 +39,9 @@ const (
 	// stall to pass, which refusing would not hasten.
 	ordinaryBytes = 2 << 20
 
-	maxHint  = 10 * time.Second
-	diskHint = 10 * time.Second
+	maxHint = 10 * time.Second
+	// diskHint is short, so that a post that was refused just before space was freed is still on time.
+	diskHint = 2 * time.Second
 )
 
 // Strain is the state of the shard when a send arrives.

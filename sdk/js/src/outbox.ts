@@ -5,7 +5,7 @@ import { Deferred } from "./deferred.js";
 import { closedError, damagedError, ifSound, ShardlineError } from "./errors.js";
 import { exactText } from "./frames.js";
 import { type Ack, SendSchema } from "./gen/wire_pb.js";
-import { epochAt, formatId, seqAt } from "./id.js";
+import { epochAt, formatId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
 import { Pace } from "./pace.js";
@@ -22,11 +22,12 @@ const MAX_BYTES = 64 << 20;
 const PING_GAP_MS = 1000;
 const PING_ANSWER_MS = 400;
 
-/** The network's word that a post is on two bridges' disks. It is also the cursor after the post, without `time`. */
+/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
 export interface Receipt {
   readonly id: string;
   readonly seq: number;
   readonly epoch: number;
+  readonly time: number;
   readonly savedBy: readonly string[];
 }
 
@@ -189,7 +190,14 @@ export class Outbox implements Decisions<Entry> {
   saved(entry: Entry, { id, savedBy }: Ack): void {
     // If this write is lost the post is sent again, and its key gets the same answer.
     void this.remove(entry);
-    entry.outcome.resolve({ id: formatId(id), seq: seqAt(view(id), 0), epoch: epochAt(view(id), 0), savedBy });
+    const data = view(id);
+    entry.outcome.resolve({
+      id: formatId(id),
+      seq: seqAt(data, 0),
+      epoch: epochAt(data, 0),
+      time: timeAt(data, 0),
+      savedBy,
+    });
     this.update(entry, "saved");
   }
 

@@ -41,6 +41,8 @@ describe("sending", () => {
     expect(receipts.every(({ savedBy }) => savedBy.length >= 2)).toBe(true);
     await expect.poll(() => heard.texts).toEqual(texts);
     expect(await network.texts(channel)).toEqual(texts);
+    const [newest] = (await writer.history(channel, { limit: 1 })).messages;
+    expect(receipts.at(-1)).toMatchObject({ seq: newest?.seq, epoch: newest?.epoch, time: newest?.time });
   });
 
   test("a send key gives the first receipt again, and refuses another payload", async () => {
