@@ -71,7 +71,8 @@ const requests = {
     const post = await client.send(channel, Buffer.from(payload ?? "", "base64"), { key });
     reply({ kind: "queued" });
     try {
-      reply({ kind: "done", ...(await post.saved) });
+      const { id, seq, epoch, savedBy } = await post.saved;
+      reply({ kind: "done", id, seq, epoch, savedBy });
     } catch (error) {
       throw post.maybeSaved ? { code: "unknown", message: error.message } : error;
     }
