@@ -377,3 +377,7 @@ took as long, and passed. Other scenarios with refusals leave that command out f
 No real machines could be had for this commit. The last runs on them are the overload at dd09462 and the manual's faults at 3d1f735.
 
 The product was mended and the scenario left alone: the hint for a full disk is now 2 s, so a post that is refused just before space is freed is still on time.
+
+With the same seed at 52262ec, `full-disks` and the other 38 scenarios without phones held. All 12 with phones broke, on the audit's own side: a receipt had
+gained a `time`, which its driver passed on and could not parse. With the driver mended (cb828ac) and the product the same, those held too. That is 15.0 million
+deliveries in all, and the slowest timed one took 3.99 s, in `far`.
