@@ -190,7 +190,8 @@ func (w *way) first() *segment {
 	for {
 		w.mu.Lock()
 		for len(w.segments) > 0 && w.segments[0].bytes != nil && len(w.segments[0].bytes) == 0 {
-			w.segments = w.segments[1:]
+			// Left in the array, it would count in a test of the product's memory.
+			w.segments[0], w.segments = nil, w.segments[1:]
 		}
 		segments := w.segments
 		w.mu.Unlock()
