@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 func TestCatchUpsInAStalledShardHoldUpNoOtherChannel(t *testing.T) {
 	const channels, backlog = 6, 150
 	n := testnet.Start(t, testnet.Config{Shards: 4, Bridges: 4, Limits: func(l *netmap.Limits) { l.ChannelByteBurst = 1 << 30 }})
-	ctx, seats := testnet.Context(t), n.Map.Shards[0].Seats
+	seats := n.Map.Shards[0].Seats
 	healthy := 1
 	for n.Map.HasSeat(seats[0], uint32(healthy)) && n.Map.HasSeat(seats[1], uint32(healthy)) {
 		healthy++
@@ -27,15 +28,18 @@ func TestCatchUpsInAStalledShardHoldUpNoOtherChannel(t *testing.T) {
 		}
 	}
 	wanted := localnet.ChannelIn(n.Map, uint32(healthy), "healthy")
-	check(peer.Send(ctx, wanted, []byte("hello")))
+	check(peer.Send(t.Context(), wanted, []byte("hello")))
 	var stalling []string
 	for i := range channels {
 		stalling = append(stalling, localnet.ChannelIn(n.Map, 0, fmt.Sprint("stalling", i)))
 		for range backlog {
-			check(peer.Send(ctx, stalling[i], make([]byte, shardline.MaxPayloadBytes)))
+			check(peer.Send(t.Context(), stalling[i], make([]byte, shardline.MaxPayloadBytes)))
 		}
 	}
 
+	// Saving the backlog is not what is timed: under the race detector it can take a minute.
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
 	subscription, err := peer.Subscribe(ctx, nil)
 	check(nil, err)
 	add := func(channel string) {
