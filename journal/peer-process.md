@@ -56,3 +56,15 @@ By arithmetic, 2,000 cores then hold a million: 768 for the bridges, and 812 pee
 pass 20 files, or 16,300 a process. An ephemeral port is taken once for each destination, and a machine has no more links to
 one destination than it has peers. A bridge has at most 13,200 links in the simulated million. The lab's own process takes
 0.4 GB to read that trace.
+
+## Sends without an answer
+
+One HTTP client got "broken pipe" on starved cores. Two causes were found, and either gives that.
+
+**Spare connections.** A pool dials for a request that another connection then serves, and keeps the new one. `ReadTimeout` runs
+from the accept, so such a connection was closed after 10 s, where a used one had 5 minutes. With 40 Go clients that each sent 60
+requests at once, and 60 more 10 s later, on one busy core, 31, 19, 24 and 14 of 4,840 failed. With the body's 10 s counted from
+the headers, none did in four runs. A bridge's ports keep the short limit, since strangers can reach them.
+
+**Unread bodies.** Python's `urllib` writes a whole body before it reads, and for 8 MB got a reset in place of `413`. A request
+that is turned away now has up to 64 MiB read first.

@@ -98,7 +98,7 @@ func (f peerFlags) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	api := httpapi.New(token)
 	api.OnFullBatch = useOneThread()
-	defer ServeHTTP(listener, api, logger)()
+	defer serveAPI(listener, api, logger)()
 	peer, err := f.open(ctx, logger)
 	if err != nil {
 		return err

@@ -12,6 +12,12 @@ import (
 	"github.com/spf13/cobra"
 )
 
+const (
+	// readTime ends with a request's body, so it does not limit a stream.
+	readTime = 10 * time.Second
+	idleTime = 5 * time.Minute
+)
+
 // LogFlags adds a node's logging flags, and returns what makes its logger once they are parsed.
 func LogFlags(cmd *cobra.Command) func() *slog.Logger {
 	var level slog.Level
@@ -39,11 +45,23 @@ func Listen(flag, address string) (listener net.Listener, err error) {
 
 // ServeHTTP serves a listener, if there is one, until stop is called.
 func ServeHTTP(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
-	server := &http.Server{
-		// The time for reading ends with a request's body, so it does not limit a stream.
-		Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	return serve(listener, &http.Server{Handler: handler, ReadTimeout: readTime}, logger)
+}
+
+// serveAPI is ServeHTTP for a peer's own apps. Their pools keep spare connections that have never been used, and a
+// send that met the close of one would have no answer, so those get the time of any idle connection.
+func serveAPI(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
+	// A ReadTimeout would run from the accept.
+	timeBody := func(conn net.Conn, state http.ConnState) {
+		if state == http.StateActive {
+			_ = conn.SetReadDeadline(time.Now().Add(readTime))
+		}
 	}
+	return serve(listener, &http.Server{Handler: handler, ReadHeaderTimeout: idleTime, ConnState: timeBody}, logger)
+}
+
+func serve(listener net.Listener, server *http.Server, logger *slog.Logger) (stop func()) {
+	server.IdleTimeout, server.ErrorLog = idleTime, slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
 	if listener != nil {
 		go func() { _ = server.Serve(listener) }()
 	}

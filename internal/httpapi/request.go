@@ -36,6 +36,15 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	return body, nil
 }
 
+// discardBody reads what is left of a request that is turned away. Most clients write all of it before they read,
+// and would otherwise get a broken pipe in place of the answer.
+func discardBody(r *http.Request) {
+	const most = 64 << 20
+	if r.ContentLength <= most && r.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, r.Body, most)
+	}
+}
+
 // readText reads a body that may have come from a file saved by an editor.
 func readText(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := readBody(w, r, maxRequestBytes)
