@@ -36,8 +36,8 @@ func TestAMessageSurvivesEitherBridgeInItsAck(t *testing.T) {
 	t.Log("slowest delivery:", ledger.Check(c.Peers[:4]...))
 }
 
+// It runs alone, since another test could take one of its ports while it is down.
 func TestHistoryIsWholeAfterEverythingStops(t *testing.T) {
-	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4, Peers: 4})
 	ledger, channels := cluster.NewLedger(t), c.Channels("room")
 	reader := ledger.Subscribe(c.Peers[0], channels...)

@@ -12,11 +12,11 @@ import (
 // virtual time cannot.
 const realReadLimit = 2500 * time.Millisecond
 
+// The faults come one at a time. A peer takes a queue for the processors for a long round trip, and waits longer.
 func TestOneBridgesFaultFailsNoRead(t *testing.T) {
 	audit := cluster.Build(t, cluster.AuditProgram)
 	for name, cut := range readFaults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			c := cluster.Up(t, cluster.Size{Shards: 4, Bridges: 4})
 			c.AllowCuts(audit)
 			victim := c.Leader(0)
