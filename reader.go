@@ -139,15 +139,16 @@ func (s *Subscription) pollLane(live *peer.Live, l *lane) {
 		return
 	}
 	window, epoch := live.Window(l.channel)
-	at, verdict := cursor.Seq, follow.Unproved
+	at, sound := cursor.Seq, false
 	if epoch == l.epoch && window.Start <= l.checked {
-		verdict = l.proof.Judge(window, at)
-	}
-	if verdict == follow.Refuted {
-		live.StartAfresh(l.channel)
+		verdict := l.proof.Judge(window, at)
+		if verdict == follow.Refuted {
+			live.StartAfresh(l.channel)
+		}
+		sound = verdict == follow.Sound
 	}
 	s.reach(l, at)
-	for run, ok := window.Next(at); ok && verdict == follow.Sound; run, ok = window.Next(at) {
+	for run, ok := window.Next(at); ok && sound; run, ok = window.Next(at) {
 		s.ready = append(s.ready, step{notice{lane: l}, run})
 		at = run.Through()
 		s.reach(l, at)

@@ -63,5 +63,8 @@ func (k Key) Verify(message, signature []byte) bool { return fast.Verify(k[:], m
 // Signer is the short name of a bridge in seals and tickets. A map keeps it unique.
 func (k Key) Signer() uint32 { return binary.BigEndian.Uint32(k[:]) }
 
+// Spread is where a peer begins in a list, so that a crowd spreads over it. It leaves room to add to it in a 32-bit int.
+func (k Key) Spread() int { return int(k.Signer() >> 2) }
+
 // Hop is the short name of a peer in a mesh path.
 func (k Key) Hop() uint64 { return binary.BigEndian.Uint64(k[:]) }

@@ -31,6 +31,11 @@ func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
 	return ""
 }
 
+// unbegun reports whether a seat is cleared but has applied nothing.
+func (s Survey) unbegun(m *netmap.Map, name string, shard uint32) bool {
+	return s.Uncleared(m, name, shard) == "" && s.Of(name).Seat(shard).Applied == 0
+}
+
 // heldUpBy reports whether a seat is uncleared because it has restarted while another is down.
 func (s Survey) heldUpBy(m *netmap.Map, name string, shard uint32, down string) bool {
 	seat := s.Of(name).Seat(shard)
@@ -74,7 +79,7 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 		}
 		// A check that passed now could not record that the epoch has begun.
 		for _, name := range m.Shards[shard].Seats {
-			if !m.Shards[shard].Settled() && s.Uncleared(m, name, shard) == "" && s.Of(name).Seat(shard).Applied == 0 {
+			if !m.Shards[shard].Settled() && s.unbegun(m, name, shard) {
 				faults = append(faults, fmt.Sprintf("%s has yet to apply the first entry of shard %d", name, shard))
 			}
 		}

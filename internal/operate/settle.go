@@ -23,7 +23,7 @@ func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) e
 func (s Survey) newlyWhole(m *netmap.Map) (shards []uint32) {
 	for shard := range uint32(len(m.Shards)) {
 		lacks := func(name string) bool {
-			return s.Uncleared(m, name, shard) != "" || s.Of(name).Seat(shard).Applied == 0
+			return s.Uncleared(m, name, shard) != "" || s.unbegun(m, name, shard)
 		}
 		if !m.Shards[shard].Settled() && !slices.ContainsFunc(m.Shards[shard].Seats[:], lacks) {
 			shards = append(shards, shard)

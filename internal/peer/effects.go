@@ -71,8 +71,7 @@ func (r renewing) HasMap() bool { return r.core.Map != nil }
 // Probe accepts any key, since the map may be old.
 func (r renewing) Probe(first, count int) {
 	bridges := r.core.Map.Bridges
-	// Each peer begins elsewhere, so that a crowd spreads over the bridges.
-	first += int(identity.Of(r.config.Key).Signer() >> 2)
+	first += identity.Of(r.config.Key).Spread()
 	r.hub.Go(func() {
 		ctx, reached := context.WithCancel(r.hub.Context())
 		defer reached()

@@ -91,7 +91,7 @@ func (u *Uplink) hello(role wire.Role) *wire.Hello {
 // dialGuest asks the seeds and the bridges of the old map, in turn, for the current one.
 func (u *Uplink) dialGuest(now time.Duration) {
 	var address string
-	switch first, tries := int(u.Self.Signer()>>2), u.guest.failures; {
+	switch first, tries := u.Self.Spread(), u.guest.failures; {
 	case u.netmap == nil:
 		address = u.Seeds[(first+tries)%len(u.Seeds)]
 	case len(u.Seeds) > 0 && tries%2 == 0:
