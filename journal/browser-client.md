@@ -172,11 +172,43 @@ an earlier mark or from that of the file's length.
 
 Chromium had the same fault in another form. With one bit flipped, one sector zeroed or the end zeroed in its database file, it
 opened an empty database with no error, and only the `dataLoss` field of the upgrade event told. That is now `damaged`. With the file
-cut in half it kept 49 of 100 synced values and told nothing, which a page cannot notice. An origin's databases share that file: all are
-emptied, and only the first to be opened is told. A witness in another browser store was not built, since it would take an app's own
-`deleteDatabase` for damage.
+cut in half it kept 49 of 100 synced values and told nothing. An origin's databases share that file: all are
+emptied, and only the first to be opened is told. The next section mends both.
 
 A log from before the mark was refused as `damaged`, which an app answers by deleting it. It is now `incompatible`.
+
+## A witness for IndexedDB
+A database numbers its synced writes, and a witness outside its files gets each number afterwards. `localStorage` is missing in
+workers, which left the Cache API and the origin's private file system (OPFS). The table has the median time of `Outbox.add`, which is
+all of `send`, for 1 KB. Each was run alternately with the old code, on two cores of a machine at a load of 20 to 60. The script was not kept.
+
+| witness | one send after another, ms | old | with pauses, ms | old |
+| --- | --- | --- | --- | --- |
+| OPFS, and `send` waits for it | 19.4, 16.3, 13.8 | 6.8, 5.6, 6.5 | 13.4, 14.4, 14.3 | 5.3, 5.6, 4.5 |
+| Cache API | 10.4, 11.4, 7.8 | the same | 7.8, 8.7, 6.6 | the same |
+| OPFS | 9.6, 8.9, 6.5 | the same | 5.5, 6.3, 5.2 | the same |
+| OPFS, with the tally below | 5.1, 6.7, 4.3 | 2.2, 2.8, 2.5 | 5.2, 3.8, 4.6 | 3.3, 4.7, 3.3 |
+| **The same, resting 50 ms after a record** | 1.9, 1.8, 1.5 | 1.3, 1.3, 2.0 | 4.1, 3.7, 4.3 | 4.0, 3.8, 3.2 |
+
+Opening a storage takes 7 to 14 ms, against 1 to 3. Only Chromium was tried.
+
+Three guesses were wrong, and each is now a test in `witness.test.ts`:
+- **That one count would do.** With one byte cut from LevelDB's manifest, Chromium forgot a table and kept the newer log: 147 of 250
+  posts, the last count among them, and no word. So the database keeps a tally of its latest 1,000 numbers, and a gap is a loss. Keeping them all
+  would slow `open` without bound.
+- **That a file's handle dies with the file.** A record that was under way brought the witness back after site data was cleared: a false alarm in
+  32 of 50 clearings under constant writes. A file whose folder is gone cannot come back, and that gave none in 100.
+- **That a crash leaves nothing behind.** Each that cuts a record off leaves a draft, and with 100 the file cannot be written. `open` removes them.
+
+The witness needs no identity: a database that was made anew is behind it. A reported loss is written off in the database, which
+takes the witness's number, so an unwritable witness cannot repeat the alarm. Only `open` does that. A storage that finds a loss as it
+reconnects stops counting instead, since its client may never tell anyone, and site data may be half cleared.
+
+A write that only removes is not counted, because a full quota refuses any put. So its loss alone goes unnoticed, and a post that had failed is tried again.
+An app's own `deleteDatabase` cannot be told from damage, hence `IndexedDbStorage.delete`.
+
+A sweep halved, emptied or flipped a bit in each kind of file, for three databases in one origin. Of its 21 cases one stayed silent: a flipped bit
+in a value of over 64 KiB, which Chromium keeps in a file of its own. A checksum for those would change how values are stored.
 
 ## Choices without numbers
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.

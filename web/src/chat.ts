@@ -1,4 +1,5 @@
 import type { Client, Message, Progress, Status } from "@shardline/client";
+import { isDamage } from "./device.js";
 import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { Room, SCREENFUL } from "./room.js";
@@ -12,6 +13,7 @@ export function notify(problem: unknown): void {
   const notice = find("#notice");
   notice.hidden = !problem;
   notice.textContent = problem instanceof Error ? describe(problem) : "";
+  if (isDamage(problem)) notice.append(". Reload the page to go on.");
 }
 
 function parseChannels(text: string): [string, number][] {

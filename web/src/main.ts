@@ -1,5 +1,5 @@
-import { Client, IndexedDbStorage } from "@shardline/client";
 import { Chat, notify } from "./chat.js";
+import { openClient } from "./device.js";
 import { find, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { NetworkView } from "./network.js";
@@ -29,12 +29,11 @@ async function start(): Promise<void> {
   const user = chooseUser();
   const { network, bridges } = await ask<{ network: string; bridges: string[] }>("config");
   const device = `commonhall ${network} ${user}`;
-  const storage = await IndexedDbStorage.open(device).catch((error) => {
+  const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
+  const client = await openClient(device, { network, bridges, grant }).catch((error) => {
     const advice = `${user} is chatting in another tab. Close it, or post under another name.`;
     throw error.code === "locked" ? new Error(advice) : error;
   });
-  const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
-  const client = await Client.open({ network, bridges, grant, storage });
   const view = new NetworkView(() => client.status);
   client.on("status", () => view.draw());
   void view.poll();

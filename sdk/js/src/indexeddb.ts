@@ -1,7 +1,9 @@
-import { type IDBPDatabase, openDB } from "idb";
+import { deleteDB, type IDBPDatabase, openDB } from "idb";
 import { Deferred } from "./deferred.js";
 import { damagedError, ShardlineError } from "./errors.js";
 import type { Change, Entry, KeyRange, Storage } from "./storage.js";
+import { extendTally, readTally, resetTally } from "./tally.js";
+import { Witness } from "./witness.js";
 
 const STORE = "entries";
 /** A page that is being reloaded lets go of its lock within this time. */
@@ -22,19 +24,47 @@ function lock(name: string): Promise<() => void> {
   });
 }
 
-/** Chromium empties all of an origin's databases if one is corrupt, and tells only the next to be set up. */
-async function connect(name: string): Promise<IDBPDatabase> {
-  let lost = false;
-  const db = await openDB(name, 1, {
+interface Connection {
+  readonly db: IDBPDatabase;
+  /** Chromium empties all of an origin's databases if one is corrupt, and tells only the next to be set up. */
+  readonly emptied: boolean;
+  readonly witness: Witness;
+  /** The number of the last synced write. */
+  count: number;
+  readonly lostWrites: boolean;
+}
+
+async function connect(name: string): Promise<Connection> {
+  let emptied = false;
+  const opening = openDB(name, 1, {
     upgrade(empty, _from, _to, _transaction, event) {
-      lost = "dataLoss" in event && event.dataLoss === "total";
+      emptied = "dataLoss" in event && event.dataLoss === "total";
       empty.createObjectStore(STORE);
     },
   });
-  if (!lost) return db;
-  db.close();
-  throw damagedError("this site's databases, which the browser has emptied");
+  const [db, witness] = await Promise.all([opening, Witness.open(name)]);
+  try {
+    const { count, hasGap } = await readTally(db.transaction(STORE).store);
+    witness.record(count);
+    return { db, emptied, witness, count, lostWrites: hasGap || count < witness.count };
+  } catch (error) {
+    db.close();
+    throw error;
+  }
 }
+
+function disconnect({ db, witness }: Connection): Promise<void> {
+  db.close();
+  return witness.close();
+}
+
+/** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
+async function writeOff({ db, witness, count }: Connection): Promise<void> {
+  const { store, done } = db.transaction(STORE, "readwrite", { durability: "strict" });
+  await Promise.all([done, ...resetTally(store, Math.max(count, witness.count))]);
+}
+
+const emptiedError = () => damagedError("this site's databases, which the browser has emptied");
 
 /** Storage for browsers. One tab at a time can have a database open. */
 export class IndexedDbStorage implements Storage {
@@ -42,26 +72,44 @@ export class IndexedDbStorage implements Storage {
   private closed = false;
 
   private constructor(
-    private db: IDBPDatabase,
+    private connection: Connection,
     private readonly unlock: () => void,
   ) {}
 
+  /** Rejects with `damaged` if the browser has lost synced writes. The next call goes on with what is left. */
   static async open(name: string): Promise<IndexedDbStorage> {
     const unlock = await lock(name);
     try {
-      return new IndexedDbStorage(await connect(name), unlock);
+      const connection = await connect(name);
+      const { emptied, lostWrites } = connection;
+      if (!emptied && !lostWrites) return new IndexedDbStorage(connection, unlock);
+      // If this fails, the next call reports the loss again.
+      if (lostWrites) await writeOff(connection).catch(() => {});
+      await disconnect(connection);
+      throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which has lost writes`);
     } catch (error) {
       unlock();
       throw error;
     }
   }
 
+  /** Deletes a storage that is not open. Deleting only its database would look like damage. */
+  static async delete(name: string): Promise<void> {
+    const unlock = await lock(name);
+    try {
+      await Witness.delete(name);
+      await deleteDB(name);
+    } finally {
+      unlock();
+    }
+  }
+
   get(key: string): Promise<Uint8Array | undefined> {
-    return this.use((db) => db.get(STORE, key));
+    return this.use(({ db }) => db.get(STORE, key));
   }
 
   last(range: KeyRange, limit: number): Promise<Entry[]> {
-    return this.use(async (db) => {
+    return this.use(async ({ db }) => {
       const entries: Entry[] = [];
       let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
       for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
@@ -72,45 +120,61 @@ export class IndexedDbStorage implements Storage {
   }
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {
-    return this.use(async (db) => {
+    return this.use(async (connection) => {
+      const { db, witness, lostWrites } = connection;
       const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
       const requests = changes.map((change) =>
         "put" in change
           ? store.put(change.value, change.put)
           : store.delete("clear" in change ? bounds(change.clear) : change.remove),
       );
-      await Promise.all([done, ...requests]);
+      // A full quota refuses any put, and must not refuse a write that only makes room.
+      const counted = sync && !lostWrites && changes.some((change) => "put" in change);
+      // Writes that overlap share a number, so one that fails leaves no gap.
+      const count = connection.count + 1;
+      await Promise.all([done, ...requests, ...(counted ? extendTally(store, count) : [])]);
+      if (!counted) return;
+      connection.count = count;
+      witness.record(count);
     });
   }
 
   async close(): Promise<void> {
     this.closed = true;
     await this.reconnecting?.catch(() => {});
-    this.db.close();
+    await disconnect(this.connection);
     this.unlock();
   }
 
   /** A browser may close the connection, as when it loses its storage process. No transaction begins after that. */
-  private async use<T>(work: (db: IDBPDatabase) => Promise<T>): Promise<T> {
-    const { db } = this;
+  private async use<T>(work: (connection: Connection) => Promise<T>): Promise<T> {
+    const { connection } = this;
     try {
-      return await work(db);
+      return await work(connection);
     } catch (error) {
       if (this.closed || (error as Error).name !== "InvalidStateError") throw error;
     }
-    if (db === this.db) this.reconnecting ??= this.reconnect();
+    if (connection === this.connection) this.reconnecting ??= this.reconnect();
     await this.reconnecting;
-    return work(this.db);
+    return work(this.connection);
   }
 
+  /**
+   * A database that has lost writes goes on uncounted, which leaves the loss for the next `open` to report. Until then
+   * the client has its posts in memory, and the witness may yet go too, if the site's data is being cleared.
+   */
   private async reconnect(): Promise<void> {
-    try {
-      this.db = await connect(this.db.name);
+    await disconnect(this.connection);
+    const connection = await connect(this.connection.db.name).catch((error) => {
       this.reconnecting = undefined;
-    } catch (error) {
-      // A second try would find the emptied database sound.
-      if (!(error instanceof ShardlineError)) this.reconnecting = undefined;
       throw error;
+    });
+    if (connection.emptied) {
+      await disconnect(connection);
+      // `reconnecting` keeps the error, since a second try would find the emptied database sound.
+      throw emptiedError();
     }
+    this.connection = connection;
+    this.reconnecting = undefined;
   }
 }

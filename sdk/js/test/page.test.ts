@@ -2,6 +2,7 @@ import { join } from "node:path";
 import type { BrowserContext, Page } from "playwright-core";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { launch } from "./support/browser.js";
+import { DATABASE_LOG, harmFiles, zeroSector } from "./support/browser-files.js";
 import { Network } from "./support/network.js";
 import { numbered, say } from "./support/talk.js";
 
@@ -163,6 +164,62 @@ test("a database that is found corrupt while it is open takes no more posts", as
     await shown(page, "#notice").toEqual([expect.stringContaining("damaged")]);
     await expect.poll(() => page.inputValue("#composer textarea")).toBe(text);
   }
+});
+
+/** A witness is written a moment after its database. */
+async function allWitnessed(): Promise<boolean> {
+  const root = await navigator.storage.getDirectory();
+  for (const { name = "" } of await indexedDB.databases()) {
+    const folder = await root.getDirectoryHandle(`shardline-witness-${encodeURIComponent(name)}`);
+    const file = await folder.getFileHandle("count");
+    if ((await file.getFile()).size === 0) return false;
+  }
+  return true;
+}
+
+test.each([
+  ["cut short", (bytes: Buffer) => bytes.subarray(0, 100)],
+  ["corrupt", zeroSector],
+])("each user is told once of posts that were lost with a file that is %s, and talks on", async (_, harm) => {
+  const users = ["first", "second"];
+  for (const user of users) {
+    const page = await visit(user);
+    await shown(page, "#lost:visible").toEqual([]);
+    await page.click("#toggle");
+    await type(page, "unsent");
+    await shown(page, '[data-state="queued"] .text').toEqual(["unsent"]);
+    await expect.poll(() => page.evaluate(allWitnessed)).toBe(true);
+  }
+  await browser.close();
+  await harmFiles(join(network.dir, "profile"), DATABASE_LOG, harm);
+  browser = await launch(join(network.dir, "profile"));
+  for (const user of users) {
+    const page = await visit(user);
+    await type(page, user);
+    await shown(page, '[data-state="saved"] .text').toEqual([user]);
+    await shown(page, "#lost:visible").toEqual([expect.stringContaining("may be lost")]);
+    await page.reload();
+    await page.waitForSelector('#state:text-is("connected")');
+    await shown(page, "#lost:visible").toEqual([]);
+  }
+});
+
+test("a device whose key is damaged says so, and starts anew", async () => {
+  const page = await visit("keyless");
+  await page.evaluate(async () => {
+    const [database] = await indexedDB.databases();
+    const opening = indexedDB.open(database?.name ?? "");
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const transaction = opening.result.transaction("entries", "readwrite");
+    transaction.objectStore("entries").put(new Uint8Array(1), "seed");
+    await new Promise((resolve) => transaction.addEventListener("complete", resolve));
+    opening.result.close();
+  });
+  await page.reload();
+  await page.waitForSelector('#state:text-is("connected")');
+  await type(page, "hello");
+  await shown(page, '[data-state="saved"] .text').toEqual(["hello"]);
+  await shown(page, "#lost:visible").toEqual([expect.stringContaining("may be lost")]);
 });
 
 test.each([

@@ -80,6 +80,10 @@ export class Sandbox<Module extends Exports> {
     return new Sandbox(dir, server, chromium, devTools);
   }
 
+  get origin(): string {
+    return `http://127.0.0.1:${(this.server.address() as AddressInfo).port}`;
+  }
+
   /** Opens a fresh page in place of the last, with its main thread slowed by a factor. */
   async load(slowdown: number): Promise<void> {
     this.sessionId = undefined;
@@ -87,7 +91,7 @@ export class Sandbox<Module extends Exports> {
     ({ targetId: this.targetId } = await this.command("Target.createTarget", { url: "about:blank" }));
     const { targetId } = this;
     ({ sessionId: this.sessionId } = await this.command("Target.attachToTarget", { targetId, flatten: true }));
-    await this.command("Page.navigate", { url: `http://127.0.0.1:${(this.server.address() as AddressInfo).port}` });
+    await this.command("Page.navigate", { url: this.origin });
     await this.command("Emulation.setCPUThrottlingRate", { rate: slowdown });
   }
 
@@ -101,10 +105,32 @@ export class Sandbox<Module extends Exports> {
     return answer.result.value;
   }
 
+  command(method: string, params = {}): Promise<Result> {
+    const answer = new Deferred<Result>();
+    const id = this.answers.push(answer) - 1;
+    this.devTools.send(JSON.stringify({ id, method, params, sessionId: this.sessionId }));
+    return answer.promise;
+  }
+
   /** Returns its successor, with the same profile and origin. */
   async restart(whileStopped: () => Promise<void>): Promise<Sandbox<Module>> {
     await this.stop();
     await whileStopped();
+    return Sandbox.start(this.dir, this.server);
+  }
+
+  /** Like `restart`, after all its processes have been killed. */
+  async crash(): Promise<Sandbox<Module>> {
+    this.sessionId = undefined;
+    const { processInfo } = await this.command("SystemInfo.getProcessInfo");
+    for (const { id } of processInfo) {
+      try {
+        process.kill(id, "SIGKILL");
+      } catch {
+        // It has gone with its parent.
+      }
+    }
+    await once(this.chromium, "close");
     return Sandbox.start(this.dir, this.server);
   }
 
@@ -118,12 +144,5 @@ export class Sandbox<Module extends Exports> {
     this.sessionId = undefined;
     void this.command("Browser.close");
     await once(this.chromium, "exit");
-  }
-
-  private command(method: string, params = {}): Promise<Result> {
-    const answer = new Deferred<Result>();
-    const id = this.answers.push(answer) - 1;
-    this.devTools.send(JSON.stringify({ id, method, params, sessionId: this.sessionId }));
-    return answer.promise;
   }
 }

@@ -1,0 +1,87 @@
+const FILE = "count";
+/** A record costs the browser more than the write that it tells of, so a burst of writes shares one. */
+const REST_MS = 50;
+
+const folderName = (database: string) => `shardline-witness-${encodeURIComponent(database)}`;
+
+/** The count comes twice, so that damage does not pass for a higher one. */
+const testimony = (database: string, count: number) => `${count} ${folderName(database)} ${count}`;
+
+/** Chromium keeps the draft of a write that a crash cut off, and refuses to write a file that has 100. */
+async function removeDrafts(folder: FileSystemDirectoryHandle): Promise<void> {
+  const names: string[] = [];
+  for await (const name of folder.keys()) names.push(name);
+  await Promise.allSettled(names.filter((name) => name !== FILE).map((name) => folder.removeEntry(name)));
+}
+
+/**
+ * How many synced writes a database has had, kept in the origin's private file system, which the browser clears
+ * along with IndexedDB but does not lose with it. It is told of a write only afterwards, so it may lag but never leads.
+ * One that is missing, damaged or unwritable stops nothing.
+ */
+export class Witness {
+  private latest: number;
+  private recording = Promise.resolve();
+  private closing = false;
+  private endRest?: () => void;
+
+  private constructor(
+    private readonly database: string,
+    /** It has a folder of its own, without which a late record would bring it back after site data was cleared. */
+    private readonly file: FileSystemFileHandle | undefined,
+    /** What it said when it was opened, or 0. */
+    readonly count: number,
+  ) {
+    this.latest = count;
+  }
+
+  static async open(database: string): Promise<Witness> {
+    let file: FileSystemFileHandle | undefined;
+    try {
+      const root = await navigator.storage.getDirectory();
+      const folder = await root.getDirectoryHandle(folderName(database), { create: true });
+      file = await folder.getFileHandle(FILE, { create: true });
+      const [text] = await Promise.all([
+        file.getFile().then((blob) => blob.text()),
+        removeDrafts(folder).catch(() => {}),
+      ]);
+      const count = Number.parseInt(text, 10);
+      return new Witness(database, file, text === testimony(database, count) ? count : 0);
+    } catch {
+      return new Witness(database, file, 0);
+    }
+  }
+
+  static async delete(database: string): Promise<void> {
+    try {
+      await (await navigator.storage.getDirectory()).removeEntry(folderName(database), { recursive: true });
+    } catch {
+      // There is none, or it stays and the next `open` reports a loss.
+    }
+  }
+
+  /** Returns at once. Of the counts that come during one record and its rest, only the last is written. */
+  record(count: number): void {
+    if (count <= this.latest) return;
+    this.latest = count;
+    this.recording = this.recording.then(() => (count === this.latest ? this.write(count) : undefined)).catch(() => {});
+  }
+
+  /** Waits for every record so far. */
+  close(): Promise<void> {
+    this.closing = true;
+    this.endRest?.();
+    return this.recording;
+  }
+
+  private async write(count: number): Promise<void> {
+    const stream = await this.file?.createWritable();
+    await stream?.write(testimony(this.database, count));
+    await stream?.close();
+    if (this.closing) return;
+    await new Promise<void>((resolve) => {
+      this.endRest = resolve;
+      setTimeout(resolve, REST_MS);
+    });
+  }
+}

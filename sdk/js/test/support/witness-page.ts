@@ -1,0 +1,112 @@
+import { openDB } from "idb";
+import { randomBytes } from "../../src/bytes.js";
+import { Deferred } from "../../src/deferred.js";
+import { IndexedDbStorage } from "../../src/indexeddb.js";
+import { sortable, under } from "../../src/storage.js";
+
+const POSTS = under("post/");
+const post = (number: number, bytes = 1000) => ({ put: POSTS.from + sortable(number), value: randomBytes(bytes) });
+const codeOf = (error: Error & { code: unknown }) => (error.name === "ShardlineError" ? error.code : error.name);
+
+async function within<T>(name: string, work: (storage: IndexedDbStorage) => Promise<T>): Promise<T> {
+  const storage = await IndexedDbStorage.open(name);
+  return work(storage).finally(() => storage.close());
+}
+
+const held = async (storage: IndexedDbStorage) => (await storage.last(POSTS, Infinity)).length;
+
+async function add(storage: IndexedDbStorage, count: number, sync = true, bytes?: number): Promise<void> {
+  const first = await held(storage);
+  for (let i = 0; i < count; i++) await storage.write([post(first + i, bytes)], sync);
+}
+
+export const store = (name: string, count: number, sync = true, bytes?: number) =>
+  within(name, (storage) => add(storage, count, sync, bytes));
+
+export const tryToStore = (name: string) => store(name, 1).then(() => "stored", codeOf);
+
+/** Begins a write for each flag, and has those fail whose flag is false. Returns how many succeeded. */
+export const storeAtOnce = (name: string, sound: boolean[]) =>
+  within(name, async (storage) => {
+    const { put } = IDBObjectStore.prototype;
+    const writes = sound.map((succeeds, i) => {
+      IDBObjectStore.prototype.put = function (...args) {
+        const request = put.apply(this, args);
+        if (!succeeds && typeof args[1] === "string")
+          request.addEventListener("success", () => this.transaction.abort());
+        return request;
+      };
+      return storage.write([post(100 + i)], true);
+    });
+    IDBObjectStore.prototype.put = put;
+    return (await Promise.allSettled(writes)).filter(({ status }) => status === "fulfilled").length;
+  });
+
+/** How many posts the storage has, or the code of the error. */
+export const count = (name: string) => within(name, held).catch(codeOf);
+
+export const erase = (name: string) => IndexedDbStorage.delete(name).then(() => "deleted", codeOf);
+
+/** Removes every post in one synced write. */
+export const empty = (name: string) => within(name, (storage) => storage.write([{ clear: POSTS }], true));
+
+/** Stores posts, and then others without end. */
+export async function storeForEver(name: string, count: number): Promise<void> {
+  const storage = await IndexedDbStorage.open(name);
+  await add(storage, count);
+  void add(storage, Infinity);
+}
+
+let kept: IndexedDbStorage;
+export async function keepOpen(name: string): Promise<void> {
+  kept = await IndexedDbStorage.open(name);
+}
+export const storeInKept = (count: number) => add(kept, count);
+export const closeKept = () => kept.close();
+
+/** Writes as the client did before it had a witness. */
+export async function storeUncounted(name: string, count: number): Promise<void> {
+  const db = await openDB(name, 1, { upgrade: (empty) => empty.createObjectStore("entries") });
+  for (const { put, value } of Array.from({ length: count }, (_, i) => post(i))) await db.put("entries", value, put);
+  db.close();
+}
+
+export async function countKeys(name: string): Promise<number> {
+  const db = await openDB(name);
+  return db.count("entries").finally(() => db.close());
+}
+
+export function barWitnesses(how: "reading" | "writing"): void {
+  const refuse = () => Promise.reject(new DOMException("", "SecurityError"));
+  if (how === "reading") navigator.storage.getDirectory = refuse;
+  else FileSystemFileHandle.prototype.createWritable = refuse;
+}
+
+const release = new Deferred<void>();
+export const releaseRecords = () => release.resolve();
+export function holdRecords(): void {
+  const { createWritable } = FileSystemFileHandle.prototype;
+  FileSystemFileHandle.prototype.createWritable = function (options) {
+    return release.promise.then(() => createWritable.call(this, options));
+  };
+}
+
+const unfinished: FileSystemWritableFileStream[] = [];
+
+/** Has a witness's next record begin as many writes as the browser allows, and finish none. */
+export function beginAllRecords(name: string): Promise<void> {
+  const { createWritable } = FileSystemFileHandle.prototype;
+  FileSystemFileHandle.prototype.createWritable = async function (options) {
+    for (;;) unfinished.push(await createWritable.call(this, options));
+  };
+  return store(name, 1);
+}
+
+export function inWorker(name: "store" | "count", ...args: unknown[]): Promise<unknown> {
+  const call = `import("${import.meta.url}").then((module) => module.${name}(...${JSON.stringify(args)}))`;
+  const worker = new Worker(URL.createObjectURL(new Blob([`${call}.catch(String).then(postMessage)`])));
+  return new Promise((resolve) => worker.addEventListener("message", ({ data }) => resolve(data)));
+}
+
+/** Waits until no tab has the storage open. */
+export const released = (name: string) => navigator.locks.request(`shardline ${name}`, () => true);

@@ -1,0 +1,201 @@
+// What IndexedDbStorage makes of losses that Chromium does not report, with harm done to a real profile's files.
+import { afterEach, beforeEach, expect, test } from "vitest";
+import { cutInHalf, DATABASE_LOG, type Harm, harmFiles, WITNESSES, zeroSector } from "./support/browser-files.js";
+import { Sandbox } from "./support/sandbox.js";
+import type * as page from "./support/witness-page.js";
+
+let sandbox: Sandbox<typeof page>;
+beforeEach(async () => {
+  sandbox = await Sandbox.open("test/support/witness-page.ts");
+  await sandbox.load(1);
+});
+afterEach(() => sandbox.close());
+
+async function restartAfter(which: RegExp, harm: Harm): Promise<void> {
+  sandbox = await sandbox.restart(() => harmFiles(sandbox.dir, which, harm));
+  await sandbox.load(1);
+}
+
+const countTwice = async (name: string) => [await sandbox.call("count", name), await sandbox.call("count", name)];
+const clear = (storageTypes: string) =>
+  sandbox.command("Storage.clearDataForOrigin", { origin: sandbox.origin, storageTypes });
+
+/** Each write is a little over 1,000 bytes of the log, so this tears the last. */
+const cutLastPost: Harm = (bytes) => bytes.subarray(0, -1000);
+
+test("a database that has lost one synced write says so once, and keeps the rest", async () => {
+  await sandbox.call("store", "a", 20);
+  await restartAfter(DATABASE_LOG, cutLastPost);
+  expect(await countTwice("a")).toEqual(["damaged", 19]);
+  await sandbox.call("store", "a", 1);
+  await restartAfter(DATABASE_LOG, cutLastPost);
+  expect(await countTwice("a")).toEqual(["damaged", 19]);
+});
+
+test("a database that has lost older writes and kept the newest says so once", async () => {
+  // Chromium moves each 4 MiB of its log to a table, and forgets the table if the manifest loses its end.
+  await sandbox.call("store", "a", 250, true, 40_000);
+  await restartAfter(/IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
+  expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 250)]);
+});
+
+test("a worker is told too", async () => {
+  await sandbox.call("inWorker", "store", "a", 20);
+  await restartAfter(DATABASE_LOG, cutLastPost);
+  expect(await sandbox.call("inWorker", "count", "a")).toBe("damaged");
+  expect(await sandbox.call("inWorker", "count", "a")).toBe(19);
+});
+
+test.each([
+  ["is corrupt", zeroSector],
+  ["is empty", () => ""],
+])("each database is told when the origin's file %s", async (_, harm) => {
+  const names = ["a", "b/..", ""];
+  for (const name of names) await sandbox.call("store", name, 5);
+  await restartAfter(DATABASE_LOG, harm);
+  for (const name of names) expect(await countTwice(name)).toEqual(["damaged", 0]);
+  expect(await sandbox.call("count", "new")).toBe(0);
+});
+
+test("a database that has lost no synced write opens, whatever else the file has lost", async () => {
+  await sandbox.call("store", "a", 5);
+  await sandbox.call("store", "a", 40, false);
+  await sandbox.call("store", "b", 5);
+  await restartAfter(DATABASE_LOG, cutInHalf);
+  expect(await sandbox.call("count", "a")).toSatisfy((count) => count >= 5 && count < 45);
+  expect(await countTwice("b")).toEqual(["damaged", 0]);
+});
+
+test("a loss under an open storage is reported at the next start, however much is written first", async () => {
+  await sandbox.call("store", "a", 2);
+  await sandbox.call("keepOpen", "a");
+  await clear("indexeddb");
+  await sandbox.call("storeInKept", 5);
+  await sandbox.call("closeKept");
+  expect(await countTwice("a")).toEqual(["damaged", 5]);
+});
+
+test("a database from before the witness opens as it is, and is watched from its next post", async () => {
+  await sandbox.call("storeUncounted", "a", 5);
+  expect(await sandbox.call("count", "a")).toBe(5);
+  await sandbox.call("store", "a", 1);
+  await restartAfter(DATABASE_LOG, cutLastPost);
+  expect(await countTwice("a")).toEqual(["damaged", 5]);
+});
+
+test("writes that overlap or fail raise no alarm", async () => {
+  expect(await sandbox.call("storeAtOnce", "a", [true, false, true, true, false])).toBe(3);
+  await sandbox.call("store", "a", 1);
+  expect(await sandbox.call("count", "a")).toBe(4);
+});
+
+test("the tally stays small, and a loss is still reported only once", async () => {
+  await sandbox.call("store", "a", 1010, true, 1);
+  expect(await sandbox.call("countKeys", "a")).toBe(1010 + 1000);
+  expect(await sandbox.call("count", "a")).toBe(1010);
+  await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
+
+test("a browser that is killed in mid-write raises no alarm", async () => {
+  let held = 0;
+  for (let round = 1; round <= 3; round++) {
+    await sandbox.call("storeForEver", "a", round);
+    sandbox = await sandbox.crash();
+    await sandbox.load(1);
+    const now = await sandbox.call("count", "a");
+    expect(now).toBeGreaterThanOrEqual(held + round);
+    held = now as number;
+  }
+  await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
+
+test("a tab that takes over from one that was writing raises no alarm", async () => {
+  for (let round = 1; round <= 5; round++) {
+    await sandbox.call("storeForEver", "a", 1);
+    await sandbox.load(1);
+    await sandbox.call("released", "a");
+    expect(await sandbox.call("count", "a")).toBeGreaterThanOrEqual(round);
+  }
+});
+
+test("cleared site data is a first start, also under an open storage", async () => {
+  await sandbox.call("store", "shut", 5);
+  await sandbox.call("store", "open", 5);
+  await sandbox.call("keepOpen", "open");
+  await clear("all");
+  await sandbox.call("storeInKept", 1);
+  await sandbox.call("closeKept");
+  expect([await sandbox.call("count", "shut"), await sandbox.call("count", "open")]).toEqual([0, 1]);
+});
+
+test("a record that is under way does not outlive cleared site data", async () => {
+  await sandbox.call("keepOpen", "a");
+  await sandbox.call("holdRecords");
+  await sandbox.call("storeInKept", 1);
+  await clear("all");
+  await sandbox.call("releaseRecords");
+  await sandbox.call("closeKept");
+  expect(await sandbox.call("count", "a")).toBe(0);
+});
+
+test("records that crashes left unfinished do not silence the witness", async () => {
+  await sandbox.call("beginAllRecords", "a");
+  sandbox = await sandbox.crash();
+  await sandbox.load(1);
+  await sandbox.call("store", "a", 1);
+  await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
+
+test("a storage that is deleted on purpose starts anew, unless it is open", async () => {
+  await sandbox.call("store", "a", 5);
+  await sandbox.call("store", "b", 5);
+  await sandbox.call("keepOpen", "b");
+  const erased = [];
+  for (const name of ["a", "b", "none"]) erased.push(await sandbox.call("erase", name));
+  expect(erased).toEqual(["deleted", "locked", "deleted"]);
+  await sandbox.call("closeKept");
+  expect([await sandbox.call("count", "a"), await sandbox.call("count", "b")]).toEqual([0, 5]);
+});
+
+test("a full quota raises no alarm, and lets room be made", async () => {
+  await sandbox.call("store", "a", 5);
+  // Chromium remembers for a while that there was room.
+  sandbox = await sandbox.restart(async () => {});
+  await sandbox.load(1);
+  await sandbox.command("Storage.overrideQuotaForOrigin", { origin: sandbox.origin, quotaSize: 1 });
+  expect(await sandbox.call("tryToStore", "a")).toBe("QuotaExceededError");
+  expect(await sandbox.call("count", "a")).toBe(5);
+  await sandbox.call("empty", "a");
+  expect(await sandbox.call("count", "a")).toBe(0);
+});
+
+test.each<[string, RegExp, Harm]>([
+  ["has a higher digit", WITNESSES, (bytes) => bytes.fill("9", 0, 1)],
+  ["is cut short", WITNESSES, cutInHalf],
+  ["is in a corrupt file system", /File System.*(\.log|MANIFEST-\d+)$/, (bytes) => bytes.fill(0xff, 8)],
+])("a witness that %s stops nothing, and is made anew", async (_, which, harm) => {
+  await sandbox.call("store", "a", 5);
+  await restartAfter(which, harm);
+  expect(await sandbox.call("count", "a")).toBe(5);
+  await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
+
+test.each(["reading", "writing"] as const)("a browser that bars %s the witness stores as before", async (how) => {
+  await sandbox.call("store", "a", 5);
+  await sandbox.call("barWitnesses", how);
+  await sandbox.call("store", "a", 5);
+  expect(await sandbox.call("count", "a")).toBe(10);
+  await sandbox.load(1);
+  expect(await sandbox.call("count", "a")).toBe(10);
+});
+
+test("a witness that cannot be written reports a loss only once", async () => {
+  await sandbox.call("store", "a", 5);
+  await sandbox.call("barWitnesses", "writing");
+  await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
