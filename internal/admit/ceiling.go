@@ -96,28 +96,21 @@ func (c *ceiling) makesRoom(now time.Duration) bool {
 	return c.inForce() && now < c.roomUntil
 }
 
-// refusesUser lets a user who has been quiet post at any size.
-func (c *ceiling) refusesUser(now time.Duration, user, post float64, strain Strain) bool {
+// bindsUser lets a user who has been quiet post at any size.
+func (c *ceiling) bindsUser(user, post float64, strain Strain) bool {
 	most := c.load
 	if c.stands(strain) {
 		most = min(most, ordinaryLoad)
 	}
-	return c.note(now, user >= 1 && user+post > most)
+	return user >= 1 && user+post > most
 }
 
-// refusesChannel lets a user go on in a channel that others have filled, if that user is light, or
+// bindsChannel lets a user go on in a channel that others have filled, if that user is light, or
 // far lighter than the busiest there.
-func (c *ceiling) refusesChannel(now time.Duration, user float64, channel *account) bool {
+func (c *ceiling) bindsChannel(user float64, channel *account) bool {
 	most := max(c.load, ordinaryLoad)
 	if user < channel.modest(lightLoad) {
 		most *= 2
 	}
-	return c.note(now, channel.load > most)
-}
-
-func (c *ceiling) note(now time.Duration, refused bool) bool {
-	if refused {
-		c.refusedAt = now
-	}
-	return refused
+	return channel.load > most
 }

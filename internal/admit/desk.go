@@ -256,7 +256,12 @@ func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 		holders := d.holders(p.index)
 		for i, f := range p.flights {
 			d.saved.Add(now, f.requests[0].Bytes())
-			d.land(f, changes.Outcomes[p.index][i], holders)
+			outcome := changes.Outcomes[p.index][i]
+			if outcome.Problem == nil {
+				// With the ID's time, this tells the sender how much of its wait was the disks'.
+				outcome.TimeMs = d.replica.Now().UnixMilli()
+			}
+			d.land(f, outcome, holders)
 		}
 	}
 }

@@ -93,7 +93,8 @@ type account struct {
 	at              time.Duration
 	messages, bytes bucket
 	// doubts is the load of the attempts in doubt that a user has had excused.
-	doubts bucket
+	doubts    bucket
+	allowance allowance
 	// largest is the load of a user's largest post, or of a channel's busiest user.
 	load, largest float64
 }
@@ -108,6 +109,7 @@ type Gate struct {
 
 	users, channels *simplelru.LRU[string, *account]
 	ceiling         ceiling
+	pool            pool
 	refusals        int
 }
 
@@ -150,12 +152,16 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
-	if !excused && g.ceiling.refusesUser(now, user.load, load, strain) {
-		return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()
-	}
-	if !excused && g.ceiling.refusesChannel(now, user.load, channel) {
+	held := float64(send.HeldBytes())
+	userOver, channelOver := g.ceiling.bindsUser(user.load, load, strain), g.ceiling.bindsChannel(user.load, channel)
+	if !excused && (userOver || channelOver) && !g.pool.draw(now, &user.allowance, held) {
+		g.ceiling.refusedAt = now
+		if user.allowance.refuse(now); userOver {
+			return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()
+		}
 		return overloaded("the shard is behind, and this channel is among its busiest", g.spread(strain))
 	}
+	user.allowance.spend(held)
 	if excused {
 		// It does not count against the channel, whose other users would be refused for it.
 		user.doubts.spent += load
@@ -181,6 +187,7 @@ func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Dur
 	a.messages.refill(seconds * float64(messageRate))
 	a.bytes.refill(seconds * float64(byteRate))
 	a.doubts.refill(seconds * lightLoad)
+	a.allowance.refill(now)
 	decay := math.Exp(-seconds)
 	a.at, a.load, a.largest = now, a.load*decay, a.largest*decay
 	return a

@@ -332,6 +332,8 @@ func TestAnOverloadedShardRefusesAFloodOnceAShortQueueStands(t *testing.T) {
 		for _, ceiling := range []float32{0, 500} {
 			g, admitted := NewGate(netmap.DefaultLimits()), 0
 			g.ceiling.inherit(0, ceiling)
+			// Without a past, these would be a burst and no flood.
+			lookUp(g.users, "mallory", 0, 0, 0).allowance.spend(poolBytes)
 			for range 100 {
 				if g.Admit(0, post("mallory", "square"), strain) == nil {
 					admitted++

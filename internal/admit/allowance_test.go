@@ -1,0 +1,83 @@
+package admit
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/netmap"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// atTheFloor is a slow disk, which holds the ceiling at its least however little waits.
+var atTheFloor = Strain{Delay: 1500 * time.Millisecond, Bytes: 64 << 10}
+
+func newLeaderAtTheFloor() *Gate {
+	g := NewGate(netmap.DefaultLimits())
+	g.ceiling.inherit(0, lightLoad)
+	return g
+}
+
+func TestOrdinaryUsePassesACeilingThatHoldsFloods(t *testing.T) {
+	g, flooded := newLeaderAtTheFloor(), 0
+	large := &wire.Send{User: "ada", Channel: "square", Payload: make([]byte, 128<<10)}
+	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
+		for flooder := range 3 {
+			if g.Admit(now, post(strconv.Itoa(flooder), "square"), atTheFloor) == nil && now >= 20*time.Second {
+				flooded++
+			}
+		}
+		var polite []*wire.Send
+		switch {
+		case now%(15*time.Second) == 3*time.Second:
+			for range 100 {
+				polite = append(polite, post("ada", "square"))
+			}
+		case now%(15*time.Second) == 9*time.Second:
+			polite = append(polite, large)
+		case now%(100*time.Millisecond) == 0:
+			polite = append(polite, post("ada", "square"))
+		}
+		for i, send := range polite {
+			if refusal := g.Admit(now, send, atTheFloor); refusal != nil {
+				t.Fatalf("post %d at %v: %v", i, now, refusal)
+			}
+		}
+	}
+	if each := flooded / 3 / 40; each < 3 || each > lightLoad {
+		t.Errorf("each flood got %d posts a second", each)
+	}
+}
+
+func TestManyFloodsTakeLittleFromANewLeaderAndLeaveSomeForOthers(t *testing.T) {
+	g, floods, bytes := newLeaderAtTheFloor(), 32, 0
+	for i := range 1000 * floods {
+		send := post(strconv.Itoa(i%floods), strconv.Itoa(i%floods))
+		if g.Admit(0, send, atTheFloor) == nil {
+			bytes += send.HeldBytes()
+		}
+	}
+	if most := poolBytes + floods*lightLoad*post("", "").HeldBytes(); bytes > most {
+		t.Errorf("the floods got %d bytes in, want at most %d", bytes, most)
+	}
+	for i := range 2 * lightLoad {
+		if refusal := g.Admit(0, post("ada", "club"), atTheFloor); refusal != nil {
+			t.Fatalf("post %d: %v", i, refusal)
+		}
+	}
+}
+
+func TestAFloodThatHasEndedGetsItsAllowanceBack(t *testing.T) {
+	g := newLeaderAtTheFloor()
+	for now := time.Duration(0); now < 30*time.Second; now += 10 * time.Millisecond {
+		_ = g.Admit(now, post("mallory", "square"), atTheFloor)
+		if now < 10*time.Second {
+			_ = g.Admit(now, post("ada", "club"), atTheFloor)
+		}
+	}
+	for i := range 100 {
+		if refusal := g.Admit(30*time.Second, post("ada", "club"), atTheFloor); refusal != nil {
+			t.Fatalf("post %d: %v", i, refusal)
+		}
+	}
+}
