@@ -148,7 +148,8 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSen
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, user string) *wire.Problem {
 	shard := s.netmap.Load().Home(send.Channel)
-	seat := s.feeds.Route(shard, s.host.Leader(shard), send.hedge, func(seat string) bool { return s.hears(now, seat) })
+	leader := s.leaderOf(shard)
+	seat := s.feeds.Route(shard, leader, send.hedge, func(seat string) bool { return s.hears(now, seat) })
 	via := s.trunkTo(seat, wire.Role_ROLE_FEED)
 	if via == 0 {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
@@ -158,7 +159,7 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	if behind != nil {
 		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
 	}
-	s.passAttempt(via, &wire.Send{
+	s.passAttempt(via, destination{shard, leader}, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -19,7 +20,9 @@ const (
 	// trunkSilence ends a link whose other end is frozen or cut off. A new one finds a healed path
 	// sooner than TCP's own retries.
 	trunkSilence = 3 * time.Second
-	redialWait   = 100 * time.Millisecond
+	// deposedSilence is longer than a leader that is still there takes to answer for what it has lost.
+	deposedSilence = 500 * time.Millisecond
+	redialWait     = 100 * time.Millisecond
 	// lostHint is time for the election that follows a leader's death.
 	lostHint = 50 * time.Millisecond
 )
@@ -48,10 +51,16 @@ type trunk struct {
 	// calls are the requests that wait for their one answer.
 	calls map[uint64]chan *wire.Frame
 	// attempts are those that it has carried, until they are answered.
-	attempts map[attemptName]struct{}
+	attempts map[attemptName]destination
 }
 
 type attemptName struct{ attempt, route, via uint64 }
+
+// destination is an attempt's home, and who was taken to lead that when it was passed on.
+type destination struct {
+	shard  uint32
+	leader string
+}
 
 func newTrunks() trunks {
 	return trunks{byName: map[trunkName]*trunk{}, byLink: map[wire.LinkID]*trunk{}}
@@ -68,7 +77,7 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	if to == nil {
 		return 0
 	}
-	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: map[attemptName]struct{}{}}
+	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: map[attemptName]destination{}}
 	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if bridge == b.name {
 			l = b.dialSelf()
@@ -97,6 +106,9 @@ func (b *Bridge) dialSelf() *link.Link {
 
 func (b *Bridge) watchTrunks(now time.Duration) {
 	for id, t := range b.trunks.byLink {
+		if now-t.heard > deposedSilence {
+			b.answerDeposed(t, b.leaderOf)
+		}
 		switch silence := now - t.heard; {
 		case silence > trunkSilence && (t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing):
 			b.endTrunk(now, t, errors.New("it fell silent"))
@@ -118,14 +130,31 @@ func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
 		close(answer)
 	}
 	clear(t.calls)
-	// Silence would leave their senders to guess whether they are lost or queued.
-	lost := wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost its link to %s", b.name, t.bridge).WithRetry(lostHint)
 	for name := range t.attempts {
-		b.returnAck(t, &wire.Ack{Attempt: name.attempt, Route: name.route, Via: name.via, Problem: lost})
+		b.answerLost(t, name)
 	}
 	if t.role == wire.Role_ROLE_FEED {
 		b.feeds.LinkDown(now, t.bridge)
 	}
+}
+
+// answerDeposed gives up the attempts on a silent trunk whose shards have since got a leader elsewhere.
+func (b *Bridge) answerDeposed(t *trunk, leaderOf func(shard uint32) string) {
+	for name, to := range t.attempts {
+		if leader := leaderOf(to.shard); leader != "" && leader != to.leader && leader != t.bridge {
+			b.answerLost(t, name)
+		}
+	}
+}
+
+func (b *Bridge) leaderOf(shard uint32) string {
+	return cmp.Or(b.host.Leader(shard), b.feeds.Leader(shard))
+}
+
+// answerLost spares a sender the guess whether its attempt is lost or queued.
+func (b *Bridge) answerLost(t *trunk, name attemptName) {
+	lost := wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost touch with %s", b.name, t.bridge).WithRetry(lostHint)
+	b.returnAck(t, &wire.Ack{Attempt: name.attempt, Route: name.route, Via: name.via, Problem: lost})
 }
 
 func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
@@ -172,8 +201,8 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	return nil
 }
 
-func (b *Bridge) passAttempt(over wire.LinkID, send *wire.Send) {
-	b.trunks.byLink[over].attempts[attemptName{send.Attempt, send.Route, send.Via}] = struct{}{}
+func (b *Bridge) passAttempt(over wire.LinkID, to destination, send *wire.Send) {
+	b.trunks.byLink[over].attempts[attemptName{send.Attempt, send.Route, send.Via}] = to
 	b.hub.Send(over, send)
 }
 
