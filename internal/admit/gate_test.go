@@ -17,6 +17,11 @@ func post(user, channel string) *wire.Send {
 	return &wire.Send{User: user, Channel: channel, Payload: kilobyte}
 }
 
+// withoutAllowance leaves a user to the ceiling alone.
+func withoutAllowance(g *Gate, user string) {
+	lookUp(g.users, user, 0, 0, 0).allowance = allowance{spent: poolBytes, refillsAt: time.Hour}
+}
+
 func TestOrdinaryUseIsNeverRefused(t *testing.T) {
 	g, now := NewGate(netmap.DefaultLimits()), time.Duration(0)
 	for ; now < 10*time.Minute; now += 50 * time.Millisecond {
@@ -253,6 +258,7 @@ func TestOneLargePostDoesNotCostAPoliteSenderTheReserve(t *testing.T) {
 
 func TestAStrainRefusesOnlyTheFlooderOfAChannel(t *testing.T) {
 	g, refused := NewGate(netmap.DefaultLimits()), 0
+	withoutAllowance(g, "ada")
 	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
 		var strain Strain
 		if now > 2*time.Second && now < 3*time.Second {
@@ -306,10 +312,24 @@ func TestOnlyAnOverloadedShardMakesRoomForATrailingSeat(t *testing.T) {
 	}
 }
 
+func TestRoomForATrailingSeatEnds(t *testing.T) {
+	g := NewGate(netmap.DefaultLimits())
+	g.ceiling.inherit(0, ordinaryLoad)
+	withoutAllowance(g, "ada")
+	for now := time.Duration(0); now < time.Minute; now += 50 * time.Millisecond {
+		if problem := g.Admit(now, post("ada", "club"), Strain{Trailing: true}); problem != nil && now > roomTime+5*time.Second {
+			t.Fatalf("at %v: %v", now, problem)
+		}
+	}
+}
+
 func TestOrdinaryUseIsLetBackSoonAfterTheDisksAreIdle(t *testing.T) {
 	for _, path := range []time.Duration{0, 300 * time.Millisecond} {
 		g := NewGate(netmap.DefaultLimits())
 		g.ceiling.inherit(0, lightLoad)
+		for i := range 20 {
+			withoutAllowance(g, strconv.Itoa(i))
+		}
 		for i := range 1000 {
 			now := time.Duration(i) * 10 * time.Millisecond
 			problem := g.Admit(now, post(strconv.Itoa(i%20), "square"), Strain{Delay: path, Quickest: path})
@@ -332,8 +352,8 @@ func TestAnOverloadedShardRefusesAFloodOnceAShortQueueStands(t *testing.T) {
 		for _, ceiling := range []float32{0, 500} {
 			g, admitted := NewGate(netmap.DefaultLimits()), 0
 			g.ceiling.inherit(0, ceiling)
-			// Without a past, these would be a burst and no flood.
-			lookUp(g.users, "mallory", 0, 0, 0).allowance.spend(poolBytes)
+			withoutAllowance(g, "mallory")
+			withoutAllowance(g, "ada")
 			for range 100 {
 				if g.Admit(0, post("mallory", "square"), strain) == nil {
 					admitted++
