@@ -26,6 +26,8 @@ func (a *allowance) refill(now time.Duration) {
 
 func (a *allowance) spend(bytes float64) { a.spent = min(a.spent+bytes, poolBytes/2) }
 
+func (a *allowance) ample() bool { return a.spent < poolBytes/5 }
+
 func (a *allowance) refuse(now time.Duration) { a.refillsAt = now + quietTime }
 
 // pool lets users past the ceiling while they have spent under half of what it has left. So however

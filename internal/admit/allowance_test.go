@@ -81,3 +81,20 @@ func TestAFloodThatHasEndedGetsItsAllowanceBack(t *testing.T) {
 		}
 	}
 }
+
+func TestManyModestUsersAreACrowdAndAFewFloodsAreNot(t *testing.T) {
+	for users, crowd := range map[int]bool{3: false, 1000: true} {
+		limits := netmap.DefaultLimits()
+		limits.UserMessageRate = 1000
+		g, now := NewGate(limits), time.Duration(0)
+		for i := range 6000 {
+			now = time.Duration(i) * time.Second / 2000
+			if refusal := g.Admit(now, post(strconv.Itoa(i%users), strconv.Itoa(i%users)), Strain{}); refusal != nil {
+				t.Fatal(refusal)
+			}
+		}
+		if g.crowded(now) != crowd {
+			t.Errorf("%d users at 2,000 posts a second: want crowded to be %v", users, crowd)
+		}
+	}
+}

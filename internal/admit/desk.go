@@ -253,12 +253,12 @@ func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 		p := d.proposed[0]
 		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
 		d.quickest.note(now, now-p.flights[0].requests[0].Arrived)
-		holders := d.holders(p.index)
+		holders, crowded := d.holders(p.index), d.gate.crowded(now)
 		for i, f := range p.flights {
 			d.saved.Add(now, f.requests[0].Bytes())
 			outcome := changes.Outcomes[p.index][i]
-			if outcome.Problem == nil {
-				// With the ID's time, this tells the sender how much of its wait was the disks'.
+			if outcome.Problem == nil && !crowded {
+				// With the ID's time, this tells the sender how much of its wait is no reason to send less.
 				outcome.TimeMs = d.replica.Now().UnixMilli()
 			}
 			d.land(f, outcome, holders)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/shardline/shardline/internal/meter"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -38,6 +39,9 @@ const (
 	// ordinaryBytes holds a burst of 1,000 posts. A shorter queue that waits is waiting for a
 	// stall to pass, which refusing would not hasten.
 	ordinaryBytes = 2 << 20
+
+	// crowdRate is about 700 posts of 1 KB a second.
+	crowdRate = 1 << 20
 
 	maxHint = 10 * time.Second
 	// diskHint is short, so that a post that was refused just before space was freed is still on time.
@@ -110,7 +114,9 @@ type Gate struct {
 	users, channels *simplelru.LRU[string, *account]
 	ceiling         ceiling
 	pool            pool
-	refusals        int
+	// modest is the bytes that are let in from users who have most of their allowance.
+	modest   meter.Rate
+	refusals int
 }
 
 // NewGate returns a Gate with full budgets.
@@ -161,7 +167,9 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 		}
 		return overloaded("the shard is behind, and this channel is among its busiest", g.spread(strain))
 	}
-	user.allowance.spend(held)
+	if user.allowance.spend(held); user.allowance.ample() {
+		g.modest.Add(now, send.HeldBytes())
+	}
 	if excused {
 		// It does not count against the channel, whose other users would be refused for it.
 		user.doubts.spent += load
@@ -176,6 +184,10 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
 }
+
+// crowded reports whether modest users together post enough to make a queue. Otherwise a wait is the
+// disks' doing or the floods', and their holding back would not shorten it.
+func (g *Gate) crowded(now time.Duration) bool { return g.modest.PerSecond(now) > crowdRate }
 
 func lookUp(accounts *simplelru.LRU[string, *account], name string, now time.Duration, messageRate, byteRate int) *account {
 	a, ok := accounts.Get(name)
