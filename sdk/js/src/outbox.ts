@@ -72,6 +72,9 @@ class Entry implements Post, Draft {
 
 const nameOf = ({ channel, key }: Pick<Draft, "channel" | "key">) => JSON.stringify([channel, key]);
 
+/** How long a saved post was in its home's log. The home says so only if sending less would not shorten that. */
+const savingMs = ({ id, timeMs, problem }: Ack) => (problem ? 0 : Math.max(Number(timeMs) - timeAt(view(id), 0), 0));
+
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry> {
   private readonly entries = new Map<string, Entry>();
@@ -163,7 +166,7 @@ export class Outbox implements Decisions<Entry> {
   }
 
   takeAck(ack: Ack): void {
-    this.attempts.get(ack.attempt)?.takeAck(ack, this.moment(performance.now()));
+    this.attempts.get(ack.attempt)?.takeAck(ack, this.moment(performance.now()), savingMs(ack));
   }
 
   close(): void {

@@ -13,6 +13,10 @@ const CLEAR_BYTES_PER_MS = 20;
 const POST_BYTES = 1 << 10;
 const FIRST_WINDOW_BYTES = 8 << 10;
 const LARGEST_WINDOW_BYTES = 1 << 20;
+/** Slow disks widen the window this many times at most. */
+const MAX_STRETCH = 32;
+/** The rest of an answer's way counts as at least this, or quick disks would widen it too. */
+const LEAST_ANSWER_MS = 25;
 /** What quick hedges may take of a phone's link and of the bridges, and how much of that at once. */
 const HEDGE_BYTES_PER_MS = 32;
 const HEDGE_BURST_MS = 1000;
@@ -32,6 +36,12 @@ export class Pace {
   /** The weight of the posts in flight. */
   flying = 0;
   private window = FIRST_WINDOW_BYTES;
+  /**
+   * How many times longer than the rest of their way the answers have lately spent on a home's slow disks.
+   * The window widens by as much, which keeps the rate that it would give with quick ones.
+   */
+  private stretch = 1;
+  private stretchedUntil = 0;
   private quickestMs?: number;
   /** Beyond the time that the path takes. */
   private slowestMs = 0;
@@ -39,8 +49,13 @@ export class Pace {
   /** When the allowance for quick hedges is whole again. */
   private hedgesPaidAt = 0;
 
+  /** The weight that may be in flight. */
+  get limit(): number {
+    return this.window * this.stretch;
+  }
+
   get hasRoom(): boolean {
-    return this.flying < this.window;
+    return this.flying < this.limit;
   }
 
   /** How long an answer takes with no queue. */
@@ -81,13 +96,20 @@ export class Pace {
     this.window = Math.max(this.window / 2, 1);
   }
 
-  /** The window doubles in a round trip of prompt answers, if it is used, and halves in one of late answers. */
-  saved(weight: number, waitedMs: number, now: number, rttMs: number): void {
+  /**
+   * The window doubles in a round trip of prompt answers, if it is used, and halves in one of late answers.
+   * `savingMs` is the part of the wait that was spent in the home's log.
+   */
+  saved(weight: number, waitedMs: number, savingMs: number, now: number, rttMs: number): void {
     this.quickestMs = Math.min(this.quickestMs ?? waitedMs, waitedMs);
     const queuedMs = waitedMs - this.pathMs(rttMs);
-    const prompt = queuedMs < QUEUED_MS;
+    const prompt = queuedMs - savingMs < QUEUED_MS;
+    const stretch = Math.min(waitedMs / Math.max(waitedMs - savingMs, LEAST_ANSWER_MS), MAX_STRETCH);
+    if (stretch >= this.stretch || !prompt || now >= this.stretchedUntil) {
+      [this.stretch, this.stretchedUntil] = [Math.max(stretch, 1), now + MEMORY_MS];
+    }
     const change = prompt ? weight : -weight / 2;
-    const most = Math.min(FIRST_WINDOW_BYTES + 2 * this.flying, LARGEST_WINDOW_BYTES);
+    const most = Math.min(FIRST_WINDOW_BYTES + (2 * this.flying) / this.stretch, LARGEST_WINDOW_BYTES / this.stretch);
     // The queue may be all others' doing, so late answers alone leave a few posts in flight, as in the Go peer.
     const least = Math.max(prompt ? clearWindow(rttMs) : 0, Math.min(this.window + weight, FIRST_WINDOW_BYTES));
     this.window = Math.max(Math.min(this.window + change, most), least);

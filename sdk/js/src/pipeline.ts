@@ -13,7 +13,9 @@ const SLOW_LINK_BYTES_PER_MS = 16;
 const QUICK_MS = 3500;
 /** A post that has stood in line this long, besides the path's time, may be late. A Go peer would refuse it. */
 const HELD_MS = 1000;
-const MAX_FLIGHT = 64;
+const MAX_FLIGHT = 128;
+/** A home that cannot take an attempt says so within this, besides the round trips. */
+const TURNED_AWAY_MS = 150;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 32;
 
@@ -82,6 +84,8 @@ export class Pipeline<T extends Draft> {
   private flight = MAX_FLIGHT;
   /** The last setback was a refusal, after which the flight grows step by step. Else the pace alone limits it. */
   private refused = false;
+  /** The round follows a problem that was no refusal, and its first post tries the way for the rest. */
+  private scouting = false;
   /** Above 0 while the channel is stalled. */
   private hedges = 0;
   /** When the present stall began. It outlasts a change of primary, whose failure may have begun an election. */
@@ -138,11 +142,12 @@ export class Pipeline<T extends Draft> {
   tick({ now, networkMs, rttMs }: Moment): void {
     this.holdNew(now);
     if (this.sent > 0) this.hedge(now, rttMs);
+    if (this.sent > 0) this.followScout(now, rttMs);
     if (now >= this.backoff.notBefore) this.fill(now, networkMs);
     this.holdLate(now, rttMs);
   }
 
-  takeAck(ack: Ack, { now, networkMs, rttMs }: Moment): void {
+  takeAck(ack: Ack, { now, networkMs, rttMs }: Moment, savingMs = 0): void {
     const slot = this.slots.find(({ open }) => open.has(ack.attempt));
     const made = slot?.open.get(ack.attempt);
     if (!slot || !made) return;
@@ -151,7 +156,7 @@ export class Pipeline<T extends Draft> {
     this.out.forget(ack.attempt);
     if (!ack.problem) {
       slot.ack = ack;
-      this.pace.saved(weightOf(slot.post.payload), now - made.at, now, rttMs);
+      this.pace.saved(weightOf(slot.post.payload), now - made.at, savingMs, now, rttMs);
       if (!current) this.resume(made.round);
       this.popSaved(now);
       return;
@@ -173,10 +178,11 @@ export class Pipeline<T extends Draft> {
       // A bridge that cannot reach the home may be alone in that.
       const elsewhere = code === Code.UNAVAILABLE || code === Code.DRAINING;
       if (elsewhere) this.hedges ||= 1;
-      else this.pace.setBack();
+      else if (code !== Code.UNKNOWN) this.pace.setBack();
       if (this.refused && error.retryAfterMs > 0) this.backoff.heed(now, error.retryAfterMs);
       else this.backoff.fail(now, error.retryAfterMs);
       this.newRound(1, this.round.viaStandby !== elsewhere);
+      this.scouting = !this.refused;
     }
   }
 
@@ -214,8 +220,7 @@ export class Pipeline<T extends Draft> {
     let slot = this.slots[first];
     while (slot && !slot.held && (slot.ack || inDoubt(slot))) slot = this.slots[++first];
     if (!slot || slot.held || now - (slot.since ?? now) < HELD_MS + this.pace.pathMs(rttMs)) return;
-    const code = this.hedges > 0 ? "unavailable" : "overloaded";
-    this.hold(first, new ShardlineError(code, "the bridges answer more slowly than this client sends", HELD_MS));
+    this.hold(first, new ShardlineError("unavailable", "the bridges have yet to answer earlier posts", HELD_MS));
   }
 
   /**
@@ -237,6 +242,14 @@ export class Pipeline<T extends Draft> {
     if (this.hedges === 0) this.pace.stalled(rttMs);
     if (overdue || this.hedges === 0) this.hedges++;
     this.newRound(quick ? this.slots.length : 1, !this.round.viaStandby);
+  }
+
+  /** A scout that is not turned away is being saved. On slow disks the rest cannot wait for that. */
+  private followScout(now: number, rttMs: number): void {
+    if (!this.scouting || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
+    this.scouting = false;
+    const most = Math.min(this.slots.length, MAX_FLIGHT);
+    while (this.flight < most && this.weightOfFirst(this.flight) < this.pace.limit) this.flight++;
   }
 
   private weightOfFirst(count: number): number {
@@ -276,6 +289,7 @@ export class Pipeline<T extends Draft> {
     this.round = { viaStandby };
     this.sent = 0;
     this.flight = flight;
+    this.scouting = false;
   }
 
   private pop(): void {

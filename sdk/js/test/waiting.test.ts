@@ -8,7 +8,8 @@ import { numbered } from "./support/talk.js";
 
 const STEP_MS = 10;
 
-type Answer = { afterMs: number; problem?: { code: Code; retryMs?: number } } | undefined;
+/** `savingMs` is the part of `afterMs` that the home says was spent in its log. */
+type Answer = { afterMs: number; savingMs?: number; problem?: { code: Code; retryMs?: number } } | undefined;
 
 beforeAll(loadSha256);
 afterEach(() => void vi.useRealTimers());
@@ -65,7 +66,12 @@ class Rig {
         const { attempt, key = "" } = frame.value;
         const [at, answer] = [performance.now(), this.answer(key)];
         this.attempts.push({ key, at });
-        const ack = create(AckSchema, { attempt, id: new Uint8Array(16), problem: answer?.problem });
+        const ack = create(AckSchema, {
+          attempt,
+          id: new Uint8Array(16),
+          timeMs: BigInt(answer?.savingMs ?? 0),
+          problem: answer?.problem,
+        });
         if (answer) this.acks.push({ ack, due: at + answer.afterMs });
       },
     };
@@ -115,8 +121,38 @@ test("a post that stands in line behind slow answers says so within a second and
   for (const { key, state, error } of posts) {
     const attempted = rig.attempts.some((attempt) => attempt.key === key);
     expect([state, error?.retryAfterMs]).toEqual(attempted ? ["sending", undefined] : ["waiting", 1000]);
+    expect(error?.code).not.toBe("overloaded");
   }
   expect(rig.attempts.length).toBeLessThan(posts.length);
+});
+
+test("a burst takes two answers from slow disks, and more from a queue before them", async () => {
+  for (const [savingMs, inTime] of [
+    [1380, true],
+    [20, false],
+  ] as const) {
+    const rig = new Rig();
+    rig.answer = () => ({ afterMs: 1400, savingMs });
+    const posts = await Promise.all(numbered("post", 100).map((key) => rig.send("c", key)));
+    rig.pass(2900);
+    expect(posts.every(({ state }) => state === "saved")).toBe(inTime);
+  }
+});
+
+test("after an election on slow disks a burst does not wait for the answer to its first post", async () => {
+  const rig = new Rig();
+  const slow = { afterMs: 1400, savingMs: 1380 };
+  for (const answer of [{ afterMs: STEP_MS }, slow]) {
+    rig.answer = () => answer;
+    await rig.send("c", `answered after ${answer.afterMs}`);
+    rig.pass(answer.afterMs + 2 * STEP_MS);
+  }
+  rig.answer = () => ({ afterMs: 1000, problem: { code: Code.UNKNOWN } });
+  const posts = await Promise.all(numbered("post", 20).map((key) => rig.send("c", key)));
+  rig.pass(STEP_MS);
+  rig.answer = () => slow;
+  rig.pass(3000);
+  for (const { state } of posts) expect(state).toBe("saved");
 });
 
 test.each([false, true])(
