@@ -70,33 +70,44 @@ func throttled(r *rig) {
 	r.rest(outage)
 }
 
-func overload(r *rig) { r.overload(2*outage, func() {}) }
+// glut is floods in channels of their own, and disks that are too slow for them.
+type glut struct {
+	about                string
+	disks                fault.Conditions
+	flooders, rate, size int
+}
+
+// largePosts stays within every budget of the map, so only the shards' own strain can refuse it.
+var largePosts = glut{"24 MB/s offered to disks that take 5", fault.Conditions{SyncBytesPerSecond: 5 << 20}, 32, 25, 30_000}
+
+// overload starts floods that last for a time, and keeps the disks slow until the caller has played its part.
+func (r *rig) overload(g glut, lasts time.Duration, play func(began time.Time)) {
+	for _, b := range r.bridges {
+		b.set(g.disks)
+		defer b.set(fault.Conditions{})
+	}
+	defer r.label("%s", g.about)()
+	defer r.note(record.Window{Kind: record.Overload})()
+	for i := range g.flooders {
+		name := fmt.Sprint("flooder-", i)
+		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
+		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, g.rate, g.size, lasts)
+	}
+	play(time.Now())
+}
+
+func overload(r *rig) {
+	r.overload(largePosts, 2*outage, func(began time.Time) { r.rest(3*outage - time.Since(began)) })
+}
 
 func overloadFaults(r *rig) {
-	r.overload(5*outage, func() {
+	r.overload(largePosts, 5*outage, func(began time.Time) {
 		r.rest(outage)
 		r.freeze(r.busiest(), outage)
 		r.rest(outage)
 		r.down(r.busiest(), "disk kept", outage, func() {})
+		r.rest(6*outage - time.Since(began))
 	})
-}
-
-// overload stays within every budget of the map, so only the shards' own strain can refuse it.
-func (r *rig) overload(lasts time.Duration, meanwhile func()) {
-	for _, b := range r.bridges {
-		b.set(fault.Conditions{SyncBytesPerSecond: 5 << 20})
-		defer b.set(fault.Conditions{})
-	}
-	defer r.label("24 MB/s offered to disks that take 5")()
-	defer r.note(record.Window{Kind: record.Overload})()
-	for i := range 32 {
-		name := fmt.Sprint("flooder-", i)
-		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
-		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, 25, 30_000, lasts)
-	}
-	began := time.Now()
-	meanwhile()
-	r.rest(lasts + outage - time.Since(began))
 }
 
 // cappedDisks follows the overload of docs/audit.md on many machines. Unlike overload, it fills Pebble's
@@ -104,30 +115,22 @@ func (r *rig) overload(lasts time.Duration, meanwhile func()) {
 func cappedDisks(r *rig) {
 	const lasts, gap = 10 * outage, 18 * time.Second
 	r.operate("network", "set", "--user-message-rate", "1000")
-	for _, b := range r.bridges {
-		b.set(fault.Conditions{DiskBytesPerSecond: 4 << 20})
-		defer b.set(fault.Conditions{})
-	}
-	defer r.label("12 floods of 800 posts a second, and disks that take 4 MiB/s")()
-	defer r.note(record.Window{Kind: record.Overload})()
-	for i := range 12 {
-		name := fmt.Sprint("flooder-", i)
-		channel := localnet.ChannelIn(r.netmap(), uint32(i%shards), "audit/"+name)
-		r.load.Flood(r.open(name, name, "audit/", i/shards).Peer, channel, 800, 1000, lasts)
-	}
-	began, crashed := time.Now(), make(chan error, 1)
-	go func() {
-		var err error
-		for _, p := range r.phones {
-			time.Sleep(2 * outage)
-			err = errors.Join(err, r.load.Crash(p, 150*time.Millisecond, time.Second))
-		}
-		crashed <- err
-	}()
-	defer func() { must(<-crashed) }()
-	r.rest(gap - time.Duration(r.random.Int64N(int64(4*time.Second))))
-	r.freeze(r.busiest(), 10*time.Second)
-	r.rest(gap)
-	r.down(r.busiest(), "disk kept", 10*time.Second, func() {})
-	r.rest(lasts - time.Since(began))
+	smallPosts := glut{"12 floods of 800 posts a second, and disks that take 4 MiB/s", fault.Conditions{DiskBytesPerSecond: 4 << 20}, 12, 800, 1000}
+	r.overload(smallPosts, lasts, func(began time.Time) {
+		crashed := make(chan error, 1)
+		go func() {
+			var err error
+			for _, p := range r.phones {
+				time.Sleep(2 * outage)
+				err = errors.Join(err, r.load.Crash(p, 150*time.Millisecond, time.Second))
+			}
+			crashed <- err
+		}()
+		defer func() { must(<-crashed) }()
+		r.rest(gap - time.Duration(r.random.Int64N(int64(4*time.Second))))
+		r.freeze(r.busiest(), 10*time.Second)
+		r.rest(gap)
+		r.down(r.busiest(), "disk kept", 10*time.Second, func() {})
+		r.rest(lasts - time.Since(began))
+	})
 }
