@@ -44,6 +44,17 @@ func (c *checker) checkSendEnds(what string, post *record.Post, a record.Attempt
 	}
 }
 
+// checkNotice wants the same excuse and hint from a bridge that refuses a phone as from one that refuses any other sender.
+func (c *checker) checkNotice(n *record.Notice) {
+	excuses := slices.Concat(c.windows(record.Overload, n.Channel), c.excuses(n.Peer, n.Channel))
+	if !c.touches(record.Call{Began: n.At, Ended: n.At}, excuses) {
+		c.breach(Available, "the send of %s to %s through %s was refused at %v", n.Key, n.Channel, n.Peer, n.At)
+	}
+	if n.Hint <= 0 {
+		c.breach(Answered, "the send of %s to %s through %s was refused without a hint", n.Key, n.Channel, n.Peer)
+	}
+}
+
 // checkClose lets a stream that was ready end only by its reader's wish, with its grant, or with its peer.
 // Nothing else excuses that: a stream recovers by itself from every stall, freeze and cut.
 func (c *checker) checkClose(r *reader, e *record.Event) {

@@ -56,9 +56,7 @@ type checker struct {
 	seen map[*record.Post]bool
 	// inDoubt has the sends that were open when a window of doubt began.
 	inDoubt map[outbox][]doubt
-	// holds has the times for which phones held posts back under overload.
-	holds  map[postName][]hold
-	report *Report
+	report  *Report
 }
 
 // Check holds a record against every promise. Slack is how far apart its machines' clocks may be.
@@ -66,12 +64,14 @@ func Check(r *record.Record, slack time.Duration) *Report {
 	c := &checker{Record: r, slack: slack, channels: map[string]*channel{}, seen: map[*record.Post]bool{}, report: newReport(r)}
 	c.gather()
 	c.gatherDoubts()
-	c.gatherHolds()
 	for _, ch := range c.channels {
 		c.checkChannel(ch)
 	}
 	for _, post := range r.Posts {
 		c.checkPost(post)
+	}
+	for _, notice := range r.Notices {
+		c.checkNotice(notice)
 	}
 	for _, query := range r.Queries {
 		c.checkQuery(query)

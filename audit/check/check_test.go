@@ -51,44 +51,11 @@ var tales = []tale{
 		s.whole.Call, s.whole.CompleteUntil = call(50, record.OK), at(50)
 		s.window(record.Stall, 60, 70)
 	}},
-	{"a phone's post that waits under overload, and is then on time", "", func(s *story) { s.hold(11, 30, 30) }},
-	{"one that is late after its wait", check.OnTime, func(s *story) { s.hold(11, 25.9, 30) }},
-	{"one whose app is told too late", check.OnTime, func(s *story) { s.hold(15.1, 30, 30) }},
-	{"one whose app gets no hint", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Notices[0].Hint = 0 }},
-	{"one that a leader had taken before its wait ended", check.OnTime, func(s *story) { s.hold(11, 30, 29.8) }},
-	{"one that is saved with no end to its wait", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Notices = s.Notices[:1] }},
-	{"one that waits before any overload", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].From = at(12) }},
-	{"one that waits long after it", check.OnTime, func(s *story) { s.hold(11, 30, 30); s.Windows[0].To = at(20) }},
-	{"one that its phone takes up again soon after the hint", "", func(s *story) { s.idle(16.9) }},
-	{"one that its phone leaves lying", check.OnTime, func(s *story) { s.idle(17.1) }},
-	{"one that lies as long as its hint says", "", func(s *story) { s.idle(25); s.Notices[0].Hint = 10 * time.Second }},
-	{"one that lies while its phone is away", "", func(s *story) { s.idle(25); s.window(record.Away, 16, 22) }},
-	{"one that lies while only more posts begin to wait", check.OnTime, func(s *story) {
-		s.hold(11, 30, 30)
-		for _, n := range s.Notices[1 : len(s.Notices)-1] {
-			n.Hint = time.Second
-		}
-	}},
-	{"one that lies while its phone sends to another channel", check.OnTime, func(s *story) {
-		s.hold(11, 30, 30)
-		for _, n := range s.Notices[1 : len(s.Notices)-1] {
-			n.Channel = "other"
-		}
-	}},
-	{"one that a Go peer took over, and was late with", check.OnTime, func(s *story) {
-		s.hold(11, 30, 30)
-		saving := s.Posts[4].Attempts[0]
-		saving.Peer, saving.Began, saving.Patient = "q", at(20), false
-		s.Posts[4].Attempts = []record.Attempt{{Call: call(10, record.Dropped), Patient: true}, saving}
-	}},
+	{"a phone's post that is refused under overload, and is on time even so", "", func(s *story) { s.hold(14.9) }},
+	{"one that is late, whatever its app was told", check.OnTime, func(s *story) { s.hold(15.1) }},
 	{"a phone refused with no overload", check.Available, func(s *story) { s.notify("k4", 4, time.Second) }},
-	{"a post that only stands in its phone's line", "", func(s *story) { s.notify("k4", 4, time.Second); s.Notices[0].Refused = false }},
 	{"a phone refused in a stall", "", func(s *story) { s.notify("k4", 50, time.Second); s.window(record.Stall, 45, 55) }},
-	{"a phone refused without a hint", check.Answered, func(s *story) {
-		s.notify("k4", 50, 0)
-		s.Notices[0].Refused = true
-		s.window(record.Stall, 45, 55)
-	}},
+	{"a phone refused without a hint", check.Answered, func(s *story) { s.notify("k4", 50, 0); s.window(record.Stall, 45, 55) }},
 	{"a flooder refused", "", func(s *story) { s.fail(record.Refused, time.Second).Flood = true }},
 	{"a refusal without a hint", check.Answered, func(s *story) { s.fail(record.Refused, 0).Flood = true }},
 	{"a polite sender refused", check.Available, func(s *story) { s.fail(record.Refused, time.Second) }},

@@ -26,8 +26,6 @@ type Report struct {
 	delays []delay
 	// slowestReturn is the longest that a peer took to be connected after a cut.
 	slowestReturn time.Duration
-	// held is how long each post waited in a phone under overload, in all.
-	held map[postName]time.Duration
 }
 
 type delay struct {
@@ -36,7 +34,7 @@ type delay struct {
 }
 
 func newReport(r *record.Record) *Report {
-	report := &Report{Broken: map[Promise][]string{}, Attempts: map[record.Outcome]int{}, record: r, held: map[postName]time.Duration{}}
+	report := &Report{Broken: map[Promise][]string{}, Attempts: map[record.Outcome]int{}, record: r}
 	for _, post := range r.Posts {
 		for _, a := range post.Attempts {
 			report.Attempts[a.Outcome]++
@@ -81,8 +79,8 @@ func (r *Report) String() string {
 	if lapses > 0 {
 		fmt.Fprintf(&text, "  %d grants lapsed\n", lapses)
 	}
-	if held := slices.Sorted(maps.Values(r.held)); len(held) > 0 {
-		fmt.Fprintf(&text, "  phones held %d posts back under overload, p50 %v, max %v\n", len(held), held[len(held)/2], held[len(held)-1])
+	if refused := len(r.record.Notices); refused > 0 {
+		fmt.Fprintf(&text, "  phones' posts waited for a refusal %d times\n", refused)
 	}
 	if r.slowestReturn > 0 {
 		fmt.Fprintf(&text, "  the slowest return from a cut took %v\n", r.slowestReturn)

@@ -169,28 +169,17 @@ func (s *story) retry(first record.Outcome, again float64) {
 	post.Attempts = slices.Insert(post.Attempts, 0, failed)
 }
 
-// hold has a phone begin a fifth post at second 10, say that it waits between two times, and get it into the log at
-// a third. It is delivered at second 31. The bridges are overloaded from second 9 to 40.
-func (s *story) hold(from, to, taken float64) {
-	s.save(message(5, 0, taken, "k5"))
+// hold has a phone begin a fifth post at second 10, in an overload. It is refused until shortly before its delivery.
+func (s *story) hold(delivered float64) {
+	s.save(message(5, 0, delivered-0.5, "k5"))
 	attempt := &s.Posts[4].Attempts[0]
-	attempt.Patient, attempt.Began, attempt.Ended, s.events[5].At = true, at(10), at(31), at(31)
-	s.notify("k5", from, time.Second)
-	for try := from + 4; try < to; try += 4 {
-		s.notify("earlier", try, 0)
-	}
-	s.notify("k5", to, 0)
+	attempt.Patient, attempt.Began, attempt.Ended, s.events[5].At = true, at(10), at(delivered), at(delivered)
+	s.notify("k5", 11, 3*time.Second)
 	s.window(record.Overload, 9, 40)
 }
 
 func (s *story) notify(key string, seconds float64, hint time.Duration) {
-	s.Notices = append(s.Notices, &record.Notice{Peer: "p", Channel: "c", Key: key, At: at(seconds), Hint: hint, Refused: hint > 0})
-}
-
-// idle is a hold in which the phone tries nothing.
-func (s *story) idle(to float64) {
-	s.hold(11, to, to)
-	s.Notices, s.events[5].At = slices.Delete(s.Notices, 1, len(s.Notices)-1), at(to+1)
+	s.Notices = append(s.Notices, &record.Notice{Peer: "p", Channel: "c", Key: key, At: at(seconds), Hint: hint})
 }
 
 // rollBack has hosts go back to second 3.5 in an outage at 6, and give seq 4 to another message, after any resets.

@@ -19,7 +19,7 @@ func (c *checker) checkDeadline(r *reader, m *saved, e *record.Event) (waited de
 }
 
 // deadline returns when a message was sent, and by when a subscriber must have it. The clock starts at the first
-// attempt, or the first after one that failed to save it or after a hold, and again when an excuse ends.
+// attempt, or the first after one that failed to save it, and again when an excuse ends.
 // A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
 func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time) {
 	ch, attempts := c.channel(m.Channel), m.post.Attempts
@@ -29,7 +29,6 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 	for i, a := range attempts {
 		excuses = append(append(excuses, c.absencesUntil(a.Peer, m.known())...), c.doubts(m.Channel, a.Call)...)
 		if a.Outcome == record.OK && (a.ID == m.ID || !again) || i+1 == len(attempts) {
-			start = c.afterHolds(m, a, start, excuses)
 			break
 		}
 		next := attempts[i+1].Began

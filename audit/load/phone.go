@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,9 +18,6 @@ import (
 
 // maxPage is the most that the TypeScript client reads at once.
 const maxPage = 10_000
-
-// ownLine is the client's reason for a post that has only stood in line. Any other overload is a bridge's word.
-const ownLine = "the bridges answer more slowly than this client sends"
 
 // Phone is a peer of the TypeScript client.
 type Phone struct {
@@ -39,7 +35,6 @@ func OpenPhone(name, user string, index int, config phone.Config, out *record.Wr
 	config.Notify = func(n phone.Notice) {
 		out.Write(record.Entry{Notice: &record.Notice{
 			Peer: name, Channel: n.Channel, Key: n.Key, At: record.TimeOf(time.UnixMilli(n.Ms)), Hint: time.Duration(n.HintMs) * time.Millisecond,
-			Refused: n.Code == "overloaded" && !strings.Contains(n.Detail, ownLine),
 		}})
 	}
 	p := &Phone{config: config, ownCursors: index%2 == 1}

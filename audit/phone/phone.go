@@ -53,11 +53,10 @@ type Config struct {
 	Notify func(Notice) `json:"-"`
 }
 
-// Notice says that a post has begun to wait, with a hint, or has ceased to. Ms is the phone's time.
+// Notice says that a post has begun to wait for a refusal. Ms is the phone's time.
 type Notice struct {
 	Channel, Key string
 	Ms, HintMs   int64
-	Code, Detail string
 }
 
 // Request is one of those in phone.mjs, named by its "kind".

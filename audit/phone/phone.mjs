@@ -42,15 +42,10 @@ const grant = (identity) =>
     granted = ({ token, error }) => (error ? reject(new Error(error)) : resolve(token));
     say({ kind: "grant", identity });
   });
-// A post that waits has a hint. One from before a restart may have waited then.
-function reportWaits(client) {
-  const waiting = new Set(client.outbox);
-  const report = (post) => {
-    const { channel, key, state, error } = post;
-    if (state === "waiting") waiting.add(post);
-    else if (!waiting.delete(post)) return;
-    const { code, message, retryAfterMs } = state === "waiting" ? error : {};
-    say({ notice: { channel, key, ms: Date.now(), code, detail: message, hintMs: retryAfterMs } });
+function reportRefusals(client) {
+  const report = ({ channel, key, state, error }) => {
+    if (state !== "waiting" || error.code !== "overloaded") return;
+    say({ notice: { channel, key, ms: Date.now(), hintMs: error.retryAfterMs } });
   };
   client.outbox.forEach(report);
   client.on("post", report);
@@ -58,7 +53,7 @@ function reportWaits(client) {
 }
 const opened = FileStorage.open(dir)
   .then((storage) => Client.open({ network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
-  .then(reportWaits);
+  .then(reportRefusals);
 
 const requests = {
   cut(_, request, reply) {

@@ -113,16 +113,13 @@ func (p *Post) Acked() bool {
 	return slices.ContainsFunc(p.Attempts, func(a Attempt) bool { return a.Outcome == OK })
 }
 
-// Notice is the TypeScript client's word to its app that a post waits, or does so no more.
+// Notice is the TypeScript client's word to its app that a post waits, since a bridge has refused it or one before it.
 type Notice struct {
-	Peer    string `json:"peer"`
-	Channel string `json:"channel"`
-	Key     string `json:"key"`
-	At      Time   `json:"at"`
-	// Hint is set if the post waits.
-	Hint time.Duration `json:"hint,omitempty"`
-	// Refused says that it waits for a bridge's refusal, and not only in the client's own line.
-	Refused bool `json:"refused,omitempty"`
+	Peer    string        `json:"peer"`
+	Channel string        `json:"channel"`
+	Key     string        `json:"key"`
+	At      Time          `json:"at"`
+	Hint    time.Duration `json:"hint,omitempty"`
 }
 
 // Message is one that a client read.
