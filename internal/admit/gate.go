@@ -160,7 +160,8 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	}
 	held := float64(send.HeldBytes())
 	userOver, channelOver := g.ceiling.bindsUser(user.load, load, strain), g.ceiling.bindsChannel(user.load, channel)
-	if !excused && (userOver || channelOver) && !g.pool.draw(now, &user.allowance, held) {
+	// The allowance counts what a post costs a disk. It may cost subscribers thousands of times that.
+	if !excused && (userOver || channelOver) && (strain.Backlogged || !g.pool.draw(now, &user.allowance, held)) {
 		g.ceiling.refusedAt = now
 		if user.allowance.refuse(now); userOver {
 			return overloaded("the shard is behind, and this user is among its busiest", g.spread(strain)).WithPause()

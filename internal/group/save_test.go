@@ -37,6 +37,17 @@ func TestSavedMessagesOutliveTheLeaderAndARestartOfAll(t *testing.T) {
 	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] && c.leader(1) == c.nodes[0] })
 }
 
+func TestAnAckSaysWhenItsSendLeftTheLog(t *testing.T) {
+	t.Parallel()
+	ack := startCluster(t, 1).send(newSend("club", "a", []byte("one")))
+	if ack.Problem != nil {
+		t.Fatal(ack.Problem)
+	}
+	if entered := chain.IDFromBytes(ack.Id).Stamp().UnixMilli(); ack.TimeMs < entered {
+		t.Errorf("it entered at %d and left at %d", entered, ack.TimeMs)
+	}
+}
+
 func TestSendKeysOrderAndExpiry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
