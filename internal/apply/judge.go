@@ -16,7 +16,7 @@ const MaxLifetime = 30 * time.Second
 type Outcome struct {
 	ID      chain.ID
 	Problem *wire.Problem
-	// TimeMs is the group time at which it was found expired, or up to which a refused send is unsaved.
+	// TimeMs is the group time at which it was found expired or left the log, or up to which a refused send is unsaved.
 	TimeMs int64
 }
 

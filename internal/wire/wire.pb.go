@@ -2610,6 +2610,7 @@ type Ack struct {
 	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
 	// The home's group time, with CODE_EXPIRED. With a refusal, if set: this send's attempts that expired
 	// before then, and named this epoch and at least this term, were not saved and never will be.
+	// With a saved send, if set: when it left the log. Sending less would not have shortened the wait since its ID's time.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Set if a leader answers.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`

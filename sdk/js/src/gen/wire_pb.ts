@@ -1184,6 +1184,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
   /**
    * The home's group time, with CODE_EXPIRED. With a refusal, if set: this send's attempts that expired
    * before then, and named this epoch and at least this term, were not saved and never will be.
+   * With a saved send, if set: when it left the log. Sending less would not have shortened the wait since its ID's time.
    *
    * @generated from field: int64 time_ms = 5;
    */
