@@ -66,6 +66,9 @@ type End struct {
 	CompleteUntil time.Time
 	// ExpiredThrough is the last seq that retention has removed from the range, or 0.
 	ExpiredThrough uint64
+	// Reset is set if the shard has lost the message that After names. As with [EventReset], what the
+	// caller holds beyond this cursor is no longer part of the channel.
+	Reset *Cursor
 }
 
 // History is the answer to a query.
@@ -82,7 +85,8 @@ func (p *Peer) History(ctx context.Context, query Query) *History {
 	return &History{ctx: ctx, node: p.node, query: query}
 }
 
-// End is valid once a loop over Messages has finished with no error but an [*ExpiredError].
+// End is valid once a loop over Messages has finished with no error but an [*ExpiredError]. Its Reset
+// is valid from the first message on.
 func (h *History) End() End { return h.end }
 
 // Messages yields the range in order, verified, with flat memory. It carries on through the loss
@@ -120,6 +124,9 @@ func (h *History) read(yield func(Message, error) bool) error {
 			case first == nil:
 				first = span
 				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC()}
+				if span.ResetTo != nil {
+					h.end.Reset = new(cursorOf(span.ResetTo))
+				}
 			case span.Epoch != first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < first.Through:
 				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
 			case span.ExpiredThrough == 0 || h.query.Descending:

@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
@@ -50,9 +51,11 @@ func messageOf(channel string, record chain.Record) Message {
 }
 
 // Cursor returns the place just after the message.
-func (m Message) Cursor() Cursor {
-	return Cursor{Seq: m.Seq, Epoch: m.ID.Epoch(), TimeMs: m.ID.Stamp().UnixMilli()}
-}
+func (m Message) Cursor() Cursor { return CursorAt(m.ID) }
+
+// CursorAt returns the place just after the message with an ID, in that message's channel. So a
+// program may store the ID alone.
+func CursorAt(id ID) Cursor { return cursorOf(chain.CursorAt(id)) }
 
 // Cursor is a place in a channel, good on any peer. Store it in the same transaction as what the
 // message changed, and each message is applied exactly once across restarts.
@@ -62,8 +65,18 @@ type Cursor struct {
 	// Epoch tells that message from one that took its number after an operator restored the shard.
 	Epoch uint32 `json:"epoch"`
 	// TimeMs is when it was saved, in Unix milliseconds. It does the same after hosts were rolled back
-	// with no new epoch. If it is 0, such a rollback can go unreported.
+	// with no new epoch. Only the channel's start has none.
 	TimeMs int64 `json:"time_ms,omitempty"`
+}
+
+func (c Cursor) check() error {
+	switch {
+	case c.Seq > chain.MaxSeq || c.Epoch > chain.MaxEpoch || c.TimeMs < 0:
+		return fmt.Errorf("no message has seq %d, epoch %d and time %d", c.Seq, c.Epoch, c.TimeMs)
+	case c.Seq > 0 && c.TimeMs == 0:
+		return fmt.Errorf("seq %d comes without its time_ms, so it could skip messages after a rollback; store the whole cursor, or the message's ID", c.Seq)
+	}
+	return nil
 }
 
 func cursorOf(c *wire.Cursor) Cursor {

@@ -25,7 +25,7 @@ func TestWhatCanNeverWorkIsInvalidAtOnce(t *testing.T) {
 		}
 	}
 	peer := network.Peer(t)
-	for _, cursor := range []shardline.Cursor{{Seq: 1, Epoch: math.MaxUint32}, {Seq: 1 << 40, Epoch: 1}} {
+	for _, cursor := range []shardline.Cursor{{Seq: 1, Epoch: math.MaxUint32, TimeMs: 1}, {Seq: 1 << 40, Epoch: 1, TimeMs: 1}, {Seq: 1, TimeMs: -1}, {Seq: 1}} {
 		if _, err := peer.Subscribe(t.Context(), map[string]shardline.Position{"club": shardline.At(cursor)}); !errors.Is(err, shardline.ErrInvalid) {
 			t.Errorf("%+v: got %v", cursor, err)
 		}

@@ -1,14 +1,12 @@
 package shardline
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/crowd"
 	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
@@ -85,8 +83,8 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	for _, channel := range channels {
-		if c := from[channel].cursor; c != nil && (c.Seq > chain.MaxSeq || c.Epoch > chain.MaxEpoch) {
-			return invalid(fmt.Errorf("no message has seq %d and epoch %d, the cursor for %q", c.Seq, c.Epoch, channel))
+		if c := from[channel].cursor; c != nil && c.check() != nil {
+			return invalid(fmt.Errorf("the cursor for %q: %w", channel, c.check()))
 		}
 	}
 	lanes, err := s.open(channels)
@@ -101,10 +99,6 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		}
 	})
 	spans, err := s.peer.locate(ctx, channels, from, early)
-	if err == nil {
-		from = maps.Clone(from)
-		err = s.peer.findResets(ctx, channels, from, spans)
-	}
 	s.peer.node.Locked(func(live *peer.Live) {
 		for i, l := range lanes {
 			if err != nil {
@@ -167,7 +161,7 @@ func (s *Subscription) place(live *peer.Live, l *lane, from Position, span *wire
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)
 	if len(events) > 0 {
-		start = *cmp.Or(from.cursor, &Cursor{})
+		start = from.untilTold(span)
 	}
 	l.cursor.Store(&start)
 	if !fetching {

@@ -26,7 +26,7 @@ func TestEveryPositionStartsWhereItSays(t *testing.T) {
 	acks := post(t, sender, "club", 1, 300)
 	starts := map[int]shardline.Position{
 		1: shardline.Start(), 301: shardline.Now(), 251: shardline.Last(50), 130: shardline.AfterID(acks[128].ID),
-		8: shardline.At(shardline.Cursor{Seq: 7}),
+		8: shardline.At(shardline.CursorAt(acks[6].ID)),
 	}
 	subscriptions := map[int]*shardline.Subscription{}
 	for first, from := range starts {

@@ -52,6 +52,10 @@ paths:
       responses:
         "200":
           description: JSON Lines, a Message on each and then an End. Without the End it was cut short.
+          headers:
+            Shardline-Reset:
+              description: The seq of the End's reset, in an answer that is long enough to be cut short.
+              schema: { type: integer, minimum: 0 }
           content:
             application/x-ndjson:
               schema: { type: string }
@@ -266,6 +270,7 @@ components:
         more: { type: boolean, description: The limit left some of the range out. }
         complete_until: { type: string, format: date-time, description: No message saved later will have an earlier time. }
         expired_through: { type: integer, format: int64, description: Retention has removed the messages up to this seq. }
+        reset: { $ref: "#/components/schemas/Cursor", description: The shard has lost the message that after names. Discard what you hold beyond this. }
     Head:
       type: object
       additionalProperties: false
@@ -281,7 +286,7 @@ components:
       properties:
         seq: { $ref: "#/components/schemas/Count" }
         epoch: { $ref: "#/components/schemas/Count" }
-        time_ms: { $ref: "#/components/schemas/Count", description: "When that message was saved. Without it a rollback of hosts can go unreported." }
+        time_ms: { $ref: "#/components/schemas/Count", description: "When that message was saved. It is required unless seq is 0." }
     From:
       type: object
       additionalProperties: false

@@ -92,7 +92,8 @@ func checkPositions(api contract, acks []httpapi.Ack) {
 			api.Errorf("%q gives %q, not %q", query, seqsOf(messages), want)
 		}
 	}
-	body := `{"channels":[{"channel":"a","cursor":{"seq":3}},{"channel":"b","last":1}`
+	api.call(400, "POST /v1/events", `{"channels":[{"channel":"a","cursor":{"seq":3}}]}`)
+	body := fmt.Sprintf(`{"channels":[{"channel":"a","cursor":{"seq":3,"time_ms":%d}},{"channel":"b","last":1}`, acks[2].ID.Time().UnixMilli())
 	for i := range 500 {
 		body += fmt.Sprintf(`,{"channel":"room-%d","after":"start"}`, i)
 	}

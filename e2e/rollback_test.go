@@ -11,15 +11,18 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/e2e/cluster"
+	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/httpapi"
 	"github.com/shardline/shardline/internal/localnet"
 )
@@ -86,15 +89,19 @@ func (r *rollback) hostFiles(bridge *cluster.Node) []string {
 // snapshot copies the first hosts. Any other is down from then on.
 func (r *rollback) snapshot(hosts int) {
 	eachNode(r.seats, (*cluster.Node).Kill)
-	for _, bridge := range r.seats[:hosts] {
+	r.copyHosts(r.seats[:hosts])
+	eachNode(r.seats, (*cluster.Node).Launch)
+	eachNode(r.seats, (*cluster.Node).AwaitReady)
+	eachNode(r.seats[hosts:], (*cluster.Node).Kill)
+}
+
+func (r *rollback) copyHosts(hosts []*cluster.Node) {
+	for _, bridge := range hosts {
 		must(os.CopyFS(filepath.Join(r.snapshots, bridge.Name), os.DirFS(bridge.Dir)))
 		for _, file := range r.hostFiles(bridge) {
 			copyFile(filepath.Join(r.snapshots, filepath.Base(file)), file)
 		}
 	}
-	eachNode(r.seats, (*cluster.Node).Launch)
-	eachNode(r.seats, (*cluster.Node).AwaitReady)
-	eachNode(r.seats[hosts:], (*cluster.Node).Kill)
 }
 
 func (r *rollback) restore(hosts int) {
@@ -187,11 +194,13 @@ func (r *rollback) subscribe(c *localCopy, peer *shardline.Peer) (stop func()) {
 	return stop
 }
 
-// stream copies over the HTTP API.
-func (r *rollback) stream(name string, peer *cluster.Node) (*localCopy, *cluster.Reader) {
-	c, reader := newCopy(name), cluster.NewReader(r.t, peer, url.Values{"channel": r.channels})
+// stream copies over the HTTP API, on top of what is held.
+func (r *rollback) stream(name string, peer *cluster.Node, held map[string][]shardline.ID, after ...string) (*localCopy, *cluster.Reader) {
+	c, reader := newCopy(name), cluster.NewReader(r.t, peer, url.Values{"channel": r.channels, "after": after})
 	c.update = func() {
-		clear(c.ids)
+		for _, channel := range r.channels {
+			c.ids[channel] = slices.Clone(held[channel])
+		}
 		clear(c.resets)
 		deliveries, resets, taken := reader.Deliveries(), reader.Notices(httpapi.EventReset), 0
 		take := func(upTo int) {
@@ -273,8 +282,8 @@ func TestWhoeverHasSeenMessagesThatARollbackLostIsReset(t *testing.T) {
 }
 
 func testRollback(r *rollback, hosts int, away bool) {
-	streamed, _ := r.stream("running stream", r.Peers[0])
-	resumedStream, reader := r.stream("resumed stream", r.Peers[1])
+	streamed, _ := r.stream("running stream", r.Peers[0], nil)
+	resumedStream, reader := r.stream("resumed stream", r.Peers[1], nil)
 	r.post("kept", func(string) int { return keptPosts })
 	r.snapshot(hosts)
 	homePeers, running := r.openMesh(0)
@@ -294,7 +303,7 @@ func testRollback(r *rollback, hosts int, away bool) {
 		stop()
 	}
 
-	lastLost := r.saved[r.channels[0]][keptPosts+lostPosts-1]
+	lastLost, held := r.saved[r.channels[0]][keptPosts+lostPosts-1], maps.Clone(r.saved)
 	for _, bridge := range r.Bridges {
 		if bridge.Running() && (signsAt(bridge, "feed") || signsAt(bridge, "peer")) {
 			r.t.Errorf("%s took a restart for a rollback", bridge.Name)
@@ -323,6 +332,8 @@ func testRollback(r *rollback, hosts int, away bool) {
 		r.t.Error(err)
 	}
 	r.checkReadsAfter(lastLost)
+	resumed = append(resumed, r.resumeByID(held)...)
+	r.await(resumed, keptPosts)
 	r.post("later", func(string) int { return lostPosts + 1 })
 	r.await(slices.Concat(running, resumed), keptPosts)
 	for name := range fed {
@@ -330,24 +341,64 @@ func testRollback(r *rollback, hosts int, away bool) {
 	}
 }
 
+// resumeByID starts copies that hold some messages, and know only their IDs.
+func (r *rollback) resumeByID(held map[string][]shardline.ID) []*localCopy {
+	own, shared, again := newCopy("after its own IDs"), newCopy("after one ID"), newCopy("from its first cursors")
+	newest := held[r.channels[len(r.channels)-1]][keptPosts+lostPosts-1]
+	for channel, ids := range held {
+		own.ids[channel], own.cursors[channel] = slices.Clone(ids), shardline.AfterID(ids[len(ids)-1])
+		shared.ids[channel], shared.cursors[channel] = slices.Clone(ids), shardline.AfterID(newest)
+	}
+	// This one is cut off before it has read its resets.
+	unread := cluster.Must(r.writer.Subscribe(patient(r.t), shared.cursors))
+	for channel, cursor := range unread.Cursors() {
+		again.ids[channel], again.cursors[channel] = slices.Clone(held[channel]), shardline.At(cursor)
+	}
+	unread.Close()
+	for _, c := range []*localCopy{own, shared, again} {
+		r.subscribe(c, r.open(1, nil))
+	}
+	streamed, _ := r.stream("stream after one ID", r.Peers[0], held, newest.String())
+	return []*localCopy{own, shared, again, streamed}
+}
+
 // checkReadsAfter goes on in the first channel from the ID of a lost message.
 func (r *rollback) checkReadsAfter(lost shardline.ID) {
 	channel := r.channels[0]
-	history, _ := cluster.History(r.t, r.Peers[0], url.Values{"channel": {channel}, "after": {lost.String()}})
-	if want := r.saved[channel][keptPosts:]; !slices.EqualFunc(history, want, func(m httpapi.Message, id shardline.ID) bool { return m.ID == id }) {
-		r.t.Errorf("history after a lost message has %+v, not %v", history, want)
+	kept, fresh := r.saved[channel][keptPosts-1], r.saved[channel][keptPosts:]
+	fork := shardline.CursorAt(kept)
+	for id, want := range map[shardline.ID]*shardline.Cursor{lost: &fork, kept: nil} {
+		lines, end := cluster.History(r.t, r.Peers[0], url.Values{"channel": {channel}, "after": {id.String()}})
+		if !slices.EqualFunc(lines, fresh, func(m httpapi.Message, id shardline.ID) bool { return m.ID == id }) || !reflect.DeepEqual(end.Reset, want) {
+			r.t.Errorf("history after %v has %+v and the reset %v, not %v and %v", id, lines, end.Reset, fresh, want)
+		}
+		history := r.writer.History(patient(r.t), shardline.Query{Channel: channel, After: id})
+		for _, err := range history.Messages() {
+			must(err)
+		}
+		if got := history.End().Reset; !reflect.DeepEqual(got, want) {
+			r.t.Errorf("a Go history after %v has the reset %v, not %v", id, got, want)
+		}
 	}
-	request := cluster.Must(http.NewRequestWithContext(patient(r.t), http.MethodPost, r.Peers[0].API+"/v1/events",
-		strings.NewReader(fmt.Sprintf(`{"channels":[{"channel":%q,"seen":"%v"}]}`, channel, lost))))
-	request.Header.Set("Authorization", "Bearer "+r.Peers[0].Token)
-	response, err := http.DefaultClient.Do(request)
-	must(err)
+	partial := shardline.At(shardline.Cursor{Seq: lost.Seq(), Epoch: lost.Epoch()})
+	if _, err := r.writer.Subscribe(patient(r.t), map[string]shardline.Position{channel: partial}); !errors.Is(err, shardline.ErrInvalid) || !strings.Contains(err.Error(), "time_ms") {
+		r.t.Errorf("a cursor without its time: got %v", err)
+	}
+	response := r.request(http.MethodPost, "/v1/events", fmt.Sprintf(`{"channels":[{"channel":%q,"seen":"%v"}]}`, channel, lost))
 	defer response.Body.Close()
 	var events string
 	for lines := bufio.NewScanner(response.Body); !strings.Contains(events, httpapi.EventCaughtUp) && lines.Scan(); {
 		events += lines.Text() + "\n"
 	}
 	wantText(r.t, events, "event: reset", fmt.Sprintf(`"cursor":{"seq":%d,`, keptPosts), r.saved[channel][keptPosts].String())
+}
+
+func (r *rollback) request(method, path, body string) *http.Response {
+	request := cluster.Must(http.NewRequestWithContext(patient(r.t), method, r.Peers[0].API+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+r.Peers[0].Token)
+	response, err := http.DefaultClient.Do(request)
+	must(err)
+	return response
 }
 
 func signsAt(bridge *cluster.Node, by string) bool {
@@ -388,6 +439,26 @@ func TestAQueryThatARollbackCutsShortDoesNotPassForWhole(t *testing.T) {
 			t.Errorf("descending %v: it ended after %d of %d messages, with %v", descending, got, keptPosts+posts, ended)
 		}
 		r.Stop()
+	}
+}
+
+func TestALongAnswerAfterARollbackHasItsResetInAHeader(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	channel := r.channels[0]
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(3)
+	r.post("lost", func(string) int { return 1 })
+	lost := r.saved[channel][keptPosts]
+	r.restore(3)
+	cluster.Eventually(t, func() error {
+		_, err := r.writer.Send(patient(t), channel, make([]byte, shardline.MaxPayloadBytes))
+		return err
+	})
+	response := r.request(http.MethodGet, fmt.Sprintf("/v1/messages?channel=%s&after=%v", channel, lost), "")
+	defer response.Body.Close()
+	if got := response.Header.Get("Shardline-Reset"); got != fmt.Sprint(keptPosts) {
+		t.Errorf("%s, with a reset to %q", response.Status, got)
 	}
 }
 
@@ -435,4 +506,57 @@ func TestAnotherChannelsIDIsNotTakenForALostMessage(t *testing.T) {
 	c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
 	ledger.Post(c.Peers[0], "talk")
 	wantNoReset("after a force")
+}
+
+// While one shard's seats are all down another goes on, so the other's IDs lie in the first one's gap.
+func TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	elsewhere, options := localnet.ChannelIn(r.Map(), 1, "elsewhere"), r.Options("other")
+	options.Shard = new(1)
+	other := r.Open(options)
+	var ids []shardline.ID
+	for i, victims := range [][]*cluster.Node{{r.Leader(0)}, r.seats} {
+		r.post(fmt.Sprint("before", i), func(string) int { return 1 })
+		eachNode(victims, (*cluster.Node).Kill)
+		ids = append(ids, cluster.Must(other.Send(patient(t), elsewhere, nil)).ID, chain.FirstIDAt(time.Now()))
+		eachNode(victims, (*cluster.Node).Launch)
+		eachNode(victims, (*cluster.Node).AwaitReady)
+	}
+	r.post("after", func(string) int { return 1 })
+	for _, id := range slices.Concat(ids, slices.Concat(slices.Collect(maps.Values(r.saved))...)) {
+		for _, channel := range r.channels {
+			if _, end := cluster.History(t, r.Peers[0], url.Values{"channel": {channel}, "after": {id.String()}}); end.Reset != nil {
+				t.Errorf("%s after %v: reset to %+v", channel, id, end.Reset)
+			}
+		}
+	}
+}
+
+// A home does not renew a committed time that is under a second old, so its answer does not by itself
+// refute lost messages that a live window still holds. The test runs alone, so that they are back that soon.
+func TestARollbackOfUnderASecondGivesNoNewReaderALostMessage(t *testing.T) {
+	r := newRollback(t)
+	peers, running := r.openMesh(1)
+	r.post("kept", func(string) int { return keptPosts })
+	began := time.Now()
+	eachNode(r.seats, (*cluster.Node).Pause)
+	r.copyHosts(r.seats)
+	eachNode(r.seats, (*cluster.Node).Resume)
+	r.post("lost", func(string) int { return lostPosts })
+	r.await(running)
+	held := maps.Clone(r.saved)
+	r.restore(3)
+	cluster.Eventually(t, func() error { _, err := peers[0].Heads(patient(t), r.channels); return err })
+	t.Logf("the shard answered %v after its snapshots", time.Since(began))
+	var newcomers []*localCopy
+	for i, peer := range peers {
+		newcomers = append(newcomers, newCopy(fmt.Sprint("new subscription on peer ", i)))
+		r.subscribe(newcomers[i], peer)
+	}
+	running = append(running, r.resumeByID(held)...)
+	r.await(running, keptPosts)
+	r.post("new", func(kind string) int { return newPosts[kind] })
+	r.await(running, keptPosts)
+	r.await(newcomers)
 }

@@ -24,7 +24,13 @@ The TypeScript client was first measured with the bridges already mended. It ski
 | The bridge compares a joining peer's head with its feed | Chosen. It costs 9 bytes a channel, and no read unless they differ. |
 | Emptying the cache on a feed's evidence | A bridge can hold pages of a channel that it does not follow. |
 | Keying pages by the link over which a seat located them | Chosen. A seat that has not restarted has lost nothing. The price is a cold cache for a home whose feed moves to another bridge, and a read that resumes from its cursor if that link ends. |
-| A `reset` for `AfterID` | Another channel's ID of the same home looks just like a lost one, so sound networks would give false resets. The HTTP API got `seen` instead. |
+| Checking an ID against the message with its `seq` | Another channel's ID of the same home looks just like a lost one, so sound networks would give false resets. |
+| An index of every stamp | Exact, but one more key for each message. |
+| Gaps: the time around each change of term in which nothing was stamped | Chosen. A real ID is never in one, so there is no false alarm. It costs one write a term. |
+| Only gaps over some length | A rollback can take 0.45 s, which is less than an election. So all are kept, and the shortest old one goes first. |
+| Gaps inside `Progress` | Snapshots would carry them for free, but every apply would write up to 4 KB. They have their own key, and travel as a nameless mark. |
+| Checking a cursor that has no time | After any election its `seq` may or may not have been reused. So clients refuse it. |
+| An error for a query after a lost ID | The interface fixes that answer's statuses, and the range is right. The end line has the reset, as it has `expired_through`. |
 
 ## What failed
 Seals on lost messages still verify. In the first version a peer that had just been reset was introduced to a relay that had not
@@ -33,3 +39,14 @@ has started afresh takes nothing older from a neighbour.
 
 The audit's `rollbacks` then found a window that was stale for up to a second after the hosts returned or a peer thawed. A subscription whose cursor the home
 had just checked took lost messages from it, by number alone, and was reset a second time. It now holds the window against the home's answer first.
+
+With the hosts back 0.45 to 0.75 s after their snapshots, that was not enough. The home renews its committed time only when it is a second
+old, so its answer refuted nothing, and new subscriptions got the lost messages and then a reset. A span now says when the term has
+stamped nothing, and the subscription then reads past the head as history.
+
+The TypeScript client made cursors without a time itself. It took the time from the cursor's stored message, and there is none after a start at
+`"now"`, a reset or an expiry, or with `keep: 0`. The time now has an entry of its own. The Go package did too, in the `ready` event of a
+subscription after an ID that a force had undone.
+
+A cursor that was ahead of the head trusted its time to give the fork. After clocks had gone back, that kept lost messages and skipped new ones.
+The time now counts only if it is in a gap.

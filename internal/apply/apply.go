@@ -45,6 +45,8 @@ type Changes struct {
 	Runs     []ChannelRun
 	// Outcomes has, by the index of each entry with sends, one Outcome for each.
 	Outcomes map[uint64][]Outcome
+	// Steps has one for each entry.
+	Steps []Step
 }
 
 // growth is a channel's part of the Changes being built.
@@ -63,6 +65,7 @@ type overlay struct {
 	order         []*growth
 	channels      map[string]*growth
 	added         map[Name]chain.Record
+	steps         []Step
 }
 
 // Entries applies entries, which follow from, without changing the ledger.
@@ -78,8 +81,8 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 		if entry.GetIndex() != progress.Index+1 {
 			return nil, fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), progress.Index)
 		}
+		outcomes, err := o.batch(entry.Data, entry.GetTerm() != progress.Term)
 		progress.Index, progress.Term = entry.GetIndex(), entry.GetTerm()
-		outcomes, err := o.batch(entry.Data)
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", progress.Index, err)
 		}
@@ -87,7 +90,7 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 			changes.Outcomes[progress.Index] = outcomes
 		}
 	}
-	progress.Stamp, progress.Cutoff = uint64(o.stamp), uint64(o.cutoff)
+	progress.Stamp, progress.Cutoff, changes.Steps = uint64(o.stamp), uint64(o.cutoff), o.steps
 	for _, g := range o.order {
 		run, err := chain.NewRun(g.from.ID.Seq(), g.from.Hash, g.records)
 		if err != nil {
@@ -98,12 +101,13 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 	return changes, nil
 }
 
-func (o *overlay) batch(data []byte) ([]Outcome, error) {
+func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 	var batch savepb.Batch
 	if err := batch.UnmarshalVTUnsafe(data); err != nil {
 		return nil, err
 	}
-	o.stamp, o.cutoff = max(o.stamp, chain.Stamp(batch.Stamp)), max(o.cutoff, chain.Stamp(batch.Cutoff))
+	step := Step{From: o.stamp, To: max(o.stamp, chain.Stamp(batch.Stamp)), BeginsTerm: beginsTerm}
+	o.steps, o.stamp, o.cutoff = append(o.steps, step), step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
 	outcomes := make([]Outcome, len(batch.Sends))
 	for i, encoded := range batch.Sends {
 		send := new(wire.Send)

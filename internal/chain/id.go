@@ -33,6 +33,9 @@ func StampAt(t time.Time) Stamp {
 	return Stamp(ms)<<16 | Stamp(t.Nanosecond()%1e6)<<16/1e6
 }
 
+// StampsIn returns the first and last stamps of a Unix millisecond.
+func StampsIn(ms int64) (first, last Stamp) { return Stamp(ms) << 16, Stamp(ms)<<16 | 0xffff }
+
 // UnixMilli returns the stamp's whole milliseconds.
 func (s Stamp) UnixMilli() int64 { return int64(s >> 16) }
 

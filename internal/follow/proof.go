@@ -12,11 +12,13 @@ type Proof struct {
 	Head chain.ID
 	// completeMs is the earliest time that a message after Head can have.
 	completeMs int64
+	// unstamped is whether that time may be from before a rollback, and so refute nothing.
+	unstamped bool
 }
 
 // ProofOf takes a span's word.
 func ProofOf(span *wire.Span) Proof {
-	return Proof{Head: chain.IDFromBytes(span.HeadId), completeMs: span.CompleteUntilMs}
+	return Proof{Head: chain.IDFromBytes(span.HeadId), completeMs: span.CompleteUntilMs, unstamped: span.Unstamped}
 }
 
 // Verdict says whether a reader may go on from a window.
@@ -25,7 +27,8 @@ type Verdict int
 // The verdicts.
 const (
 	Sound Verdict = iota
-	// Unproved is a window that lacks the head, by which its earlier records would be known.
+	// Unproved is a window that lacks the head, by which its earlier records would be known, or
+	// that goes on past it with records that may be new or lost.
 	Unproved
 	Refuted
 )
@@ -37,10 +40,12 @@ func (p Proof) Judge(w *Window, after uint64) Verdict {
 	if after > head {
 		return Sound
 	}
-	if next, held := w.idAt(head + 1); held && next.Stamp().UnixMilli() < p.completeMs {
+	switch next, held := w.idAt(head + 1); {
+	case held && next.Stamp().UnixMilli() < p.completeMs:
 		return Refuted
-	}
-	if after == head {
+	case held && p.unstamped:
+		return Unproved
+	case after == head:
 		return Sound
 	}
 	switch id, held := w.idAt(head); {

@@ -52,3 +52,12 @@ func TestAWindowIsJudgedByTheHomesWord(t *testing.T) {
 		}
 	}
 }
+
+// The hosts were back so soon that the home's committed time is still that of message 1.
+func TestAHomeThatHasStampedNothingSinceItsElectionProvesNothingPastItsHead(t *testing.T) {
+	head := idAtSecond(1, 1)
+	proof := ProofOf(&wire.Span{HeadId: head[:], CompleteUntilMs: 1000, Unstamped: true})
+	if past, upTo := proof.Judge(windowOf(t, 1, 2), 0), proof.Judge(windowOf(t, 1), 0); past != Unproved || upTo != Sound {
+		t.Errorf("the verdicts are %d past the head, and %d up to it", past, upTo)
+	}
+}

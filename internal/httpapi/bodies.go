@@ -30,10 +30,11 @@ type Message struct {
 
 // End is the last line of a history that is whole.
 type End struct {
-	End            bool      `json:"end"`
-	More           bool      `json:"more"`
-	CompleteUntil  time.Time `json:"complete_until"`
-	ExpiredThrough uint64    `json:"expired_through,omitempty"`
+	End            bool              `json:"end"`
+	More           bool              `json:"more"`
+	CompleteUntil  time.Time         `json:"complete_until"`
+	ExpiredThrough uint64            `json:"expired_through,omitempty"`
+	Reset          *shardline.Cursor `json:"reset,omitempty"`
 }
 
 // HeadsRequest is the body of POST /v1/heads.

@@ -15,7 +15,7 @@ const digestBytes = 4
 
 // bookmark is a stream's place in all its channels. Its text form is an event's id: a digest of the
 // sorted channel names, then for each a varint of twice the seq, plus one if an epoch follows. Then
-// comes each one's time, if any has one, as a signed varint of the step from the one before.
+// comes the time of each that is past the start, as a signed varint of the step from the one before.
 // The names stay out, since a request that resumes gives them again, and nothing in it is
 // particular to one peer.
 type bookmark struct {
@@ -52,12 +52,10 @@ func (b *bookmark) appendText(dst []byte) []byte {
 			raw = binary.AppendUvarint(binary.AppendUvarint(raw, cursor.Seq<<1|1), uint64(cursor.Epoch))
 		}
 	}
-	if slices.ContainsFunc(b.cursors, func(c shardline.Cursor) bool { return c.TimeMs != 0 }) {
-		var lastMs int64
-		for _, cursor := range b.cursors {
-			if cursor.Seq > 0 {
-				raw, lastMs = binary.AppendVarint(raw, cursor.TimeMs-lastMs), cursor.TimeMs
-			}
+	var lastMs int64
+	for _, cursor := range b.cursors {
+		if cursor.Seq > 0 {
+			raw, lastMs = binary.AppendVarint(raw, cursor.TimeMs-lastMs), cursor.TimeMs
 		}
 	}
 	b.scratch = raw
@@ -83,7 +81,7 @@ func (b *bookmark) parse(text string) error {
 		}
 		b.cursors[i] = shardline.Cursor{Seq: place >> 1, Epoch: uint32(epoch)}
 	}
-	if rest.Len() > 0 && (b.readTimes(rest) != nil || rest.Len() > 0) {
+	if b.readTimes(rest) != nil || rest.Len() > 0 {
 		return wrong
 	}
 	return nil

@@ -40,7 +40,7 @@ func (f From) position() (position shardline.Position, err error) {
 	case f.Seen != nil && (f.After != nil || f.Last != nil || f.Cursor != nil):
 		return position, problemf(CodeInvalid, "channel %.40q has seen beside after, last or cursor", f.Channel)
 	case f.Seen != nil:
-		return shardline.At(shardline.Message{ID: *f.Seen, Seq: f.Seen.Seq()}.Cursor()), nil
+		return shardline.At(shardline.CursorAt(*f.Seen)), nil
 	case f.After != nil && (f.Last != nil || f.Cursor != nil), f.Last != nil && f.Cursor != nil:
 		return position, problemf(CodeInvalid, "channel %.40q has more than one of after, last and cursor", f.Channel)
 	case f.Cursor != nil:

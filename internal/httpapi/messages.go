@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"strconv"
 
 	"github.com/shardline/shardline"
 )
@@ -74,6 +75,10 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			panic(http.ErrAbortHandler)
 		}
 		if batch.Write(appendMessage(batch.AvailableBuffer(), message)); batch.Len() >= batchBytes {
+			if reset := history.End().Reset; reset != nil {
+				// A client that loses the end line asks again after a message that is not lost.
+				w.Header().Set("Shardline-Reset", strconv.FormatUint(reset.Seq, 10))
+			}
 			// A failed write cancels the request's context, which ends the loop.
 			_, _ = batch.WriteTo(w)
 			begun = true
@@ -81,7 +86,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	end := history.End()
-	encodeLine(batch, End{End: true, More: end.More, CompleteUntil: end.CompleteUntil.UTC(), ExpiredThrough: end.ExpiredThrough})
+	encodeLine(batch, End{End: true, More: end.More, CompleteUntil: end.CompleteUntil.UTC(), ExpiredThrough: end.ExpiredThrough, Reset: end.Reset})
 	_, _ = batch.WriteTo(w)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 // comes first so that the short-lived logs of all shards lie together, apart from the messages.
 const (
 	kindChannel  = 'c' // name → channel
+	kindGaps     = 'g' // → apply.Gaps, as two stamps (8) each
 	kindHard     = 'h' // → savepb.Hard
 	kindName     = 'k' // hash of channel, user and send key (16) → IDs, end to end
 	kindLog      = 'l' // index (8) → term (8), data

@@ -17,7 +17,7 @@ func (s *Store) Holds(number uint32) (epoch uint32, held bool, err error) {
 func (s *Store) Discard(number uint32) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	(&Shard{store: s, number: number}).clear(batch, kindChannel, kindHard, kindName, kindLog, kindProgress, kindRecord)
+	(&Shard{store: s, number: number}).clear(batch, kindChannel, kindGaps, kindHard, kindName, kindLog, kindProgress, kindRecord)
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}

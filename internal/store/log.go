@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/apply"
 	"github.com/shardline/shardline/internal/replica"
 	"github.com/shardline/shardline/internal/replica/savepb"
 )
@@ -25,6 +26,7 @@ type Shard struct {
 
 	base, last uint64
 	progress   *savepb.Progress
+	gaps       apply.Gaps
 	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
 	grown map[string]channel
 
@@ -37,12 +39,13 @@ type Shard struct {
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard := &Shard{store: s, number: number, grown: map[string]channel{}}
 	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.holdsDamaged()}
-	err := errors.Join(shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
+	gaps, err := shard.readGaps(s.db)
+	err = errors.Join(err, shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
 	if err != nil {
 		return nil, saved, err
 	}
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
-	shard.progress, shard.epoch = saved.Progress, saved.Hard.Epoch
+	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if shard.last++; !slices.Equal(key, shard.logKey(shard.last)) || len(value) < 8 {
 			return false, damaged("the log of shard %d lacks entry %d", number, shard.last)

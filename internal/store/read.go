@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/apply"
 	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -66,6 +67,10 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 
 // Spans resolves queries against the View.
 func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
+	gaps, err := v.shard.readGaps(v.snapshot)
+	if err != nil {
+		return nil, err
+	}
 	lower, upper := v.shard.bounds(kindRecord)
 	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
@@ -78,11 +83,11 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		if err != nil {
 			return nil, err
 		}
-		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, shard: v.shard, iterator: iterator}
+		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, shard: v.shard, iterator: iterator}
 		if spans[i] = f.span(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
-		spans[i].Epoch, spans[i].CompleteUntilMs = v.Epoch, chain.Stamp(v.Progress.Stamp).UnixMilli()
+		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
 	}
 	return spans, nil
 }
@@ -92,6 +97,8 @@ type finder struct {
 	channel
 	name     string
 	epoch    uint32
+	now      chain.Stamp
+	gaps     apply.Gaps
 	shard    *Shard
 	iterator *pebble.Iterator
 	err      error
@@ -110,7 +117,12 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 		}
 	}
 	if len(query.AfterId) > 0 {
-		after = max(after, f.upTo(chain.IDFromBytes(query.AfterId), true))
+		id := chain.IDFromBytes(query.AfterId)
+		before := f.upTo(id, true)
+		if fork, lost := f.lost(id, before); lost && query.After == nil {
+			span.ResetTo = chain.CursorAt(f.idAt(fork))
+		}
+		after = max(after, before)
 	}
 	if len(query.BeforeId) > 0 {
 		// Where removed messages may have come before the bound, the range keeps them, to say so.
@@ -141,10 +153,11 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	return span
 }
 
-// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them.
+// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them and
+// its time is in no gap.
 func (f *finder) onChain(cursor *wire.Cursor) bool {
 	if cursor.Seq < f.gone.ID.Seq() {
-		return cursor.Epoch <= f.gone.ID.Epoch()
+		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(chain.StampsIn(cursor.TimeMs))
 	}
 	if cursor.Seq > f.head.ID.Seq() {
 		return false
@@ -159,12 +172,33 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 	shared := f.count(func(id chain.ID) bool {
 		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
 	})
-	untimedRollback, clockWentBack := cursor.TimeMs == 0 && cursor.Epoch == f.epoch, shared == cursor.Seq
-	if f.idAt(shared).Epoch() != cursor.Epoch || untimedRollback || clockWentBack {
+	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
+	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
+	if f.idAt(shared).Epoch() != cursor.Epoch || shared == cursor.Seq || !timeTells {
 		// Nothing says where the cursor's chain forked.
 		return 0
 	}
 	return shared
+}
+
+// lost reports whether an ID, which has some messages before it, is of one that this shard has lost,
+// and where the chain then forked. The ID may be another channel's, or stand for a time.
+func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
+	if id.Seq() == 0 || id.Shard() != f.shard.number || id.Epoch() > f.epoch {
+		return 0, false
+	}
+	// With its time, every ID of another channel would be off the chain.
+	if untimed := (&wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}); id.Epoch() < f.epoch && !f.onChain(untimed) {
+		// A fork after the ID's time shows that no force undid it.
+		if fork = f.fork(untimed); fork <= before {
+			return fork, true
+		}
+	}
+	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
+		return before, true
+	}
+	// The shard has yet to reach that time, so its clocks went back too, and nothing says how far.
+	return 0, id.Stamp() > f.now
 }
 
 // upTo counts the messages before an ID, with or without its own. Most bounds are the ID of one

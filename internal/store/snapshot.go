@@ -50,7 +50,8 @@ func (v *View) Marks() (marks []*savepb.Mark, err error) {
 	return marks, err
 }
 
-// Missing passes send what a seat with the given marks lacks, and returns the marks that then change.
+// Missing passes send what a seat with the given marks lacks, and returns the marks that then
+// change, and one for the gaps.
 func (v *View) Missing(theirs []*savepb.Mark, send func(channel string, run chain.Run) error) ([]*savepb.Mark, error) {
 	heads := map[string]uint64{}
 	for _, mark := range theirs {
@@ -83,7 +84,8 @@ func (v *View) Missing(theirs []*savepb.Mark, send func(channel string, run chai
 			after = run.Through()
 		}
 	}
-	return changed, nil
+	gaps, err := v.shard.readGaps(v.snapshot)
+	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), err
 }
 
 // Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
@@ -108,6 +110,14 @@ func (s *Shard) Stage(epoch uint32, channel string, run chain.Run) error {
 
 func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 	for _, mark := range marks {
+		if mark.Channel == gapsMark {
+			gaps, err := decodeGaps(mark.Head)
+			if err != nil {
+				return err
+			}
+			s.putGaps(batch, gaps)
+			continue
+		}
 		c, err := s.channel(s.store.db, mark.Channel)
 		head, headErr := decodeMark(mark.Head)
 		gone, goneErr := decodeMark(mark.Gone)

@@ -85,6 +85,7 @@ func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Chang
 	if err != nil {
 		return nil, err
 	}
+	s.putGaps(batch, s.gaps.With(changes.Steps))
 	for _, added := range changes.Runs {
 		s.putRun(batch, added.Channel, added.Run)
 		c := s.grown[added.Channel]
@@ -151,6 +152,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 		progress = changes.Progress
 	default:
 		s.clear(batch, kindChannel, kindName, kindRecord)
+		s.putGaps(batch, nil)
 	}
 	progress.Index, progress.Term = w.Hard.BaseIndex, w.Hard.BaseTerm
 	s.putProgress(batch, progress)

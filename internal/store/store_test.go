@@ -365,6 +365,9 @@ func FuzzValues(f *testing.F) {
 		if c, err := decodeChannel(value); err == nil && value != nil && !bytes.Equal(c.encode(), value) {
 			t.Error("a channel's state does not encode as it was read")
 		}
+		if gaps, err := decodeGaps(value); err == nil && !bytes.Equal(encodeGaps(gaps), value) {
+			t.Error("gaps do not encode as they were read")
+		}
 		if record, mark, err := decodeRecord(value); err == nil && !bytes.HasPrefix(value, append(mark.Hash[:], record...)) {
 			t.Error("a record is not what was stored")
 		}

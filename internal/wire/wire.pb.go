@@ -2832,12 +2832,16 @@ type Span struct {
 	CompleteUntilMs int64 `protobuf:"varint,6,opt,name=complete_until_ms,json=completeUntilMs,proto3" json:"complete_until_ms,omitempty"`
 	// The home shard's epoch.
 	Epoch uint32 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set if the query's cursor is off the chain: the last place that both share.
+	// Set if the query's cursor is off the chain, or its after_id is of a message that this home has lost:
+	// the last place that both share.
 	ResetTo *Cursor `protobuf:"bytes,8,opt,name=reset_to,json=resetTo,proto3" json:"reset_to,omitempty"`
 	// Set if retention has removed some of the range: the last seq that is gone.
 	ExpiredThrough uint64 `protobuf:"varint,9,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The home has stamped nothing since its last election, so messages that a rollback has lost may be
+	// later than complete_until_ms.
+	Unstamped     bool `protobuf:"varint,10,opt,name=unstamped,proto3" json:"unstamped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
@@ -2931,6 +2935,13 @@ func (x *Span) GetExpiredThrough() uint64 {
 		return x.ExpiredThrough
 	}
 	return 0
+}
+
+func (x *Span) GetUnstamped() bool {
+	if x != nil {
+		return x.Unstamped
+	}
+	return false
 }
 
 // Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -3901,7 +3912,7 @@ const file_wire_wire_proto_rawDesc = "" +
 	"before_seq\x18\x05 \x01(\x04R\tbeforeSeq\x12\x19\n" +
 	"\x05limit\x18\x06 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06newest\x18\a \x01(\bR\x06newestB\b\n" +
-	"\x06_limit\"\xc6\x02\n" +
+	"\x06_limit\"\xe4\x02\n" +
 	"\x04Span\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.shardline.v1.CursorR\x05after\x12\x18\n" +
@@ -3911,7 +3922,9 @@ const file_wire_wire_proto_rawDesc = "" +
 	"\x11complete_until_ms\x18\x06 \x01(\x03R\x0fcompleteUntilMs\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\rR\x05epoch\x12/\n" +
 	"\breset_to\x18\b \x01(\v2\x14.shardline.v1.CursorR\aresetTo\x12'\n" +
-	"\x0fexpired_through\x18\t \x01(\x04R\x0eexpiredThrough\"}\n" +
+	"\x0fexpired_through\x18\t \x01(\x04R\x0eexpiredThrough\x12\x1c\n" +
+	"\tunstamped\x18\n" +
+	" \x01(\bR\tunstamped\"}\n" +
 	"\x04Read\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.shardline.v1.QueryR\aqueries\x12\x1e\n" +

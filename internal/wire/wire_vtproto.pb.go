@@ -2572,6 +2572,16 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unstamped {
+		i--
+		if m.Unstamped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ExpiredThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredThrough))
 		i--
@@ -4499,6 +4509,9 @@ func (m *Span) SizeVT() (n int) {
 	}
 	if m.ExpiredThrough != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredThrough))
+	}
+	if m.Unstamped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11044,6 +11057,26 @@ func (m *Span) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstamped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstamped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

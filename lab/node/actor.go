@@ -61,10 +61,7 @@ func newActor(c *cast, script Script) *actor {
 	a.figures.StepMS = record.StepMS(c.DurationMS)
 	for _, channel := range script.Channels {
 		s := newStream(channel, record.Always)
-		if !script.Offline {
-			s.After = c.Backlog[channel]
-		}
-		s.cursor, s.placed = shardline.Cursor{Seq: s.After}, true
+		s.placed = script.Offline || c.Backlog[channel] == 0
 		a.streams = append(a.streams, s)
 	}
 	return a
@@ -108,6 +105,13 @@ func (a *actor) enter() {
 	a.shard = s.client.Status().Shard
 	subscription := a.subscribe(s, a.streams)
 	a.session = s
+	a.mu.Lock()
+	for _, st := range a.streams {
+		if backlog := a.cast.Backlog[st.Channel]; !a.Offline && st.After != backlog {
+			a.fail("began %q after #%d, and its backlog ends at #%d", st.Channel, st.After, backlog)
+		}
+	}
+	a.mu.Unlock()
 	if a.Offline {
 		a.goOffline()
 	} else if subscription != nil {

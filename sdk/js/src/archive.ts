@@ -9,6 +9,7 @@ import type { Series, Writer } from "./writer.js";
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
 const PRUNE_EVERY = 64;
 const CURSOR_BYTES = 12;
+const TIME_BYTES = 8;
 const RUNS_PER_LOOKUP = 8;
 /** Chromium takes three times as long for each byte of a value over 64 KiB. */
 const ENTRY_BYTES = 60_000;
@@ -19,10 +20,14 @@ export interface Place extends Cursor {
 }
 
 const placeKey = (channel: string) => `cursor/${base64url.encode(channel)}`;
+const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
 
-function putPlace(channel: string, { seq, epoch, hash }: Place) {
-  return { put: placeKey(channel), value: concat(bigEndian(seq, 8), bigEndian(epoch, 4), hash ?? []) };
+function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Change[] {
+  return [
+    { put: placeKey(channel), value: concat(bigEndian(seq, 8), bigEndian(epoch, 4), hash ?? []) },
+    { put: timeKey(channel), value: bigEndian(time, TIME_BYTES) },
+  ];
 }
 
 /**
@@ -40,15 +45,19 @@ export class Archive {
     await this.writer.idle();
     const stored = await this.writer.storage.get(placeKey(channel));
     if (!stored) return undefined;
+    const damaged = () => damagedError(`the cursor of ${JSON.stringify(channel)}`);
     const hash = stored.length > CURSOR_BYTES ? stored.subarray(CURSOR_BYTES) : undefined;
-    if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0))
-      throw damagedError(`the cursor of ${JSON.stringify(channel)}`);
+    if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0)) throw damaged();
     const seq = Number(view(stored).getBigUint64(0));
-    return { seq, epoch: view(stored).getUint32(8), time: hash && (await this.timeOf(channel, seq)), hash };
+    const time = seq > 0 ? await this.timeOf(channel, seq) : 0;
+    if (time === undefined) throw damaged();
+    return { seq, epoch: view(stored).getUint32(8), time: time || undefined, hash };
   }
 
-  /** The cursor's entry has no time, but its message does, if that is kept. */
+  /** Where the time has no sound entry of its own, the cursor's message has it, if that is kept. */
   private async timeOf(channel: string, seq: number): Promise<number | undefined> {
+    const stored = await this.writer.storage.get(timeKey(channel));
+    if (stored?.length === TIME_BYTES) return Number(view(stored).getBigUint64(0));
     for await (const records of this.backward(channel, 1)) {
       return records.through === seq ? records.messagesSince(seq - 1)[0]?.time : undefined;
     }
@@ -60,7 +69,7 @@ export class Archive {
    * subscription that lost its first place would start afresh and skip what had come since.
    */
   jump(channel: string, place: Place, series?: Series): Promise<void> {
-    return this.writer.write([{ clear: under(runsPrefix(channel)) }, putPlace(channel, place)], true, series);
+    return this.writer.write([{ clear: under(runsPrefix(channel)) }, ...putPlace(channel, place)], true, series);
   }
 
   /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */
@@ -68,7 +77,7 @@ export class Archive {
     const prefix = runsPrefix(run.channel);
     const oldest = head - this.keep;
     const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
-    const changes: Change[] = [putPlace(run.channel, place)];
+    const changes = putPlace(run.channel, place);
     if (oldest > 0 && (due || after < oldest))
       changes.push({ clear: { from: prefix, to: prefix + sortable(oldest + 1) } });
     for (const piece of run.piecesSince(after, ENTRY_BYTES)) {

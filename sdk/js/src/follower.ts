@@ -2,8 +2,8 @@ import type { Place } from "./archive.js";
 import { equal } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
 import { ShardlineError } from "./errors.js";
-import type { Cursor as CursorFrame, Span } from "./gen/wire_pb.js";
-import type { Cursor } from "./id.js";
+import type { Span } from "./gen/wire_pb.js";
+import { toCursor } from "./id.js";
 import type { Query } from "./reads.js";
 
 /** Live runs that wait for a read to close the gap before them, or for a slow handler. */
@@ -22,12 +22,6 @@ export interface Sink {
   jumped(why: "reset" | "expired", place: Place): void;
   caughtUp(): void;
 }
-
-const toCursor = (frame?: CursorFrame): Cursor => ({
-  seq: Number(frame?.seq ?? 0),
-  epoch: frame?.epoch ?? 0,
-  time: Number(frame?.timeMs ?? 0) || undefined,
-});
 
 /**
  * One channel's place in its log. Live runs and pages alike count only where they continue that

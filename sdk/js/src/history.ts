@@ -4,7 +4,7 @@ import type { Message, Run } from "./chain.js";
 import { Deferred } from "./deferred.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
-import { firstIdAt, formatId, parseId, seqAt } from "./id.js";
+import { type Cursor, firstIdAt, formatId, parseId, seqAt, toCursor } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Query, Reader, Reads } from "./reads.js";
 import type { Uplink } from "./uplink.js";
@@ -40,6 +40,8 @@ export interface HistoryPage {
   readonly completeUntil: number;
   /** The last seq of the range that retention has removed, or 0. */
   readonly expiredThrough: number;
+  /** Set if the shard has lost the message that `after` names. Forget what came after this cursor. */
+  readonly reset?: Cursor;
 }
 
 function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
@@ -79,7 +81,7 @@ class Gathering {
   }
 
   page(): HistoryPage {
-    const { headId, more, completeUntilMs, expiredThrough } = this.span;
+    const { headId, more, completeUntilMs, expiredThrough, resetTo } = this.span;
     return {
       channel: this.channel,
       messages: this.messages,
@@ -87,6 +89,7 @@ class Gathering {
       head: headId.length > 0 ? { seq: seqAt(view(headId), 0), id: formatId(headId) } : { seq: 0 },
       completeUntil: Number(completeUntilMs),
       expiredThrough: Number(expiredThrough),
+      reset: resetTo && toCursor(resetTo),
     };
   }
 }

@@ -1,5 +1,7 @@
 import { type Bytes, view } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
+import type { Cursor as CursorFrame } from "./gen/wire_pb.js";
+import { checkCount, checkKind } from "./limits.js";
 
 // An ID is: Unix milliseconds (48 bits), their fraction (16), home shard (12), epoch (12), seq (40).
 export const ID_BYTES = 16;
@@ -10,9 +12,23 @@ const LETTERS = 26;
 export interface Cursor {
   readonly seq: number;
   readonly epoch: number;
-  /** That message's `time`. Without it, a rollback of the bridges' hosts can go unreported. */
+  /** That message's `time`. It tells the message from one that took its number after a rollback. Only the start has none. */
   readonly time?: number;
 }
+
+export function checkCursor({ seq, epoch, time = 0 }: Cursor): void {
+  checkCount("the cursor's seq", seq);
+  checkCount("the cursor's epoch", epoch, 2 ** 32 - 1);
+  checkCount("the cursor's time", time);
+  checkKind("the cursor's time", seq === 0 || time > 0, "its message's, or a rollback could make it skip messages");
+}
+
+/** A cursor as a bridge gave it. */
+export const toCursor = (frame?: CursorFrame): Cursor => ({
+  seq: Number(frame?.seq ?? 0),
+  epoch: frame?.epoch ?? 0,
+  time: Number(frame?.timeMs ?? 0) || undefined,
+});
 
 export const timeAt = (data: DataView, id: number) => data.getUint32(id) * 2 ** 16 + data.getUint16(id + 4);
 export const epochAt = (data: DataView, id: number) => data.getUint16(id + 9) & 0xfff;

@@ -4,7 +4,7 @@ import type { Run } from "./chain.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Follower } from "./follower.js";
 import { Code, type Joined, type Run as RunFrame, type Span } from "./gen/wire_pb.js";
-import type { Cursor } from "./id.js";
+import { type Cursor, checkCursor } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
@@ -58,9 +58,7 @@ export class Subscriptions {
     checkCount("the number of subscriptions", this.channels.size + 1, MAX_CHANNELS);
     if (typeof start === "object") checkCount("last", start.last);
     else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
-    if (after) checkCount("the cursor's seq", after.seq);
-    if (after) checkCount("the cursor's epoch", after.epoch, 2 ** 32 - 1);
-    if (after?.time !== undefined) checkCount("the cursor's time", after.time);
+    if (after) checkCursor(after);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
       head: () => follower.head,

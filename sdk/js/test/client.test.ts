@@ -278,7 +278,7 @@ test("a closed client writes nothing more", async () => {
     }
   })();
   const client = await network.client("brief", { storage });
-  client.subscribe("late", () => {}, { after: { seq: 1, epoch: 0 } });
+  client.subscribe("late", () => {}, { after: { seq: 1, epoch: 0, time: 1 } });
   await client.close();
   await sleep(200);
   expect(late).toEqual([]);

@@ -186,9 +186,9 @@ test("waiting posts go on after a force, and a stray attempt from before it is n
 test("a cursor behind the retention hears what it has missed", async () => {
   await network.command("network", "set", "--retention=1s", "--yes");
   const client = await network.client("late");
-  await say(client, "fleeting", numbered("gone", 3));
+  const [first] = await say(client, "fleeting", numbered("gone", 3));
   await expect.poll(async () => (await client.history("fleeting")).expiredThrough).toBe(3);
-  const heard = listen(client, "fleeting", { after: { seq: 1, epoch: 0 } });
+  const heard = listen(client, "fleeting", { after: first });
   await heard.ready;
   await say(client, "fleeting", ["fresh"]);
   await expect.poll(() => heard.texts).toEqual(["fresh"]);

@@ -69,10 +69,13 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
   await copyHosts(seats, "to snapshots");
 
   const storage = new MemoryStorage();
+  const bare = { storage: new MemoryStorage(), keep: 0 };
+  const silent = { storage: new MemoryStorage() };
   const clients = {
     "on a seat": await network.client("near", await inShard(0)),
     "on another bridge": await network.client("far", await inShard(1)),
     "from its storage": await network.client("stored", { storage }),
+    "from a storage that keeps no messages": await network.client("bare", bare),
     "from its own cursor": await network.client("own"),
   };
   const copies = Object.entries(clients).flatMap(([who, client]) =>
@@ -85,12 +88,34 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
   for (const { client, channel, copy } of copies) copy.follow(client, channel);
   await postEverywhere(() => numbered("lost", 5));
   await expect.poll(held).toEqual(wanted([], () => numbered("lost", 5)));
-  await Promise.all([clients["from its storage"].close(), clients["from its own cursor"].close()]);
+  const latecomer = await network.client("latecomer", silent);
+  await Promise.all(rooms.map(({ channel }) => latecomer.subscribe(channel, () => {}).ready));
+  const leaving = Object.entries(clients).filter(([who]) => who.startsWith("from"));
+  await Promise.all([latecomer.close(), ...leaving.map(([, client]) => client.close())]);
 
   await copyHosts(seats, "back");
   await postEverywhere((count) => numbered("new", count));
   const [stored, own] = [await network.client("stored", { storage }), await network.client("own")];
+  for (const { who, channel, count, copy } of copies) {
+    if (who !== "from its own cursor") continue;
+    const [kept, lost] = [copy.messages[2], copy.messages[7]] as [Message, Message];
+    const page = await own.history(channel, { after: lost.id });
+    expect(page.reset).toEqual({ seq: 3, epoch: 0, time: kept.time });
+    expect(page.messages.map(textOf)).toEqual(numbered("new", count));
+    expect((await own.history(channel, { after: kept.id })).reset).toBeUndefined();
+    expect(() => copy.follow(own, channel, { seq: lost.seq, epoch: lost.epoch })).toThrow("the cursor's time");
+  }
+  // It began at the last lost message, and so has stored a place and no message.
+  const returned = await network.client("latecomer", silent);
+  for (const { channel, count } of rooms) {
+    const copy = new LocalCopy();
+    copy.follow(returned, channel);
+    const heard = () => [...copy.jolts, ...copy.messages.map(textOf)];
+    await expect.poll(heard).toEqual(["reset to 3", ...numbered("new", count)]);
+  }
+  const keptNone = await network.client("bare", bare);
   for (const { who, channel, copy } of copies) {
+    if (who === "from a storage that keeps no messages") copy.follow(keptNone, channel);
     if (who === "from its storage") copy.follow(stored, channel);
     if (who === "from its own cursor") copy.follow(own, channel, copy.messages.at(-1));
   }

@@ -1,6 +1,8 @@
 import { expect, test } from "vitest";
+import { Archive } from "../src/archive.js";
 import { type Change, MemoryStorage } from "../src/index.js";
 import { under } from "../src/storage.js";
+import { Writer } from "../src/writer.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
 import { listen, numbered, say, textOf } from "./support/talk.js";
@@ -86,9 +88,19 @@ test("a damaged cursor ends its subscription, until the app says where to go on"
     await storage.write([{ put: await keyAt(storage, "cursor/"), value: GARBAGE }]);
     const client = await model.client("owner", { storage });
     await expect(listen(client, "club").ready).rejects.toMatchObject({ code: "damaged" });
-    const heard = listen(client, "club", { after: { seq: 2, epoch: 0 } });
+    const heard = listen(client, "club", { after: { seq: 2, epoch: 0, time: 1 } });
     await until(() => heard.texts.length === 3);
     expect(heard.texts).toEqual(["m 2", ...numbered("unsent", 2)]);
+  }));
+
+test("a cursor that has lost its time takes its message's, and without that is damaged", () =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    await storage.write([{ clear: under("time/") }]);
+    const archive = new Archive(new Writer(storage), 10);
+    expect(await archive.place("club")).toMatchObject({ seq: 3 });
+    await storage.write([{ clear: under("run/") }]);
+    await expect(archive.place("club")).rejects.toMatchObject({ code: "damaged" });
   }));
 
 test.each(["damaged", "missing"])("stored messages begin after one that is %s", (harm) =>
