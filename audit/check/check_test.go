@@ -330,6 +330,16 @@ var tales = []tale{
 	{"a rollback whose new message is skipped", check.ExactlyOnce, func(s *story) { s.rollBack(3); s.events = s.events[:6] }},
 	{"a rollback whose new message is late", check.OnTime, func(s *story) { s.rollBack(3); s.events[6].At = at(15.1) }},
 	{"a lost message read after a rollback", check.History, func(s *story) { s.rollBack(3); s.ask(record.Query{}, 1, 2, 3, 4) }},
+	{"a query after a lost message, and its reset", "", func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(3))}, 5)
+	}},
+	{"a query after a lost message, with no reset", check.Reset, func(s *story) { s.rollBack(3); s.ask(record.Query{After: s.messages[3].ID}, 5) }},
+	{"a query that is reset after a kept message", check.Reset, func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 5)
+	}},
+	{"a query that is reset on a sound network", check.Reset, func(s *story) { s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 4) }},
 	{"a rollback that loses more than it must", check.Survives, func(s *story) { s.rollBack(3); s.Windows[0].From = at(5) }},
 	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},
 	{"a restore that lacks what the backup had", check.Survives, func(s *story) { s.fork(3); s.window(record.Forced, 6, 9) }},

@@ -152,7 +152,7 @@ func (c *checker) takeExpiry(r *reader, e *record.Event) {
 func (c *checker) takeReset(r *reader, e *record.Event) {
 	ch, held, keep := c.channel(e.Channel), r.held[e.Channel], r.upTo(e.Channel, e.Seq)
 	switch {
-	case !slices.ContainsFunc(c.windows(record.Forced, e.Channel), func(w *record.Window) bool { return c.outageOf(w, e.Channel) <= e.At }):
+	case !c.mayReset(e.Channel, e.At):
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
 	case e.Seq > r.place[e.Channel]:
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)

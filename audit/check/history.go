@@ -24,6 +24,7 @@ func (c *checker) checkQuery(q *record.Query) {
 	if q.CompleteUntil > q.Ended.Add(clockError+c.slack) {
 		c.breach(History, "%s through %s ended at %v, and claimed to be complete until %v", what, q.Peer, q.Ended, q.CompleteUntil.Time())
 	}
+	c.checkQueryReset(q, ch)
 	var err error
 	for _, l := range ch.during(q.Began, q.Ended) {
 		if err = c.answers(q, l); err == nil {
@@ -33,6 +34,21 @@ func (c *checker) checkQuery(q *record.Query) {
 	bounds := *q
 	bounds.Messages = nil
 	c.breach(History, "%v, in the %d messages for %+v", err, len(q.Messages), bounds)
+}
+
+// checkQueryReset wants a reset for a query after a message that is undone, and none where nothing was.
+func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
+	after := ch.byID[q.After]
+	logs := ch.during(q.Began, q.Ended)
+	switch {
+	case q.ResetTo != nil && !c.mayReset(q.Channel, q.Ended):
+		c.breach(Reset, "a query of %s after %s was reset at %v, which nobody had forced", q.Channel, q.After, q.Ended)
+	case after == nil || q.Outcome != record.OK || q.Untold || q.Since > after.Time:
+	case q.ResetTo == nil && !slices.ContainsFunc(logs, func(l *log) bool { return l.epoch <= after.epoch || l.has(after) }):
+		c.breach(Reset, "a query through %s at %v got no reset after %s #%d, which had been undone", q.Peer, q.Began, q.Channel, after.Seq)
+	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && !l.has(after) }):
+		c.breach(Reset, "a query through %s at %v was reset after %s #%d, which had survived", q.Peer, q.Began, q.Channel, after.Seq)
+	}
 }
 
 // inRange returns the messages that a query's bounds take in, less those it says have expired.

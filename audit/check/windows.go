@@ -74,6 +74,11 @@ func (c *checker) outageOf(forced *record.Window, channel string) record.Time {
 	return from
 }
 
+// mayReset reports whether a channel can have been forced or rolled back by some time.
+func (c *checker) mayReset(channel string, at record.Time) bool {
+	return slices.ContainsFunc(c.windows(record.Forced, channel), func(w *record.Window) bool { return c.outageOf(w, channel) <= at })
+}
+
 // rollbacksBefore counts the times that a message's shard had gone back within an epoch. Only its time can tell.
 func (c *checker) rollbacksBefore(m record.Message) (count uint32) {
 	for _, w := range c.windows(record.Forced, m.Channel) {

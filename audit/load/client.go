@@ -84,9 +84,16 @@ func conclude(ctx context.Context, call *record.Call, err error) {
 	}
 }
 
+func seqOf(cursor *shardline.Cursor) *uint64 {
+	if cursor == nil {
+		return nil
+	}
+	return &cursor.Seq
+}
+
 func cursorOf(id string) (shardline.Cursor, error) {
 	parsed, err := shardline.ParseID(id)
-	return shardline.Message{ID: parsed, Seq: parsed.Seq()}.Cursor(), err
+	return shardline.CursorAt(parsed), err
 }
 
 // pause waits, and reports whether ctx is still live.

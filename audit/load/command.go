@@ -62,6 +62,7 @@ func (c command) history(ctx context.Context, query *record.Query) error {
 		return fmt.Errorf("%w: %s", err, &notes)
 	}
 	_, _ = fmt.Sscanf(notes.String(), "retention has removed the messages up to #%d", &query.ExpiredThrough)
+	query.Untold = true
 	query.More = strings.Contains(notes.String(), "more messages than --limit")
 	return nil
 }

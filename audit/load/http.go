@@ -141,6 +141,7 @@ type line struct {
 	Time                                time.Time
 	Base64                              []byte
 	Cursor                              shardline.Cursor
+	Reset                               *shardline.Cursor
 	Cursors                             map[string]shardline.Cursor
 	End, More                           bool
 	CompleteUntil                       time.Time `json:"complete_until"`
@@ -162,14 +163,18 @@ func readHistory(body io.Reader, query *record.Query) error {
 		}
 		if l.End {
 			query.More, query.CompleteUntil, query.ExpiredThrough = l.More, record.TimeOf(l.CompleteUntil), l.ExpiredThrough
+			query.ResetTo = seqOf(l.Reset)
 			return nil
 		}
 		query.Messages = append(query.Messages, l.message())
 	}
 }
 
-// connect resumes by Last-Event-ID, or by cursors when the last connection was not over HTTP.
+// connect resumes by a message's ID or by Last-Event-ID, or by cursors when the last connection was not over HTTP.
 func (c *httpClient) connect(ctx context.Context, s *subscriber) (io.ReadCloser, error) {
+	if s.lastID != "" {
+		return c.do(ctx, http.MethodGet, "/v1/events?"+url.Values{"channel": s.Channels, "after": {s.lastID}}.Encode(), nil, nil)
+	}
 	if s.cursors != nil && s.lastEventID == "" {
 		var channels []map[string]any
 		for channel, cursor := range s.cursors {

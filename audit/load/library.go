@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -82,6 +83,7 @@ func (l library) history(ctx context.Context, query *record.Query) error {
 	}
 	end := history.End()
 	query.More, query.CompleteUntil, query.ExpiredThrough = end.More, record.TimeOf(end.CompleteUntil), end.ExpiredThrough
+	query.ResetTo = seqOf(end.Reset)
 	return nil
 }
 
@@ -100,8 +102,8 @@ func (l library) heads(ctx context.Context, heads *record.Heads) error {
 func positions(s *subscriber) map[string]shardline.Position {
 	from := map[string]shardline.Position{}
 	for _, channel := range s.Channels {
-		switch id, err := shardline.ParseID(s.After); {
-		case s.cursors != nil:
+		switch id, err := shardline.ParseID(cmp.Or(s.lastID, s.After)); {
+		case s.cursors != nil && s.lastID == "":
 			from[channel] = shardline.At(s.cursors[channel])
 		case err == nil:
 			from[channel] = shardline.AfterID(id)

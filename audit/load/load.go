@@ -93,6 +93,9 @@ func Start(config Config) *Load {
 	if l.Stranger != nil {
 		l.spawn(&l.talkers, l.trespass)
 	}
+	for i := range min(recallers, len(l.Channels)) {
+		l.spawn(&l.listeners, func(random *rand.Rand) { l.recall(random, i) })
+	}
 	return l
 }
 

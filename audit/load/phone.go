@@ -117,6 +117,7 @@ type page struct {
 	Head           record.Message
 	CompleteUntil  int64
 	ExpiredThrough uint64
+	Reset          *shardline.Cursor
 }
 
 type phoneMessage struct {
@@ -197,6 +198,7 @@ func (p *Phone) history(ctx context.Context, query *record.Query) error {
 			query.Messages = append(query.Messages, m.message())
 		}
 		query.More, query.CompleteUntil, query.ExpiredThrough = page.More, record.Time(page.CompleteUntil)*ms, page.ExpiredThrough
+		query.ResetTo = seqOf(page.Reset)
 	}
 	if query.Descending {
 		slices.Reverse(query.Messages)

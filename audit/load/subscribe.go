@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	roamers  = 6
-	dozeTime = 12 * time.Second
+	roamers   = 6
+	recallers = 4
+	dozeTime  = 12 * time.Second
 	// A roamer's visit is long only after one that brought nothing, as over a long round trip, or after the last post.
 	shortVisit = 700 * time.Millisecond
 	longVisit  = 3 * time.Second
@@ -25,9 +26,12 @@ type subscriber struct {
 	record.Stream
 	out         *record.Writer
 	lastEventID string
-	asked       record.Time
-	peer        string
-	messages    int
+	// byID has it resume after lastID, its one channel's last message, if no other event has moved it since.
+	byID     bool
+	lastID   string
+	asked    record.Time
+	peer     string
+	messages int
 	// torn is the link under the last connection, if that ended without a goodbye.
 	torn string
 	// afterEvent runs between events, while nothing is read.
@@ -69,7 +73,9 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		}
 	case record.EventMessage:
 		event.Message = &message
-		s.messages++
+		if s.messages++; s.byID {
+			s.lastID = message.ID
+		}
 		if s.cursors != nil {
 			s.cursors[message.Channel], _ = cursorOf(message.ID)
 		}
@@ -77,7 +83,7 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		event.Channel = data.Channel
 	case record.EventReset, record.EventExpired, record.EventStored:
 		event.Channel, event.Seq = data.Channel, data.Cursor.Seq
-		s.cursors[data.Channel] = data.Cursor
+		s.cursors[data.Channel], s.lastID = data.Cursor, ""
 	}
 	s.mu.Unlock()
 	s.write(event)
@@ -135,7 +141,18 @@ func (l *Load) roam(random *rand.Rand, index int) {
 	case 2:
 		stream.After, _ = l.someRange(random, pick(random, l.Channels))
 	}
-	for s, stay := l.subscribe(stream), shortVisit; l.listening.Err() == nil; {
+	l.visit(random, l.subscribe(stream))
+}
+
+// recall roams in one channel, and keeps only its last message's ID.
+func (l *Load) recall(random *rand.Rand, index int) {
+	s := l.subscribe(record.Stream{Name: fmt.Sprint("recalls-", index), Channels: l.Channels[index : index+1], After: "start"})
+	s.byID = true
+	l.visit(random, s)
+}
+
+func (l *Load) visit(random *rand.Rand, s *subscriber) {
+	for stay := shortVisit; l.listening.Err() == nil; {
 		visit, leave := context.WithTimeout(l.listening, about(random, stay))
 		before := s.messages
 		s.connect(visit, l.anyResumable(random))
