@@ -380,6 +380,8 @@ func (r *rollback) checkReadsAfter(lost shardline.ID) {
 			r.t.Errorf("a Go history after %v has the reset %v, not %v", id, got, want)
 		}
 	}
+	printed := cluster.Try(r.t, "", "history", channel, "--peer", r.Peers[0].Dir, "--after", lost.String())
+	wantText(r.t, printed.Stderr, fmt.Sprint("reset to #", keptPosts))
 	partial := shardline.At(shardline.Cursor{Seq: lost.Seq(), Epoch: lost.Epoch()})
 	if _, err := r.writer.Subscribe(patient(r.t), map[string]shardline.Position{channel: partial}); !errors.Is(err, shardline.ErrInvalid) || !strings.Contains(err.Error(), "time_ms") {
 		r.t.Errorf("a cursor without its time: got %v", err)

@@ -43,7 +43,7 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 	switch {
 	case q.ResetTo != nil && !c.mayReset(q.Channel, q.Ended):
 		c.breach(Reset, "a query of %s after %s was reset at %v, which nobody had forced", q.Channel, q.After, q.Ended)
-	case after == nil || q.Outcome != record.OK || q.Untold || q.Since > after.Time:
+	case after == nil || q.Outcome != record.OK || q.Since > after.Time:
 	case q.ResetTo == nil && !slices.ContainsFunc(logs, func(l *log) bool { return l.epoch <= after.epoch || l.has(after) }):
 		c.breach(Reset, "a query through %s at %v got no reset after %s #%d, which had been undone", q.Peer, q.Began, q.Channel, after.Seq)
 	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && !l.has(after) }):

@@ -61,8 +61,13 @@ func (c command) history(ctx context.Context, query *record.Query) error {
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, &notes)
 	}
-	_, _ = fmt.Sscanf(notes.String(), "retention has removed the messages up to #%d", &query.ExpiredThrough)
-	query.Untold = true
+	for note := range strings.Lines(notes.String()) {
+		_, _ = fmt.Sscanf(note, "retention has removed the messages up to #%d", &query.ExpiredThrough)
+		var seq uint64
+		if _, err := fmt.Sscanf(note, "the channel was reset to #%d", &seq); err == nil {
+			query.ResetTo = &seq
+		}
+	}
 	query.More = strings.Contains(notes.String(), "more messages than --limit")
 	return nil
 }

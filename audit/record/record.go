@@ -150,9 +150,8 @@ type Query struct {
 	More           bool      `json:"more,omitempty"`
 	CompleteUntil  Time      `json:"complete_until,omitempty"`
 	ExpiredThrough uint64    `json:"expired_through,omitempty"`
-	// ResetTo is set if the answer said that After is lost. With Untold, the client has no way to say so.
+	// ResetTo is set if the answer said that After is lost.
 	ResetTo *uint64 `json:"reset_to,omitempty"`
-	Untold  bool    `json:"untold,omitempty"`
 }
 
 // Heads is a call for the newest message of each channel. Of each head only the channel, seq and ID are set.

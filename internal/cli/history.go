@@ -60,6 +60,9 @@ func resolveAge(query url.Values, bound string) error {
 }
 
 func noteEnd(end httpapi.End) {
+	if end.Reset != nil {
+		fmt.Fprintf(os.Stderr, "the channel was reset to #%d: its shard has lost the message that --after names\n", end.Reset.Seq)
+	}
 	if end.ExpiredThrough > 0 {
 		fmt.Fprintf(os.Stderr, "retention has removed the messages up to #%d\n", end.ExpiredThrough)
 	}
