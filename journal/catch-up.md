@@ -169,6 +169,11 @@ All had caught up in 4.4–8.4 s before and 4.1–8.7 s after, 5.9 s on average 
 **A stalled download keeps one first window.** It kept all its pages and its headroom: 34 MB of heap each after a fast start, and 1.6 MB
 now. Dropping every page was rejected, because a reader that is always slow would fetch a first window for each page that it takes.
 
+**Real processes, one fault at a time.** With four networks at once under the race detector, 6 of 50 faults broke 2.5 s on two
+cores, the slowest with 4.6 s, and 6 of 10 on one core. The slow peers that were traced sat on the failed bridge. A peer's waits grow
+with its round trip and lag, which include the queue for the processors. One at a time, the slowest read of 30 faults took 1.8 s,
+on one core too.
+
 ## A history that retention overtakes
 
 It used to fail as `ErrUnavailable`, which names no gap and throws the rest of the range away. Going on, with the gap only in the end
