@@ -309,12 +309,20 @@ func (r *Reader) Leader(shard uint32) string { return r.homes[shard].leader }
 // knows it, or "", and hears reports whether a link to a seat is provably alive.
 func (r *Reader) Route(shard uint32, known string, hedge bool, hears func(seat string) bool) string {
 	h := &r.homes[shard]
-	leader := cmp.Or(known, h.leader)
-	if hedge || !hears(leader) {
+	seat := cmp.Or(known, h.leader)
+	if hedge || !hears(seat) {
 		// The way to the leader may be what is broken. The feed's seat provably reaches it.
-		return cmp.Or(h.source, leader)
+		seat = cmp.Or(h.source, seat)
 	}
-	return leader
+	if hears(seat) {
+		return seat
+	}
+	// Any seat that answers knows of a new leader two round trips before its feed can tell.
+	seats := r.netmap.Shards[shard].Seats[:]
+	if i := slices.IndexFunc(seats, hears); i >= 0 {
+		return seats[i]
+	}
+	return seat
 }
 
 // NoteLeader takes a seat's word on who leads.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,28 @@ func TestAFeedTellsARollbackFromASeatThatIsBehind(t *testing.T) {
 		}
 		if l.answer("b"); l.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, l.got, c.want)
+		}
+	}
+}
+
+func TestAnAttemptGoesToASeatThatAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard string
+		hedge bool
+		want  string
+	}{
+		"all answer":                    {"abc", false, "a"},
+		"a hedge":                       {"abc", true, "b"},
+		"the leader is silent":          {"bc", false, "b"},
+		"the feed's seat is silent too": {"c", false, "c"},
+		"a hedge, and no feed":          {"ac", true, "a"},
+		"none answers":                  {"", false, "b"},
+	} {
+		l := &listener{}
+		l.Reader = NewReader("far", &netmap.Map{Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}}, l)
+		l.answer("b")
+		if got := l.Route(0, "a", c.hedge, func(seat string) bool { return strings.Contains(c.heard, seat) }); got != c.want {
+			t.Errorf("%s: it goes to %q", name, got)
 		}
 	}
 }

@@ -103,11 +103,11 @@ func (n *Node) ask(now time.Duration, other *neighbour, ch *channel, pulls *pull
 
 func (n *Node) dropSilent(now time.Duration) {
 	// A tick this late shows that the node itself was not listening, and a queue may hold the answer.
-	paused := now-n.answerBy > silenceTime/2 || n.congested()
+	excused := now-n.answerBy > silenceTime/2 || n.congested()
 	n.answerBy = wire.Never
 	for other := range n.neighbours.All {
 		switch {
-		case other.answerBy == 0 || paused:
+		case other.answerBy == 0 || excused:
 			other.answerBy = 0
 		case now >= other.answerBy:
 			n.disconnect(now, other)

@@ -23,6 +23,9 @@ func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run) {
 	if t == nil {
 		return
 	}
+	if run.Len() > 0 && r.Feeds.Lag(now, t.home) > backlogLag {
+		r.noteStrain(now)
+	}
 	if n := len(t.unsealed); n > 0 && t.unsealed[n-1].Through() != run.After() {
 		r.seal(now, t)
 	}
@@ -49,7 +52,7 @@ func (r *Roster) sealDue(now time.Duration) {
 func (r *Roster) seal(now time.Duration, t *topic) {
 	run := chain.Concat(t.unsealed)
 	r.unsealed.Delete(t)
-	t.unsealed, t.unsealedBytes, t.head, t.sealAt = nil, 0, nil, now+sealEvery
+	t.unsealed, t.unsealedBytes, t.head, t.sealAt = nil, 0, nil, now+r.sealGap(now)
 	sealed := follow.Sealed{Run: run, Seal: r.Notary.Seal(t.name, t.epoch, run)}
 	r.memory.Append(now, &t.window, sealed)
 	frame := run.Frame(t.name, sealed.Seal)
@@ -71,6 +74,7 @@ func (r *Roster) seal(now time.Duration, t *topic) {
 }
 
 func (r *Roster) pull(now time.Duration, peer *member, heads []*wire.Head) {
+	r.notePull(now, peer)
 	budget, networkMs := answerBytes, r.Feeds.NetworkMs(now)
 	for _, head := range heads {
 		if m := peer.joined.Get(head.Channel); m != nil && r.stillAllowed(m, networkMs) {

@@ -81,6 +81,7 @@ type Roster struct {
 	chasedUntil  time.Duration
 
 	beats
+	strain
 }
 
 // member is a peer's link to this bridge.
@@ -89,6 +90,8 @@ type member struct {
 	Arrival
 	primary bool
 	heard   time.Duration
+	// countedUntil is how long its last pull stands for its next.
+	countedUntil time.Duration
 	// silent is whether it is left out of its shard's count.
 	silent  bool
 	slot    int

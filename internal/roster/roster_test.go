@@ -198,6 +198,7 @@ func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
 		}
 		return r.pushes
 	}
+	r.wait(strainTime)
 	if pushes := pushesInASecond(); pushes[1] != 20 || pushes[last] < 3 || pushes[last] > 4 {
 		t.Errorf("the first to return had %d pushes, and the last %d", pushes[1], pushes[last])
 	}

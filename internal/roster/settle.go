@@ -48,6 +48,7 @@ func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) 
 		turn := returners.book(now, &booked.returners, r.Rand)
 		if peer.callAt = max(turn, now) + backlogTime; turn > now {
 			r.gather(peer)
+			r.noteStrain(now)
 		}
 	}
 }

@@ -77,6 +77,13 @@ func TestASharedLinkRecoversFromAFailover(t *testing.T) {
 	}
 }
 
+// In these runs an election's backlog meets the dials of a failover in one queue.
+func TestAFarSharedLinkCarriesAnElectionsBacklogInTime(t *testing.T) {
+	for _, seed := range []int64{59, 79, 114} {
+		runFar(t, "congested-bridge-frozen", seed, 300)
+	}
+}
+
 func runFull(t *testing.T, scenario string) *sim.Report {
 	t.Helper()
 	report := run(t, sim.Config{
