@@ -208,7 +208,7 @@ A write that only removes is not counted, because a full quota refuses any put. 
 An app's own `deleteDatabase` cannot be told from damage, hence `IndexedDbStorage.delete`.
 
 A sweep halved, emptied or flipped a bit in each kind of file, for three databases in one origin. Of its 21 cases one stayed silent: a flipped bit
-in a value of over 64 KiB, which Chromium keeps in a file of its own. A checksum for those would change how values are stored.
+in a value of over 64 KiB, which Chromium keeps in a file of its own. So an unsent post now has a checksum, in a field of its `Send` that was stored empty.
 
 ## Choices without numbers
 - **Handle, then store the cursor.** The other order loses messages in a crash; this one repeats some, which `seq` shows.

@@ -1,10 +1,9 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { base64url } from "jose";
 import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
-import { closedError, damagedError, ifSound, ShardlineError } from "./errors.js";
-import { exactText } from "./frames.js";
-import { type Ack, SendSchema } from "./gen/wire_pb.js";
+import { decodeDraft, encodeDraft } from "./drafts.js";
+import { closedError, ShardlineError } from "./errors.js";
+import type { Ack } from "./gen/wire_pb.js";
 import { epochAt, formatId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
@@ -102,9 +101,7 @@ export class Outbox implements Decisions<Entry> {
   async restore(): Promise<void> {
     for (const [storedAs, stored] of await this.writer.storage.last(under(PREFIX), Infinity)) {
       this.lastNumber = Number(storedAs.slice(PREFIX.length));
-      const draft = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
-      if (!draft) throw damagedError("an unsent post");
-      this.admit(new Entry(storedAs, draft), undefined);
+      this.admit(new Entry(storedAs, decodeDraft(stored)), undefined);
     }
     await this.admitting;
   }
@@ -129,8 +126,7 @@ export class Outbox implements Decisions<Entry> {
       }
       const draft = { channel, key, payload, salt: randomBytes(SALT_BYTES) };
       entry = new Entry(PREFIX + sortable(++this.lastNumber), draft);
-      const value = toBinary(SendSchema, create(SendSchema, draft));
-      this.admit(entry, this.writer.write([{ put: entry.storedAs, value }], true));
+      this.admit(entry, this.writer.write([{ put: entry.storedAs, value: encodeDraft(draft) }], true));
     }
     await entry.admitted;
     return entry;

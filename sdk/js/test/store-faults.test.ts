@@ -82,6 +82,16 @@ test.each(["seed", "outbox/"])("damage to %s is named as such", (prefix) =>
   }),
 );
 
+test("an unsent post with a changed payload is not sent", () =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    const key = await keyAt(storage, "outbox/");
+    const value = Buffer.from((await storage.get(key)) ?? []);
+    value.write("U", value.indexOf("unsent"));
+    await storage.write([{ put: key, value: new Uint8Array(value) }]);
+    await expect(model.client("owner", { storage })).rejects.toMatchObject({ code: "damaged" });
+  }));
+
 test("a damaged cursor ends its subscription, until the app says where to go on", () =>
   Model.play({}, async (model) => {
     const storage = await used(model);

@@ -1,0 +1,23 @@
+// How an unsent post is stored: as its Send, with a checksum in the signature's place. Chromium keeps a
+// value of over 64 KiB in a file that has no checksum of its own, and a changed post would be signed anew.
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { equal, utf8 } from "./bytes.js";
+import { damagedError, ifSound } from "./errors.js";
+import { exactText } from "./frames.js";
+import { SendSchema } from "./gen/wire_pb.js";
+import { sha256 } from "./sha256.js";
+import type { Draft } from "./statements.js";
+
+const checksum = ({ channel, key, salt, payload }: Draft) => sha256(utf8(channel), utf8(key), salt, payload);
+
+export function encodeDraft(draft: Draft): Uint8Array {
+  return toBinary(SendSchema, create(SendSchema, { ...draft, signature: checksum(draft) }));
+}
+
+export function decodeDraft(stored: Uint8Array): Draft {
+  const send = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
+  // The checksum is optional in format 1.
+  if (!send || (send.signature.length > 0 && !equal(send.signature, checksum(send))))
+    throw damagedError("an unsent post");
+  return send;
+}
