@@ -98,3 +98,28 @@ func TestManyModestUsersAreACrowdAndAFewFloodsAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstBesideFloodsThatSwampSubscribersIsNotTakenForOneOfThem(t *testing.T) {
+	g, refused := NewGate(netmap.DefaultLimits()), 0
+	for i := range 48_000 {
+		now := time.Duration(i) * time.Second / 4000
+		strain := Strain{Backlogged: now > 9*time.Second}
+		if strain.Backlogged && now < 11*time.Second {
+			strain.Backlog = 2 * time.Second
+		}
+		if g.Admit(now, post(strconv.Itoa(i%10), "square"), strain) != nil && strain.Backlogged {
+			refused++
+		}
+		if now != 10500*time.Millisecond {
+			continue
+		}
+		for n := range 21 {
+			if refusal := g.Admit(now, post("ada", "square"), strain); refusal != nil {
+				t.Fatalf("post %d: %v", n, refusal)
+			}
+		}
+	}
+	if refused < 10_000 {
+		t.Errorf("only %d of the floods' posts were refused", refused)
+	}
+}

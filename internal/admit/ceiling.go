@@ -106,10 +106,10 @@ func (c *ceiling) bindsUser(user, post float64, strain Strain) bool {
 }
 
 // bindsChannel lets a user go on in a channel that others have filled, if that user is light, or
-// far lighter than the busiest there.
-func (c *ceiling) bindsChannel(user float64, channel *account) bool {
+// far lighter than the busiest there, in the last second or over a longer time.
+func (c *ceiling) bindsChannel(user, channel *account) bool {
 	most := max(c.load, ordinaryLoad)
-	if user < channel.modest(lightLoad) {
+	if user.load < channel.modest(lightLoad) || user.allowance.ample() && !channel.allowance.ample() {
 		most *= 2
 	}
 	return channel.load > most

@@ -97,7 +97,8 @@ type account struct {
 	at              time.Duration
 	messages, bytes bucket
 	// doubts is the load of the attempts in doubt that a user has had excused.
-	doubts    bucket
+	doubts bucket
+	// allowance is a user's own, or that of the user who has spent most of those in a channel.
 	allowance allowance
 	// largest is the load of a user's largest post, or of a channel's busiest user.
 	load, largest float64
@@ -159,7 +160,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
 	held := float64(send.HeldBytes())
-	userOver, channelOver := g.ceiling.bindsUser(user.load, load, strain), g.ceiling.bindsChannel(user.load, channel)
+	userOver, channelOver := g.ceiling.bindsUser(user.load, load, strain), g.ceiling.bindsChannel(user, channel)
 	// The allowance counts what a post costs a disk. It may cost subscribers thousands of times that.
 	if !excused && (userOver || channelOver) && (strain.Backlogged || !g.pool.draw(now, &user.allowance, held)) {
 		g.ceiling.refusedAt = now
@@ -182,6 +183,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	channel.bytes.spent += size
 	user.load, user.largest = user.load+load, max(user.largest, load)
 	channel.largest = max(channel.largest, user.load)
+	channel.allowance.spent = max(channel.allowance.spent, user.allowance.spent)
 	g.ceiling.heaviest = max(g.ceiling.heaviest, user.load, channel.load)
 	return nil
 }
