@@ -17,12 +17,12 @@ func (n *Node) StartAfresh(now time.Duration, name string) {
 // rollback of the home which no new epoch has marked.
 func (n *Node) startAfresh(now time.Duration, ch *channel) {
 	n.restart(now, ch)
-	ch.afreshMs = n.Uplink.NetworkMs(now)
-	n.announce([]*channel{ch})
+	ch.newsFrom = now
+	n.announce(now, []*channel{ch})
 }
 
-// mayBeLost reports whether a run is from before the channel started afresh. The seals on lost
-// messages still verify, and a neighbour may not have heard.
-func (ch *channel) mayBeLost(run chain.Run) bool {
-	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < ch.afreshMs
+// mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
+// still verify, and a neighbour may not have heard, or may have kept them back to replay.
+func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
+	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < n.Uplink.NetworkMs(ch.newsFrom)
 }

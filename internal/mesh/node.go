@@ -109,8 +109,9 @@ type channel struct {
 	// served are the edges that others have asked of this node.
 	served   []*edge
 	reported standing
-	// afreshMs is the network time at which it last started afresh, or 0.
-	afreshMs int64
+	// newsFrom is when it last started afresh, or else a window's age before it last joined. Only
+	// the bridge may bring what is older.
+	newsFrom time.Duration
 }
 
 // New returns a node that has joined nothing.
@@ -129,7 +130,7 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 			restarted = append(restarted, ch)
 		}
 	}
-	n.announce(restarted)
+	n.announce(now, restarted)
 }
 
 func (n *Node) restart(now time.Duration, ch *channel) {
@@ -160,7 +161,7 @@ func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
 		}
 	}
 	n.bridge, n.shard = link, shard
-	n.announce(n.channels.Values())
+	n.announce(now, n.channels.Values())
 	if link != 0 && now-n.beatAt > awayTime {
 		n.pullAll()
 	}
@@ -176,16 +177,16 @@ func (n *Node) Join(names []string) {
 			joined = append(joined, &ch)
 		}
 	}
-	n.announce(joined)
+	n.announce(n.heardAt, joined)
 }
 
-func (n *Node) announce(channels []*channel) {
+func (n *Node) announce(now time.Duration, channels []*channel) {
 	if n.bridge == 0 || len(channels) == 0 {
 		return
 	}
 	join := &wire.Join{}
 	for _, ch := range channels {
-		ch.fed = ch.fed || ch.parent == nil
+		ch.fed, ch.newsFrom = ch.fed || ch.parent == nil, max(ch.newsFrom, now-windowAge)
 		ch.reported = standing{fed: ch.fed}
 		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed))
 	}

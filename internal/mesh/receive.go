@@ -26,7 +26,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	}
 	fit := ch.window.Head.Fit(run)
 	switch {
-	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || ch.mayBeLost(run)):
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run)):
 		n.Counters.Duplicates += uint64(run.Len())
 		return
 	case fit == follow.Fork && from == nil:
