@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/access"
+	"github.com/shardline/shardline/internal/localnet"
 	"github.com/shardline/shardline/internal/netmap"
 	"github.com/shardline/shardline/internal/testnet"
 )
@@ -203,6 +205,36 @@ func TestMoreCatchUpsThanRunAtOnceAllFinish(t *testing.T) {
 		}
 		got[m.Channel]++
 	}
+}
+
+func TestAChannelWhoseHomeIsBackDoesNotWaitForAnothersDownload(t *testing.T) {
+	config := testnet.Config{Shards: 4, Bridges: 4, Limits: unlimited, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		const backlog, pace = 200, 100 * time.Millisecond
+		down := network.Map.Shards[0].Seats[:2]
+		healthy := uint32(1)
+		for network.Map.HasSeat(down[0], healthy) && network.Map.HasSeat(down[1], healthy) {
+			healthy++
+		}
+		small, large := localnet.ChannelIn(network.Map, 0, "club"), localnet.ChannelIn(network.Map, healthy, "square")
+		peer := network.Peer(t, inShard(int(healthy)))
+		post(t, peer, small, 1, 1)
+		for range backlog {
+			must(peer.Send(t.Context(), large, make([]byte, shardline.MaxPayloadBytes)))(t)
+		}
+		s := must(peer.Subscribe(t.Context(), map[string]shardline.Position{small: shardline.Start(), large: shardline.Start()}))(t)
+		network.Cables.Cut(func(from, to string) bool { return slices.Contains(down, from) || slices.Contains(down, to) })
+		time.Sleep(5 * time.Second)
+		if first := next(t, s, shardline.EventMessage); first.Channel != large {
+			t.Fatalf("a stalled home gave %+v", first)
+		}
+		network.Cables.Heal()
+		for healed := time.Now(); next(t, s, shardline.EventMessage).Channel != small; time.Sleep(pace) {
+			if waited := time.Since(healed); waited > backlog*pace/2 {
+				t.Fatalf("the small channel still waits %v after its home came back", waited)
+			}
+		}
+	})
 }
 
 func TestChannelsComeAndGoWhileItRuns(t *testing.T) {
