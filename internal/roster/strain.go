@@ -30,7 +30,8 @@ type strain struct {
 }
 
 func (s *strain) noteStrain(now time.Duration) {
-	if now >= s.strainedUntil {
+	// Introductions come with beats, so a shorter calm would let some members have none.
+	if now >= s.strainedUntil+wire.BeatEvery {
 		s.strainedSince = now
 	}
 	s.strainedUntil = now + strainTime

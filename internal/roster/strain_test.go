@@ -98,3 +98,19 @@ func TestAStrainThatLastsHoldsUpIntroductionsOnlyAtFirst(t *testing.T) {
 		t.Error("nobody was introduced while the strain lasted")
 	}
 }
+
+func TestStrainsThatFollowCloselyDoNotHoldUpIntroductionsForEver(t *testing.T) {
+	r := newFullRig()
+	r.pullFrom(strainMembers)
+	r.CalledBack(0, 1, true)
+	r.Receive(0, 1, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: 1, Room: 2, LeafRoom: 2}))
+	for range 5 {
+		next := r.now + strainTime
+		r.wait(strainTime)
+		r.now = next
+		r.pullFrom(strainMembers)
+	}
+	if r.offers == 0 {
+		t.Errorf("nobody was introduced in %v", r.now)
+	}
+}
