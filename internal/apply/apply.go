@@ -107,7 +107,7 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		return nil, err
 	}
 	step := Step{From: o.stamp, To: max(o.stamp, chain.Stamp(batch.Stamp)), BeginsTerm: beginsTerm}
-	o.steps, o.stamp, o.cutoff = append(o.steps, step), step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
+	o.stamp, o.cutoff = step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
 	outcomes := make([]Outcome, len(batch.Sends))
 	for i, encoded := range batch.Sends {
 		send := new(wire.Send)
@@ -131,6 +131,8 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		}
 		outcomes[i] = outcome
 	}
+	step.Saves = o.stamp > step.To
+	o.steps = append(o.steps, step)
 	return outcomes, nil
 }
 

@@ -18,6 +18,8 @@ const unended = chain.Stamp(math.MaxUint64)
 type Step struct {
 	From, To   chain.Stamp
 	BeginsTerm bool
+	// Saves is whether it stamped messages, which follow To even if the leader's clock was behind From.
+	Saves bool
 }
 
 // Gap is the time from the last stamp before a change of term to the first after it. The shard has
@@ -34,7 +36,7 @@ func (g Gaps) With(steps []Step) Gaps {
 		if step.BeginsTerm && !g.Open() {
 			g = append(g.withRoom(), Gap{step.From, unended})
 		}
-		if step.To > step.From && g.Open() {
+		if (step.To > step.From || step.Saves) && g.Open() {
 			g = slices.Clone(g)
 			g[len(g)-1].Until = step.To
 		}

@@ -231,6 +231,8 @@ func (w *world) checkHistory(b *bridge) {
 				broken("send %s was saved before the one that it was behind", s.key)
 			case m.ID().Seq() != uint64(i+1) || i > 0 && m.ID().Stamp() <= messages[i-1].ID().Stamp():
 				broken("message %d of channel %d has the ID %v", i+1, channel, m.ID())
+			case b.disk.now().gaps.Cover(m.ID().Stamp(), m.ID().Stamp()):
+				broken("%v takes send %s for lost, since it was stamped in a gap", b, s.key)
 			}
 			found[s] = m.ID()
 		}

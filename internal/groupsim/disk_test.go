@@ -24,6 +24,7 @@ type image struct {
 	hard     *savepb.Hard
 	entries  []*raftpb.Entry
 	progress *savepb.Progress
+	gaps     apply.Gaps
 	messages [len(channels)][]message
 }
 
@@ -66,7 +67,7 @@ func (im image) withWrite(w *replica.Write) image {
 }
 
 func (im image) withChanges(changes *apply.Changes) image {
-	im.progress = changes.Progress
+	im.progress, im.gaps = changes.Progress, im.gaps.With(changes.Steps)
 	for _, added := range changes.Runs {
 		all := &im.messages[slices.Index(channels[:], added.Channel)]
 		*all = slices.Clip(*all)

@@ -105,6 +105,21 @@ func TestOneWrongClockDoesNotMoveGroupTime(t *testing.T) {
 	})
 }
 
+// The new leader's time is then the log's last stamp, so its first messages follow that with no gap.
+func TestNoMessageIsTakenForLostWhenClocksComeBackBehindTheLog(t *testing.T) {
+	script(t, fair, func(w *world, _, _, _ *bridge) {
+		for range 10 {
+			for _, b := range w.seated() {
+				b.crash()
+				b.skew -= 30 * time.Second
+				b.start()
+			}
+			w.must(time.Minute, "a leader", func() bool { return w.leader() != nil })
+			w.save()
+		}
+	})
+}
+
 // A vote counts only once it is synced, so an election that is given up sooner is never won.
 func TestSlowDisksStillElectALeader(t *testing.T) {
 	for _, slow := range [][2]time.Duration{{600 * ms, 600 * ms}, {3 * time.Second, 3 * time.Second}, {0, 3 * time.Second}, {3 * time.Second, 0}} {

@@ -107,6 +107,23 @@ func TestOnlyTheIDOfALostMessageIsReset(t *testing.T) {
 	}
 }
 
+func TestATermThatBeginsBehindTheLogsTimeLosesNoMessage(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	s.elect()
+	entry := s.entry(s.progress.Term, s.last+1, "club", "behind", nil)
+	var batch savepb.Batch
+	ok(batch.UnmarshalVTUnsafe(entry.Data))
+	batch.Stamp = s.progress.Stamp
+	entry.Data = savepb.Encode(&batch)
+	id := s.commit(entry).ID
+	for _, when := range []string{"at once", "after a later stamp"} {
+		if got := s.locate(t, after(id)); got != "6" {
+			t.Errorf("%s: got %s", when, got)
+		}
+		s.saveInTerm()
+	}
+}
+
 func TestALostCursorIsResetThoughRetentionHasPassedIt(t *testing.T) {
 	s := rolledBack(t, vfs.NewMem())
 	s.cutoff = stampOf(s.last + 1)
