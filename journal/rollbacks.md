@@ -50,3 +50,10 @@ subscription after an ID that a force had undone.
 
 A cursor that was ahead of the head trusted its time to give the fork. After clocks had gone back, that kept lost messages and skipped new ones.
 The time now counts only if it is in a gap.
+
+A gap first ended only with a batch whose stamp was later than the log's. A leader whose clocks are behind the log stamps its first batch with the
+log's own time, so that batch's messages lay in the gap, and their IDs got a reset for good. A saved message now ends it too, and the group's
+simulation checks every message against the gaps.
+
+A stored TypeScript cursor with no time was first called `damaged`, which ended the subscriptions of sound older storages. It now goes on as it did.
+The time's entry names its cursor, since an older build moves the cursor alone, and a stale time gave a reset to the start.

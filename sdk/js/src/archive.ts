@@ -1,5 +1,5 @@
 import { base64url } from "jose";
-import { bigEndian, concat, view } from "./bytes.js";
+import { bigEndian, concat, equal, view } from "./bytes.js";
 import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
 import { damagedError, ifSound } from "./errors.js";
 import type { Cursor } from "./id.js";
@@ -22,11 +22,14 @@ export interface Place extends Cursor {
 const placeKey = (channel: string) => `cursor/${base64url.encode(channel)}`;
 const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
+const damagedCursor = (channel: string) => damagedError(`the cursor of ${JSON.stringify(channel)}`);
 
 function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Change[] {
+  const cursor = concat(bigEndian(seq, 8), bigEndian(epoch, 4));
   return [
-    { put: placeKey(channel), value: concat(bigEndian(seq, 8), bigEndian(epoch, 4), hash ?? []) },
-    { put: timeKey(channel), value: bigEndian(time, TIME_BYTES) },
+    { put: placeKey(channel), value: concat(cursor, hash ?? []) },
+    // It names its cursor, since a build that knows no times moves only the other entry.
+    { put: timeKey(channel), value: concat(cursor, bigEndian(time, TIME_BYTES)) },
   ];
 }
 
@@ -45,19 +48,25 @@ export class Archive {
     await this.writer.idle();
     const stored = await this.writer.storage.get(placeKey(channel));
     if (!stored) return undefined;
-    const damaged = () => damagedError(`the cursor of ${JSON.stringify(channel)}`);
     const hash = stored.length > CURSOR_BYTES ? stored.subarray(CURSOR_BYTES) : undefined;
-    if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0)) throw damaged();
+    if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0)) throw damagedCursor(channel);
     const seq = Number(view(stored).getBigUint64(0));
-    const time = seq > 0 ? await this.timeOf(channel, seq) : 0;
-    if (time === undefined) throw damaged();
+    const time = seq > 0 ? await this.timeOf(channel, seq, stored.subarray(0, CURSOR_BYTES)) : undefined;
     return { seq, epoch: view(stored).getUint32(8), time: time || undefined, hash };
   }
 
-  /** Where the time has no sound entry of its own, the cursor's message has it, if that is kept. */
-  private async timeOf(channel: string, seq: number): Promise<number | undefined> {
+  /** The time's entry is optional in format 1. A cursor that is left with none goes on by its seq, epoch and hash. */
+  private async timeOf(channel: string, seq: number, cursor: Uint8Array): Promise<number | undefined> {
     const stored = await this.writer.storage.get(timeKey(channel));
-    if (stored?.length === TIME_BYTES) return Number(view(stored).getBigUint64(0));
+    const sound = stored?.length === CURSOR_BYTES + TIME_BYTES;
+    if (sound && equal(stored.subarray(0, CURSOR_BYTES), cursor))
+      return Number(view(stored).getBigUint64(CURSOR_BYTES));
+    const time = await this.timeOfKept(channel, seq);
+    if (time === undefined && stored && !sound) throw damagedCursor(channel);
+    return time;
+  }
+
+  private async timeOfKept(channel: string, seq: number): Promise<number | undefined> {
     for await (const records of this.backward(channel, 1)) {
       return records.through === seq ? records.messagesSince(seq - 1)[0]?.time : undefined;
     }

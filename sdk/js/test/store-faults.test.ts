@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
 import { Archive } from "../src/archive.js";
+import { bigEndian, concat } from "../src/bytes.js";
 import { type Change, MemoryStorage } from "../src/index.js";
 import { under } from "../src/storage.js";
 import { Writer } from "../src/writer.js";
@@ -103,15 +104,47 @@ test("a damaged cursor ends its subscription, until the app says where to go on"
     expect(heard.texts).toEqual(["m 2", ...numbered("unsent", 2)]);
   }));
 
-test("a cursor that has lost its time takes its message's, and without that is damaged", () =>
+test("a cursor whose time is damaged takes its message's, and without that is damaged", () =>
   Model.play({}, async (model) => {
     const storage = await used(model);
-    await storage.write([{ clear: under("time/") }]);
+    await storage.write([{ put: await keyAt(storage, "time/"), value: GARBAGE }]);
     const archive = new Archive(new Writer(storage), 10);
     expect(await archive.place("club")).toMatchObject({ seq: 3 });
     await storage.write([{ clear: under("run/") }]);
     await expect(archive.place("club")).rejects.toMatchObject({ code: "damaged" });
   }));
+
+test.each([
+  ["keeps no messages", { keep: 0 }, 1],
+  ["has had no message since its start", {}, 0],
+])("a storage from before cursors had times resumes though it %s", (_, options, heardBefore) =>
+  Model.play({}, async (model) => {
+    const storage = new MemoryStorage();
+    const talker = await model.client("talker");
+    await say(talker, "club", ["old"]);
+    const before = await model.client("phone", { storage, ...options });
+    const first = listen(before, "club");
+    await first.ready;
+    await say(talker, "club", numbered("heard", heardBefore));
+    await until(() => first.texts.length === heardBefore);
+    await before.close();
+    await storage.write([{ clear: under("time/") }]);
+    await say(talker, "club", ["missed"]);
+    const heard = listen(await model.client("phone", { storage, ...options }), "club");
+    await heard.ready;
+    await until(() => heard.others.length > 0);
+    expect(heard.texts).toEqual(["missed"]);
+  }),
+);
+
+test("a time is not taken for that of a cursor which an older build has moved on", async () => {
+  const storage = new MemoryStorage();
+  const archive = new Archive(new Writer(storage), 10);
+  await archive.jump("club", { seq: 3, epoch: 0, time: 1000 });
+  expect(await archive.place("club")).toEqual({ seq: 3, epoch: 0, time: 1000 });
+  await storage.write([{ put: await keyAt(storage, "cursor/"), value: concat(bigEndian(5, 8), bigEndian(0, 4)) }]);
+  expect(await archive.place("club")).toEqual({ seq: 5, epoch: 0 });
+});
 
 test.each(["damaged", "missing"])("stored messages begin after one that is %s", (harm) =>
   Model.play({}, async (model) => {
