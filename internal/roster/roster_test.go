@@ -202,7 +202,7 @@ func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
 	if pushes := pushesInASecond(); pushes[1] != 20 || pushes[last] < 3 || pushes[last] > 4 {
 		t.Errorf("the first to return had %d pushes, and the last %d", pushes[1], pushes[last])
 	}
-	r.wait(backlogTime + peers*returners.every)
+	r.wait(backlogTime + peers*returners.every - strainTime)
 	if pushes := pushesInASecond(); pushes[last] != 20 {
 		t.Errorf("after its turn the last had %d pushes", pushes[last])
 	}
