@@ -34,9 +34,8 @@ and a post in line was neither attempted nor reported. After a refusal only the 
 | Fail a refused post, as Go does | Every app would write the same retry loop, and lose the order across restarts. |
 | Excuse phones during an overload | A post that was accepted and then late would pass. |
 | Claim `in_doubt` for restored and repeated posts | A returning crowd could not be refused. |
-| **Go on repeating, tell the app, and time a post from its last wait** | The app must be told within 5 s, and a post that a leader had taken keeps its first time. |
-
-My first check wanted the message's time after the wait's end. A leader reads its clock before it takes a batch, so five posts failed by a few milliseconds. It allows 100 ms.
+| Go on repeating, tell the app, and time a post from its last wait | I chose this first, and it was wrong: it loosened the check to fit the product. |
+| **Go on repeating, tell the app, and do not hold ordinary users back** | See [below](#the-strict-check-again). |
 
 Running `bench:crowd` for this found an older fault. With 1,500 senders and one core, quick hedges had raised the attempts a post from 1.7 to between 6.5 and 9.4.
 A backlog from a time offline now gets none: 2.6, 1.9 and 4.8, on a machine whose load swung widely. Also taking a pause for a slow answer gave 1.4, 1.9 and 3.3,
@@ -58,8 +57,53 @@ I had guessed at the flush of the replayed memtable, which was 11 s of 34. The r
 Opening first with compactions off did not help, since every open flushes. A scheduler that grants nothing until then did: 11, 24, 11 and 22 s on seeds 4 to 7, against 34 and 47 s before. A smaller memtable would
 shorten what is left, at the price of more compactions on every disk; I did not try it.
 
+## The strict check again
+
+With a phone's post timed from its first send, seed 1 had 114 late posts, of up to 12 s. All belonged to the bursts of 100 that two phones took up after a crash.
+
+| held by | posts |
+| --- | --- |
+| The leader's ceiling on the channel or the user | 42 |
+| The client's own window | 66 |
+| Both | 6 |
+
+No bridge's queue refused a phone. Ordinary users saved 156 posts a second, of 1,040 in all, so the disks had room for them six times over. The ceiling reached its floor
+with under 100 KB waiting, because commits took 1 to 2 s however little was let in. A user with three devices needs about 12 units of load in a shard, and the floor is 8.
+
+| option | |
+| --- | --- |
+| A higher floor | Floods get it too. The 32 floods of `overload` would then be over what the disks take, and a burst would still take 4 s. Not built. |
+| Rank users by what they ask for | A Go peer refuses for its home, so the leader sees little of a flood. Not built. |
+| A token bucket for each user | A flood gets its refill, and every new leader gives each flood a whole burst. Not built. |
+| **A bucket that does not refill while its user is refused, under a share of one pool** | Floods keep the floor, and the pool bounds what all can add. |
+
+The client had taken the disks' time for a queue of its own making. An ack now says how long the post was in the log, and the window widens by that. A bridge also answers the attempts that
+went to a frozen leader once it knows the next, and the posts behind a repeat no longer wait for its ack. I made these changes together, so their shares are not known.
+Seeds 1 to 3 then gave 3.1, 3.3 and 3.0 s, and no leader refused an ordinary post. Floods saved 62,300 posts on seed 1, against 61,900.
+
+What went wrong on the way:
+
+- 300 phones against bridges on one core widened their windows too, and made 1.3 to 1.4 attempts a post against 1.1. Ignoring waits of under 300 ms did not help: 1.4 to 1.5.
+  The leader now keeps the time back while modest users post over 1 MiB a second, which gave 1.14, 1.25 and 1.17 against 1.08, 1.16 and 1.13.
+- `TestAnElectionDoesNotLetAFloodInAfresh` failed, and rightly: the allowance also opened a channel that had swamped its subscribers. There is none after such a strain.
+
+- In `phones-flooded`, phones were refused on two seeds of three, and took up to 3.9 s. A test of the gate showed a burst of 20 being taken for one of the floods that had swamped the channel.
+  Lightness in a channel now looks at the allowance too, and five new seeds had no refusal.
+
+The slowest deliveries on seeds 211 to 215, which I had not tuned on:
+
+| scenario | |
+| --- | --- |
+| `capped-disks` | 2.7, 3.1, **5.7**, 4.5, 3.2 s |
+| `phones-flooded` | 1.1 s at most |
+| `overload-faults` | 3.2 to 3.4 s |
+
+Seed 213 failed for one post. In the floods' first seconds a shard refused everyone, and its third hint, of 3.3 s, came just before the queue cleared.
+A user who has most of its allowance now gets a hint of 0.25 to 0.5 s there. That state arose in one run of eleven, so only a test of the gate shows the change.
+
 ## What is left
 
-- A post that is sent just after a leader freezes can miss the new one by a hedge, which is 1.5 s under overload. The bridge could answer such attempts as soon as it hears of the new term.
-- The first second of a flood still meets no ceiling, and takes up to 3 s.
-- While a thawed seat catches up, ordinary users share the floor with the floods.
+- The first second of a flood still meets no ceiling, and takes up to 3 s. If 2 MiB wait for 2 s, phones are refused with everyone else until that clears.
+- A new leader has no accounts, so floods get an allowance from it, within the pool.
+- After a strain from subscribers a phone's burst still meets the ceiling, and can be late if that is at its floor.
+- Commits of 1 to 2 s with almost nothing waiting come from the disk's flushes and compactions. A burst after a restart needs two of them.

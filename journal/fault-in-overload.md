@@ -36,7 +36,8 @@ that an ordinary burst needs.
 
 Each time that it trailed counted as fresh strain, and so kept the ceiling in force for the next. In the group's simulation, with a disk that
 was slow one second in three, one report of backlog left a user of 15 posts a second with 86 of about 150 refused a minute later. Room is now made
-for 20 s from the first trailing after an overload, and none of them is refused.
+for 20 s from the first trailing after an overload, and none of them is refused. The 20 s for one seat's lag stay too: without them each new overload would make room
+again for a seat that is simply slow.
 
 ## What is left
 

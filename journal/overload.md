@@ -191,6 +191,11 @@ Whole runs on seeds 101 to 103, old and new alternately, at load 40 to 105. The 
 No new run had an unknown. With 4,096 posts in flight on eight cores, six pairs gave 28,000 to 38,400 a second before and 28,900 to 36,900 after,
 with means of 33,400 and 33,200. At 3,000 a second the p99 was 7.9, 11.2 and 11.7 ms before, and 10.9, 11.1 and 12.9 after.
 
+## Shedding the leader's queue in one place
+
+The leader's queue is shed as sends arrive, at 4 MiB once the oldest has waited 250 ms, and again at its stale front. I tried the second alone, at 60,000 posts a second on ten cores.
+Three alternating runs saved as many, but the ack p99 was 1.57, 1.28 and 1.44 s against 1.34, 1.15 and 1.11, with more refusals in each. Both stay.
+
 ## Left open
 
 - A swamped channel is found only once most members are behind, and its rate then swings widely.

@@ -123,3 +123,12 @@ func TestABurstBesideFloodsThatSwampSubscribersIsNotTakenForOneOfThem(t *testing
 		t.Errorf("only %d of the floods' posts were refused", refused)
 	}
 }
+
+func TestASwampedShardAsksAModestUserBackBeforeAFlood(t *testing.T) {
+	g, swamped := NewGate(netmap.DefaultLimits()), Strain{Delay: 3 * time.Second, Bytes: 3 << 20}
+	withoutAllowance(g, "mallory")
+	flood, modest := g.Admit(0, post("mallory", "square"), swamped), g.Admit(0, post("ada", "club"), swamped)
+	if flood.Retry() < swamped.Delay || modest.Retry() <= 0 || modest.Retry() > time.Second/2 {
+		t.Errorf("the flood got %v, and the modest user %v", flood, modest)
+	}
+}

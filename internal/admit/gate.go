@@ -134,12 +134,16 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 		return wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 	}
 	g.ceiling.adjust(now, strain)
-	limits, size := g.Limits, float64(len(send.Payload))
+	limits, size, held := g.Limits, float64(len(send.Payload)), float64(send.HeldBytes())
 	user := lookUp(g.users, send.User, now, limits.UserMessageRate, 0)
 	load, share, bursts := 1+size/unitBytes, 1-reserve, 1.0
 	excused := send.InDoubt && user.doubts.spent+load <= doubtBurst
 	swamped := strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2)
 	if swamped && !excused || strain.Bytes > maxQueueBytes {
+		if user.allowance.ample() && g.pool.draw(now, &user.allowance, held) {
+			// The delay is longest just before the queue clears, and a hint that long would make this post late.
+			strain.Delay = 0
+		}
 		return overloaded("the channel's shard is saving all that it can", g.spread(strain)).WithPause()
 	}
 	channel := lookUp(g.channels, send.Channel, now, limits.ChannelMessageRate, limits.ChannelByteRate)
@@ -159,7 +163,6 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	if wait := channel.bytes.wait(size, share*float64(limits.ChannelByteBurst), limits.ChannelByteRate); wait > 0 {
 		return overloaded("the channel is over its limit of bytes a second", wait)
 	}
-	held := float64(send.HeldBytes())
 	userOver, channelOver := g.ceiling.bindsUser(user.load, load, strain), g.ceiling.bindsChannel(user, channel)
 	// The allowance counts what a post costs a disk. It may cost subscribers thousands of times that.
 	if !excused && (userOver || channelOver) && (strain.Backlogged || !g.pool.draw(now, &user.allowance, held)) {
