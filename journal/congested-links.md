@@ -57,13 +57,43 @@ without the rule and none over 4.8 s with it. With 14, all 24 took 20 to 39 s wi
   relays still do, and `congested-bridge-frozen` fails 3 times at 2 ms and once at 300 ms. `TestASharedLinkRecoversFromAFailover` runs those at 2 ms,
   and so guards the rule. The relay faults fail without it only at 14 packets a second for each peer.
 
+## Fewer packets after a fault
+
+Holding still left two runs over 5 s: the heal on narrow links at 5.10 s, and `congested-bridge-frozen` at 300 ms with seed 59 at 5.4 s. Over 200 seeds,
+6 took over 5 s. A count of seed 59's packets showed the queue growing for 1.5 s before any peer knew that it was congested. About 200 dials
+made most of it: the bridges introduced members to the relays that had just failed over. The sender's bridge had also gone on passing its attempts to the
+frozen leader, until a feed named the next.
+
+| the bridge… (300 peers, 300 ms) | seeds | median of the slowest | slowest | over 5 s |
+| --- | --- | --- | --- | --- |
+| does nothing new | 200 | 4.11 s | 5.61 s | 6 |
+| sends past a seat that it has not heard for 1.6 s | 200 | 3.97 | 5.60 | 5 |
+| introduces nobody for 4 s after a crowd has moved or pulled | 200 | 3.81 | 5.06 | 1 |
+| seals only every 200 ms for 5 s after that | 200 | 3.63 | 4.56 | 0 |
+| does all three, at 250 ms | 300 | 3.52 | 4.18 | 0 |
+| the same, but seals slowly only when peers report late beats | 300 | 3.70 | 4.89 | 0 |
+| the same, but only when many pull or a crowd returns | 300 | 3.58 | 4.93 | 0 |
+| **slows and holds when many pull, a crowd returns or a feed brings a backlog** | 300 | 3.53 | 4.25 | 0 |
+
+Slow seals work because a third of all deliveries are of the busiest channel, and at 30 ms hardly any two shared a packet. Counting every failover as strain
+was simplest, but raised the p99 of a minute with a killed bridge from 39 to 217 ms on idle links. I expected the peers' own reports to be the best sign, and they came too
+late, when the queue stood. The chosen signs leave that p99 at 39 ms. A returning crowd raises the others' p99 from 40 to 229 ms. Putting off the
+renewal of tickets gained nothing more.
+
+On narrow links the old code passed at 7,500 packets a second when it had ten cores, so I also ran 6,000; [performance](../docs/performance.md#narrow-links) has both.
+A reviewer found that signs 3 s apart began the hold anew each time, so that nobody was ever introduced. A new hold now needs a beat of calm.
+
 ## What did not help, and what is left
 
 - A longer wait for the parent, by depth and lag, made a real failure cost a second more. Over 300 ms round trips a shorter one helps: capped at
   300 ms, 1 of 60 runs of `congested-bridge-frozen` passed 5 s, where 3 had.
-- That one (seed 59, 300 peers) takes 5.4 s: 3.2 s of election, and then the backlog through a full queue. Replacing standbys 2 to 6 s
-  later gave 5.3 s, and was dropped.
+- Replacing standbys 2 to 6 s later took seed 59 from 5.4 to 5.3 s, and was dropped.
 - Lengthening the 1.3 s of silence by the lag would cost every failover on a busy machine that much, and was left out.
 - With peers held to four fifths of the processor time that they need, 9,480 deliveries were late where 457,519 had been, and with three fifths
   114,488 where 1,120,255 had been. The old code took over two minutes to recover from the second. With the bridges starved too, both collapsed
   for over a minute.
+- With the peers on three cores of the five that they need, slow seals left 3,511 late against 5,372, in one run each.
+- Three bridges on one core do not carry 4,000 peers. Peers left silent bridges in turn, and in two runs of three not all had joined after 90 s. I let the wait for a standby
+  double with each such move, up to 32 s, and they still did not join. With failovers switched off, all was saved but up to 60 s late. So it is mostly a lack of
+  capacity, and I dropped the rule.
+- One peer that dials again ten times a second can keep its bridge strained, which costs the others up to 250 ms.
