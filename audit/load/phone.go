@@ -145,13 +145,17 @@ func ask(process *phone.Process, request phone.Request, take func(reply)) (wait 
 			take(r)
 			return r.Kind == "done", nil
 		}
-		outcome := record.Outcome(r.Code)
-		if r.Code == "overloaded" {
-			outcome = record.Refused
-		}
-		// Only overload promises a hint.
-		return true, &problem{cmp.Or(outcome, record.Broken), max(time.Duration(r.RetryAfterMs), 1) * time.Millisecond, r.Detail}
+		return true, r.failure()
 	})
+}
+
+func (r reply) failure() *problem {
+	hint := time.Duration(r.RetryAfterMs * float64(time.Millisecond))
+	if r.Code == "overloaded" {
+		return &problem{record.Refused, hint, r.Detail}
+	}
+	// Only overload promises a hint.
+	return &problem{cmp.Or(record.Outcome(r.Code), record.Broken), max(hint, time.Millisecond), r.Detail}
 }
 
 func (p *Phone) send(ctx context.Context, post *record.Post, payload []byte, attempt *record.Attempt) error {
