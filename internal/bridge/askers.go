@@ -95,7 +95,7 @@ func (a *asker) take(from wire.LinkID, send *wire.Send) {
 		<-a.passing
 		if trunk := a.trunkTo(leader, wire.Role_ROLE_FEED); trunk != 0 {
 			send.Via = uint64(from)
-			a.passAttempt(trunk, destination{shard, leader}, send)
+			a.passAttempt(trunk, feed.Destination{Shard: shard, Leader: leader}, send)
 		} else {
 			a.save(shard, send)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/feed"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -159,7 +160,7 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 	if behind != nil {
 		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
 	}
-	s.passAttempt(via, destination{shard, leader}, &wire.Send{
+	s.passAttempt(via, feed.Destination{Shard: shard, Leader: leader}, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),

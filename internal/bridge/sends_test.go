@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardline/shardline/internal/feed"
 	"github.com/shardline/shardline/internal/hub"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
@@ -86,13 +87,13 @@ func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := bareBridge(t)
 		peer, asker := attach(b), attach(b)
-		over := &trunk{link: attach(b).id, attempts: map[attemptName]destination{}}
+		over := &trunk{link: attach(b).id}
 		b.await(func(now time.Duration) {
 			b.trunks.byLink[over.link] = over
-			b.passAttempt(over.link, destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
-			b.passAttempt(over.link, destination{}, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
-			b.passAttempt(over.link, destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id), Via: uint64(asker.id)})
-			b.returnAck(over, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
+			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
+			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
+			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id), Via: uint64(asker.id)})
+			b.returnAcks(over, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
 			b.endTrunk(now, over, nil)
 		})
 		synctest.Wait()
@@ -107,36 +108,6 @@ func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
 			t.Errorf("the bridge that asked was told %v", passedOn)
 		}
 	})
-}
-
-func TestAnAttemptIsAnsweredAsUnknownOnceItsShardHasALeaderElsewhere(t *testing.T) {
-	for name, c := range map[string]struct {
-		then, now string
-		answers   int
-	}{
-		"the silent leader is replaced":          {"silent", "next", 1},
-		"it still leads":                         {"silent", "silent", 0},
-		"nobody leads yet":                       {"silent", "", 0},
-		"a seat passed it on to a slow one":      {"slow", "slow", 0},
-		"the seat that took it has come to lead": {"gone", "silent", 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			b := bareBridge(t)
-			peer := attach(b)
-			over := &trunk{trunkName: trunkName{bridge: "silent"}, link: attach(b).id, attempts: map[attemptName]destination{}}
-			b.await(func(time.Duration) {
-				b.trunks.byLink[over.link] = over
-				b.passAttempt(over.link, destination{leader: c.then}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
-				for range 2 {
-					b.answerDeposed(over, func(uint32) string { return c.now })
-				}
-			})
-			synctest.Wait()
-			if len(peer.acks) != c.answers || c.answers > 0 && (<-peer.acks).Problem.GetCode() != wire.Code_CODE_UNKNOWN {
-				t.Errorf("%s: want %d answers of unknown", name, c.answers)
-			}
-		})
-	}
 }
 
 func TestErrandsThatWaitShareOneTurnAtTheLockInOrder(t *testing.T) {

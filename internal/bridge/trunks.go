@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/feed"
 	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/wire"
@@ -20,11 +21,7 @@ const (
 	// trunkSilence ends a link whose other end is frozen or cut off. A new one finds a healed path
 	// sooner than TCP's own retries.
 	trunkSilence = 3 * time.Second
-	// deposedSilence is longer than a leader that is still there takes to answer for what it has lost.
-	deposedSilence = 500 * time.Millisecond
-	redialWait     = 100 * time.Millisecond
-	// lostHint is time for the election that follows a leader's death.
-	lostHint = 50 * time.Millisecond
+	redialWait   = 100 * time.Millisecond
 )
 
 // trunks are the links over which this bridge asks other bridges, and itself. They are dialled
@@ -49,17 +46,8 @@ type trunk struct {
 	// up is whether it has ever carried a frame in.
 	up bool
 	// calls are the requests that wait for their one answer.
-	calls map[uint64]chan *wire.Frame
-	// attempts are those that it has carried, until they are answered.
-	attempts map[attemptName]destination
-}
-
-type attemptName struct{ attempt, route, via uint64 }
-
-// destination is an attempt's home, and who was taken to lead that when it was passed on.
-type destination struct {
-	shard  uint32
-	leader string
+	calls    map[uint64]chan *wire.Frame
+	attempts feed.Attempts
 }
 
 func newTrunks() trunks {
@@ -77,7 +65,7 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	if to == nil {
 		return 0
 	}
-	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: map[attemptName]destination{}}
+	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: feed.Attempts{From: b.name, To: bridge}}
 	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if bridge == b.name {
 			l = b.dialSelf()
@@ -106,9 +94,7 @@ func (b *Bridge) dialSelf() *link.Link {
 
 func (b *Bridge) watchTrunks(now time.Duration) {
 	for id, t := range b.trunks.byLink {
-		if now-t.heard > deposedSilence {
-			b.answerDeposed(t, b.leaderOf)
-		}
+		b.returnAcks(t, t.attempts.Deposed(now-t.heard, b.leaderOf)...)
 		switch silence := now - t.heard; {
 		case silence > trunkSilence && (t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing):
 			b.endTrunk(now, t, errors.New("it fell silent"))
@@ -130,31 +116,14 @@ func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
 		close(answer)
 	}
 	clear(t.calls)
-	for name := range t.attempts {
-		b.answerLost(t, name)
-	}
+	b.returnAcks(t, t.attempts.Lost()...)
 	if t.role == wire.Role_ROLE_FEED {
 		b.feeds.LinkDown(now, t.bridge)
 	}
 }
 
-// answerDeposed gives up the attempts on a silent trunk whose shards have since got a leader elsewhere.
-func (b *Bridge) answerDeposed(t *trunk, leaderOf func(shard uint32) string) {
-	for name, to := range t.attempts {
-		if leader := leaderOf(to.shard); leader != "" && leader != to.leader && leader != t.bridge {
-			b.answerLost(t, name)
-		}
-	}
-}
-
 func (b *Bridge) leaderOf(shard uint32) string {
 	return cmp.Or(b.host.Leader(shard), b.feeds.Leader(shard))
-}
-
-// answerLost spares a sender the guess whether its attempt is lost or queued.
-func (b *Bridge) answerLost(t *trunk, name attemptName) {
-	lost := wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost touch with %s", b.name, t.bridge).WithRetry(lostHint)
-	b.returnAck(t, &wire.Ack{Attempt: name.attempt, Route: name.route, Via: name.via, Problem: lost})
 }
 
 func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
@@ -168,7 +137,7 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		b.soon(func(now time.Duration) {
 			if t.heard, t.up = now, true; t.link != 0 {
 				b.feeds.NoteLeader(kind.Ack.Shard, kind.Ack.Leader)
-				b.returnAck(t, kind.Ack)
+				b.returnAcks(t, kind.Ack)
 			}
 		})
 		return nil
@@ -201,22 +170,24 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	return nil
 }
 
-func (b *Bridge) passAttempt(over wire.LinkID, to destination, send *wire.Send) {
-	b.trunks.byLink[over].attempts[attemptName{send.Attempt, send.Route, send.Via}] = to
+func (b *Bridge) passAttempt(over wire.LinkID, to feed.Destination, send *wire.Send) {
+	b.trunks.byLink[over].attempts.Pass(to, send)
 	b.hub.Send(over, send)
 }
 
-// returnAck sends an ack one step back along the way that its attempt came.
-func (b *Bridge) returnAck(from *trunk, ack *wire.Ack) {
-	delete(from.attempts, attemptName{ack.Attempt, ack.Route, ack.Via})
-	if asker := wire.LinkID(ack.Via); asker != 0 {
-		ack.Via = 0
-		b.hub.Send(asker, ack)
-		return
+// returnAcks sends each one step back along the way that its attempt came.
+func (b *Bridge) returnAcks(from *trunk, acks ...*wire.Ack) {
+	for _, ack := range acks {
+		from.attempts.Answer(ack)
+		if asker := wire.LinkID(ack.Via); asker != 0 {
+			ack.Via = 0
+			b.hub.Send(asker, ack)
+			continue
+		}
+		peer := wire.LinkID(ack.Route)
+		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
+		b.answerSend(peer, ack)
 	}
-	peer := wire.LinkID(ack.Route)
-	ack.Route, ack.Shard, ack.Leader = 0, 0, ""
-	b.answerSend(peer, ack)
 }
 
 type trunkSender struct {

@@ -166,12 +166,13 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	g := b.world.channels[send.Channel].home
-	via := b.trunkTo(b.feeds.Route(g.shard, g.leaderKnownTo(b), from.role == wire.Role_ROLE_STANDBY, b.hears))
-	if via == nil {
+	leader := b.leaderOf(g.shard)
+	seat := b.feeds.Route(g.shard, leader, from.role == wire.Role_ROLE_STANDBY, b.hears)
+	if b.trunkTo(seat) == nil {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 		return
 	}
-	via.Send(&wire.Send{
+	b.passAttempt(seat, feed.Destination{Shard: g.shard, Leader: leader}, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: b.world.rights.User, Sender: from.far.host.key[:], Route: uint64(from.id),
 	})
@@ -205,7 +206,7 @@ func (b *bridge) save(from *end, send *wire.Send) {
 	switch leader := g.leaderKnownTo(b); {
 	case leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil:
 		send.Via = uint64(from.id)
-		b.Tell(leader, send)
+		b.passAttempt(leader, feed.Destination{Shard: g.shard, Leader: leader}, send)
 	case g.leader != b:
 		answer(&wire.Ack{Problem: errUnavailable})
 	case g.records[send.Key] == nil && b.region.random.Float64() < g.refusing:

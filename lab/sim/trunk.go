@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/feed"
 	"github.com/shardline/shardline/internal/ordered"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -24,6 +25,7 @@ type trunk struct {
 	end                     *end
 	up                      bool
 	heard, pinged, redialAt time.Duration
+	attempts                feed.Attempts
 }
 
 // trunkTo returns a link to a bridge, or nil if there is no such bridge or it has just failed.
@@ -35,7 +37,7 @@ func (b *bridge) trunkTo(name string) *end {
 	if to == nil {
 		return nil
 	}
-	t := &trunk{name: name, end: b.dial(to.Address), heard: b.clock()}
+	t := &trunk{name: name, end: b.dial(to.Address), heard: b.clock(), attempts: feed.Attempts{From: b.name, To: name}}
 	b.trunks.byName.Put(name, t)
 	t.end.Send(&wire.Hello{Role: wire.Role_ROLE_FEED, MapVersion: b.netmap.Version})
 	return t.end
@@ -59,6 +61,7 @@ func (b *bridge) Tell(name string, message wire.Message) {
 func (b *bridge) watchTrunks() {
 	now := b.clock()
 	for t := range b.trunks.byName.All {
+		b.returnAcks(t, t.attempts.Deposed(now-t.heard, b.leaderOf)...)
 		switch silence := now - t.heard; {
 		case t.end == nil:
 		case silence > trunkSilence && t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing:
@@ -72,6 +75,7 @@ func (b *bridge) watchTrunks() {
 
 func (b *bridge) endTrunk(t *trunk) {
 	t.end, t.redialAt = nil, b.clock()+redialWait
+	b.returnAcks(t, t.attempts.Lost()...)
 	b.feeds.LinkDown(b.clock(), t.name)
 }
 
@@ -90,8 +94,26 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 		}
 	case *wire.Ack:
 		b.feeds.NoteLeader(m.Shard, m.Leader)
-		back := cmp.Or(m.Via, m.Route)
-		m.Via = 0
-		b.Send(wire.LinkID(back), m)
+		b.returnAcks(b.trunks.byName.Get(name), m)
+	}
+}
+
+func (b *bridge) leaderOf(shard uint32) string {
+	return cmp.Or(b.world.groups[shard].leaderKnownTo(b), b.feeds.Leader(shard))
+}
+
+// passAttempt needs a link to the seat.
+func (b *bridge) passAttempt(seat string, to feed.Destination, send *wire.Send) {
+	t := b.trunks.byName.Get(seat)
+	t.attempts.Pass(to, send)
+	t.end.Send(send)
+}
+
+func (b *bridge) returnAcks(from *trunk, acks ...*wire.Ack) {
+	for _, ack := range acks {
+		from.attempts.Answer(ack)
+		back := cmp.Or(ack.Via, ack.Route)
+		ack.Via = 0
+		b.Send(wire.LinkID(back), ack)
 	}
 }
