@@ -143,6 +143,7 @@ export class Outbox implements Decisions<Entry> {
     if (doubted && now - standby.pingedAt > PING_GAP_MS) standby.ping();
     const turns = [...this.pipelines];
     this.pace.flying = turns.reduce((sum, [, pipeline]) => sum + pipeline.flying, 0);
+    this.pace.following = turns.reduce((sum, [, pipeline]) => sum + pipeline.following, 0);
     for (const [channel, pipeline] of turns) {
       const before = this.lastAttempt;
       pipeline.tick(moment);

@@ -35,6 +35,8 @@ const clearWindow = (rttMs: number) => CLEAR_BYTES_PER_MS * ACK_ROUND_TRIPS * Ma
 export class Pace {
   /** The weight of the posts in flight. */
   flying = 0;
+  /** The weight of those behind all scouts. Stalled channels are not in `flying`, so these have the limit apart. */
+  following = 0;
   private window = FIRST_WINDOW_BYTES;
   /**
    * How many times longer than the rest of their way the answers have lately spent on a home's slow disks.
@@ -81,8 +83,9 @@ export class Pace {
     return true;
   }
 
-  /** Posts wait for a link. They may come back with a crowd's, and are late already, so they get no quick hedges. */
+  /** Posts wait for a link. They may come back with a crowd's, and are late already, so they get no quick hedges or stretch. */
   offline(now: number): void {
+    this.stretch = 1;
     this.hedgesPaidAt = now + BACKLOG_MS;
   }
 

@@ -86,6 +86,8 @@ export class Pipeline<T extends Draft> {
   private refused = false;
   /** The round follows a problem that was no refusal, and its first post tries the way for the rest. */
   private scouting = false;
+  /** The weight that has gone behind a scout which is still unanswered. */
+  following = 0;
   /** Above 0 while the channel is stalled. */
   private hedges = 0;
   /** When the present stall began. It outlasts a change of primary, whose failure may have begun an election. */
@@ -248,8 +250,12 @@ export class Pipeline<T extends Draft> {
   private followScout(now: number, rttMs: number): void {
     if (!this.scouting || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
     this.scouting = false;
-    const most = Math.min(this.slots.length, MAX_FLIGHT);
-    while (this.flight < most && this.weightOfFirst(this.flight) < this.pace.limit) this.flight++;
+    for (const { post } of this.slots.slice(this.flight, MAX_FLIGHT)) {
+      if (this.pace.following >= this.pace.limit) break;
+      this.flight++;
+      this.following += weightOf(post.payload);
+      this.pace.following += weightOf(post.payload);
+    }
   }
 
   private weightOfFirst(count: number): number {
@@ -290,6 +296,7 @@ export class Pipeline<T extends Draft> {
     this.sent = 0;
     this.flight = flight;
     this.scouting = false;
+    this.following = 0;
   }
 
   private pop(): void {
@@ -302,7 +309,7 @@ export class Pipeline<T extends Draft> {
       this.pop();
       this.barrier = undefined;
       this.flight = this.refused && this.hedges === 0 ? Math.min(this.flight + 1, MAX_FLIGHT) : MAX_FLIGHT;
-      this.hedges = this.backoff.failures = 0;
+      this.hedges = this.following = this.backoff.failures = 0;
       this.stalledAt = undefined;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);

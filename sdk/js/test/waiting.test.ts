@@ -181,3 +181,29 @@ test("a backlog from a time offline is not hedged quickly, since a crowd may hav
   rig.pass(4000);
   expect(rig.attempts.length).toBeLessThan(10);
 });
+
+test("channels whose scouts are not turned away share one window", async () => {
+  const rig = new Rig();
+  const channels = numbered("channel", 40);
+  await Promise.all(channels.flatMap((channel) => numbered(channel, 10).map((key) => rig.send(channel, key))));
+  const scouted = new Set<string>();
+  rig.answer = () => ({ afterMs: STEP_MS, problem: { code: Code.UNAVAILABLE } });
+  rig.pass(1000);
+  rig.answer = (key) => void scouted.add(key);
+  rig.pass(2000);
+  // Besides each channel's oldest, there are the quick hedges and a few windows of four posts.
+  expect(scouted.size).toBeLessThan(2.5 * channels.length);
+});
+
+test("a backlog from a time offline does not start with the window that slow disks once gave", async () => {
+  const rig = new Rig();
+  rig.answer = () => ({ afterMs: 1400, savingMs: 1380 });
+  await rig.send("c", "before");
+  rig.pass(1500);
+  rig.primary.welcomed = false;
+  await Promise.all(numbered("post", 200).map((key) => rig.send("c", key)));
+  rig.pass(60_000);
+  rig.primary.welcomed = true;
+  rig.pass(100);
+  expect(rig.attempts.length).toBeLessThan(16);
+});
