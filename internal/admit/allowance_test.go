@@ -132,3 +132,42 @@ func TestASwampedShardAsksAModestUserBackBeforeAFlood(t *testing.T) {
 		t.Errorf("the flood got %v, and the modest user %v", flood, modest)
 	}
 }
+
+func TestFloodsOfSmallPostsDoNotTakeAPersonsRoomInTheirChannel(t *testing.T) {
+	g := NewGate(netmap.DefaultLimits())
+	for ms := range 20_000 {
+		now := time.Duration(ms) * time.Millisecond
+		strain := Strain{Backlogged: now > 9*time.Second}
+		if strain.Backlogged && now < 11*time.Second {
+			strain.Backlog = 2 * time.Second
+		}
+		if ms%5 == 0 {
+			_ = g.Admit(now, post("mallory", "square"), strain)
+		}
+		// Ten of these post 50 a second each, which their allowances refill.
+		if ms%2 == 0 {
+			_ = g.Admit(now, &wire.Send{User: strconv.Itoa(ms % 20), Channel: "square", Payload: kilobyte[:200]}, strain)
+		}
+		if ms%250 == 1 {
+			if refusal := g.Admit(now, post("ada", "square"), strain); refusal != nil {
+				t.Fatalf("at %v: %v", now, refusal)
+			}
+		}
+	}
+}
+
+// More users than a gate remembers each come with a whole allowance.
+func TestACrowdGetsNoMorePastTheCeilingThanThePool(t *testing.T) {
+	const seconds, rate = 10, 30_000
+	g, bytes := newLeaderAtTheFloor(), 0
+	for i := range seconds * rate {
+		send := post(strconv.Itoa(i%(2*maxAccounts)), "square")
+		if g.Admit(time.Duration(i)*time.Second/rate, send, atTheFloor) == nil {
+			bytes += send.HeldBytes()
+		}
+	}
+	under := seconds * 2 * ordinaryLoad * post("", "").HeldBytes()
+	if most := under + poolBytes + seconds*poolRate; bytes > most {
+		t.Errorf("the crowd got %d bytes in, want at most %d", bytes, most)
+	}
+}

@@ -109,8 +109,11 @@ func (c *ceiling) bindsUser(user, post float64, strain Strain) bool {
 // far lighter than the busiest there, in the last second or over a longer time.
 func (c *ceiling) bindsChannel(user, channel *account) bool {
 	most := max(c.load, ordinaryLoad)
-	if user.load < channel.modest(lightLoad) || user.allowance.ample() && !channel.allowance.ample() {
+	if user.load < channel.modest(lightLoad) {
 		most *= 2
+	} else if user.allowance.ample() && !channel.allowance.ample() {
+		// This may be a burst or a flood of small posts, so it leaves room for those who are surely light.
+		most *= 1.5
 	}
 	return channel.load > most
 }

@@ -137,6 +137,8 @@ func TestAFloodIsRefusedBeforeItsNeighbours(t *testing.T) {
 		"one channel": {Strain{}, ten, 990, 1000},
 		"backlog":     {Strain{Backlog: 2 * time.Second}, one, 5, 20},
 		"queue delay": {Strain{Delay: 1500 * time.Millisecond, Bytes: 4 << 20}, one, 5, 20},
+		// Here no allowance helps the neighbours.
+		"backlogged": {Strain{Backlog: 2 * time.Second, Backlogged: true}, one, 5, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := NewGate(netmap.DefaultLimits())
