@@ -101,6 +101,20 @@ The slowest deliveries on seeds 211 to 215, which I had not tuned on:
 Seed 213 failed for one post. In the floods' first seconds a shard refused everyone, and its third hint, of 3.3 s, came just before the queue cleared.
 A user who has most of its allowance now gets a hint of 0.25 to 0.5 s there. That state arose in one run of eleven, so only a test of the gate shows the change.
 
+## What a second reading found
+
+| fault | mend |
+| --- | --- |
+| Floods of small posts stay within their allowances, so they counted as light, and a person in their channel was refused with them. | They get 1.5 times the channel's ceiling, and the surely light twice. At 1.25 the burst of 20 was refused again. |
+| Short hints were paid from the pool, so 1,000 refusals emptied it and a burst a second later was refused at its 32nd post. | They have a pool of their own. |
+| Each stalled channel sent a whole window behind its scout: 215 posts for 40 channels, against 76 before scouts. | They share one: 81. |
+| A backlog from a time offline began with the last ack's stretch: 105 posts against 12. | The stretch ends with the link. |
+| The simulator answered no lost attempt. | It drives `feed.Attempts`, as a bridge does. |
+
+In a model of one queue, the pool costs its size in waiting. With 32 floods under an inherited ceiling the longest wait went from 0.8 to 1.9 s on a disk
+that saves 1 MiB a second, from 1.8 to 4.0 s at half that, and did not rise at 4 MiB. A crowd of 50,000 light users in 5,000 channels meets no ceiling with or
+without it, and at 30,000 posts a second its first 0.4 s waited 4.4 s at 4 MiB a second and 17 s at 1 MiB.
+
 ## What is left
 
 - The first second of a flood still meets no ceiling, and takes up to 3 s. If 2 MiB wait for 2 s, phones are refused with everyone else until that clears.

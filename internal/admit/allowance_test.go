@@ -171,3 +171,17 @@ func TestACrowdGetsNoMorePastTheCeilingThanThePool(t *testing.T) {
 		t.Errorf("the crowd got %d bytes in, want at most %d", bytes, most)
 	}
 }
+
+func TestRefusalsOfEveryoneLeaveThePoolWhole(t *testing.T) {
+	g, swamped := newLeaderAtTheFloor(), Strain{Delay: 3 * time.Second, Bytes: 3 << 20}
+	for range 1000 {
+		if g.Admit(0, post("mallory", "square"), swamped) == nil {
+			t.Fatal("the shard is not swamped")
+		}
+	}
+	for i := range 100 {
+		if refusal := g.Admit(time.Second, post("ada", "club"), atTheFloor); refusal != nil {
+			t.Fatalf("post %d: %v", i, refusal)
+		}
+	}
+}

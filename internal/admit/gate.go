@@ -114,7 +114,8 @@ type Gate struct {
 
 	users, channels *simplelru.LRU[string, *account]
 	ceiling         ceiling
-	pool            pool
+	// pool pays for what passes the ceiling, and recalls for the short hints of a swamped shard.
+	pool, recalls pool
 	// modest is the bytes that are let in from users who have most of their allowance.
 	modest   meter.Rate
 	refusals int
@@ -140,7 +141,7 @@ func (g *Gate) Admit(now time.Duration, send *wire.Send, strain Strain) *wire.Pr
 	excused := send.InDoubt && user.doubts.spent+load <= doubtBurst
 	swamped := strain.Delay > maxDelay && strain.Bytes >= ordinaryBytes || strain.queues(2)
 	if swamped && !excused || strain.Bytes > maxQueueBytes {
-		if user.allowance.ample() && g.pool.draw(now, &user.allowance, held) {
+		if user.allowance.ample() && g.recalls.draw(now, &user.allowance, held) {
 			// The delay is longest just before the queue clears, and a hint that long would make this post late.
 			strain.Delay = 0
 		}
