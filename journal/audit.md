@@ -381,3 +381,38 @@ The product was mended and the scenario left alone: the hint for a full disk is 
 With the same seed at 52262ec, `full-disks` and the other 38 scenarios without phones held. All 12 with phones broke, on the audit's own side: a receipt had
 gained a `time`, which its driver passed on and could not parse. With the driver mended (cb828ac) and the product the same, those held too. That is 15.0 million
 deliveries in all, and the slowest timed one took 3.99 s, in `far`.
+
+## Seed 57
+
+At 271d788, all 51 scenarios held in one run on 26 cores: 710,101 posts, 15,387,031 deliveries and 6,317 resets. Phones are timed from their
+first send again. Three chosen runs followed, side by side and once each.
+
+| Scenario | Seed | Posts | Deliveries | Slowest timed delivery |
+| --- | --- | --- | --- | --- |
+| `far` | 57 | 5,238 | 107,198 | 3.71 s, the slowest of the whole run |
+| `overload` | 57 | 5,571 | 85,698 | 3.34 s |
+| `overload-faults` | 57 | 14,158 | 212,281 | 3.60 s |
+| `capped-disks` | 57 | 77,357 | 364,256 | 3.22 s |
+| `phones-flooded` | 57 | 33,645 | 812,464 | 1.41 s |
+| `phones-flooded`, on six cores | 2 | 25,721 | 641,063 | 3.55 s. On four saturated cores it had taken 17.8 s. |
+| `capped-disks`, on eight | 58 | 78,123 | 389,749 | 2.96 s |
+| `capped-disks`, on eight | 213 | 78,092 | 404,140 | **5.87 s** |
+
+Seed 213 broke `on-time` 1,960 times, and nothing else: 98 posts of one phone, at each of 20 subscribers. It is not the fault that 8169df9 mended,
+since no bridge refused a phone in this run. Times are from the phone's restart, when its 5 s began again:
+
+| Time | What happened |
+| --- | --- |
+| −1.2 s | The phone begins a burst of 100, and is killed. |
+| −0.7 s | The home's leader is frozen. |
+| 0 | The phone is back, with 101 posts stored for that channel. |
+| 0.8 s | There is a new leader. For the next 3 s a post spends up to 2.3 s between its stamp and its delivery. |
+| 1.4 to 1.6 s | Three of the posts are stamped. |
+| 3.6 s | They are delivered, and the other 98 are stamped. |
+| 5.8 to 5.9 s | Those are delivered. |
+
+The product is wrong, and the check is right. A client widens its window for slow disks only on an ack, and one that has just started has had none.
+So its backlog goes through the log in two passes, where the election leaves time for one. That is read from `pace.ts` and the stamps, since the record
+has no phone's single attempts. No Go peer's post from those seconds took over 4.5 s to the subscriber that was traced. The fault is not mended, and the run was not repeated.
+
+No real machines ran this commit.
