@@ -156,3 +156,12 @@ func TestGapsOutlastARestartAndComeWithASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestGapsOfFormatOneAreRead(t *testing.T) {
+	const stored = "\x00\x00\x00\x00\x00\x00\x01\x02" + "\x00\x00\x00\x00\x00\x00\x03\x04" +
+		"\x00\x00\x00\x00\x00\x00\x05\x06" + "\xff\xff\xff\xff\xff\xff\xff\xff"
+	gaps, err := decodeGaps([]byte(stored))
+	if err != nil || len(gaps) != 2 || gaps[0].After != 0x102 || gaps[0].Until != 0x304 || gaps[1].After != 0x506 || !gaps.Open() {
+		t.Errorf("got %v, %v", gaps, err)
+	}
+}
