@@ -56,6 +56,11 @@ export class Pace {
     return this.window * this.stretch;
   }
 
+  /** What the limit would be if the next answer told of the slowest disks. */
+  get stretchedLimit(): number {
+    return Math.max(this.limit, FIRST_WINDOW_BYTES * MAX_STRETCH);
+  }
+
   get hasRoom(): boolean {
     return this.flying < this.limit;
   }

@@ -86,6 +86,8 @@ export class Pipeline<T extends Draft> {
   private refused = false;
   /** The round follows a problem that was no refusal, and its first post tries the way for the rest. */
   private scouting = false;
+  /** An attempt has been lost with its leader, and no post has been saved, refused or sent behind a scout since. */
+  private lostLeader = false;
   /** The weight that has gone behind a scout which is still unanswered. */
   following = 0;
   /** Above 0 while the channel is stalled. */
@@ -170,7 +172,9 @@ export class Pipeline<T extends Draft> {
       slot.uncertain = true;
       // The leader has changed or is gone, so the next attempt may well be lost.
       this.stalledAt ??= now;
+      this.lostLeader = true;
     }
+    if (error.code === "overloaded") this.lostLeader = false;
     if (code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - networkMs;
     if (oldest && !error.transient) {
       this.popFailed(slot, error, now);
@@ -191,7 +195,7 @@ export class Pipeline<T extends Draft> {
   private fill(now: number, networkMs: number): void {
     if (this.sent === 0) this.progressAt = now;
     for (let slot = this.slots[this.sent]; slot; slot = this.slots[++this.sent]) {
-      const needsRoom = this.hedges === 0 && (slot.held || !inDoubt(slot));
+      const needsRoom = this.hedges === 0 && this.following === 0 && (slot.held || !inDoubt(slot));
       if (this.sent >= this.flight || (needsRoom && !this.pace.hasRoom)) break;
       this.pace.flying += weightOf(slot.post.payload);
       if (!slot.ack) this.attempt(slot, now, Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS));
@@ -246,12 +250,16 @@ export class Pipeline<T extends Draft> {
     this.newRound(quick ? this.slots.length : 1, !this.round.viaStandby);
   }
 
-  /** A scout that is not turned away is being saved. On slow disks the rest cannot wait for that. */
+  /**
+   * A scout that is not turned away is being saved. On slow disks the rest cannot wait for that. After an
+   * election there is time for only one such answer, so they do not wait for it to widen the window either.
+   */
   private followScout(now: number, rttMs: number): void {
-    if (!this.scouting || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
-    this.scouting = false;
+    if (!(this.scouting || this.lostLeader) || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
+    const limit = this.lostLeader ? this.pace.stretchedLimit : this.pace.limit;
+    this.scouting = this.lostLeader = false;
     for (const { post } of this.slots.slice(this.flight, MAX_FLIGHT)) {
-      if (this.pace.following >= this.pace.limit) break;
+      if (this.pace.following >= limit) break;
       this.flight++;
       this.following += weightOf(post.payload);
       this.pace.following += weightOf(post.payload);
@@ -311,6 +319,7 @@ export class Pipeline<T extends Draft> {
       this.flight = this.refused && this.hedges === 0 ? Math.min(this.flight + 1, MAX_FLIGHT) : MAX_FLIGHT;
       this.hedges = this.following = this.backoff.failures = 0;
       this.stalledAt = undefined;
+      this.lostLeader = false;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);
     }

@@ -207,3 +207,16 @@ test("a backlog from a time offline does not start with the window that slow dis
   rig.pass(100);
   expect(rig.attempts.length).toBeLessThan(16);
 });
+
+test.each([100, 800, 1000])("a new client's backlog takes one slow answer after an election of %d ms", async (ms) => {
+  const rig = new Rig();
+  const posts = await Promise.all(numbered("post", 100).map((key) => rig.send("c", key)));
+  for (let left = ms; left > 0; left -= STEP_MS) {
+    rig.answer = () => ({ afterMs: left, problem: { code: Code.UNKNOWN } });
+    rig.pass(STEP_MS);
+  }
+  rig.answer = () => ({ afterMs: 2200, savingMs: 2180 });
+  rig.pass(3200);
+  expect(posts.filter(({ state }) => state !== "saved")).toHaveLength(0);
+  expect(rig.attempts.length).toBeLessThan(1.5 * posts.length);
+});
