@@ -121,3 +121,10 @@ without it, and at 30,000 posts a second its first 0.4 s waited 4.4 s at 4 MiB a
 - A new leader has no accounts, so floods get an allowance from it, within the pool.
 - After a strain from subscribers a phone's burst still meets the ceiling, and can be late if that is at its floor.
 - Commits of 1 to 2 s with almost nothing waiting come from the disk's flushes and compactions. A burst after a restart needs two of them.
+
+## A new client in an election
+
+The audit's seed 213 then failed at 5.87 s. A phone restarted with 101 posts just after their leader froze. It had had no answer that could widen its window,
+so three posts went first and the rest 2.2 s later. I first meant to send the rest after any silence of 0.9 s, but a queue before the log looks the same, and
+a returning crowd must hold back there. An `UNKNOWN` answer is particular to an election, so only that lets 256 KB follow a scout. Waiting for a hedge before that
+sent every post twice, since the first round's answer then disowned the second round. Without an election such a client still needs two answers.
