@@ -166,14 +166,15 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 	}
 	o.hear(now, l, made.link, ack)
 	refusal := problem.GetCode() == wire.Code_CODE_OVERLOADED || problem.GetCode() == wire.Code_CODE_DISK_FULL
-	waited := now - made.at - ackRoundTrips*o.uplink.RTT()
+	path := ackRoundTrips * o.uplink.RTT()
+	waited := now - made.at - path
 	if problem == nil {
 		o.saved.Add(now, send.bytes())
 		send.stake.noteSaved(now, send.bytes())
 	}
 	// An early refusal has passed no queue, and other answers are late because of an election.
 	if overflowed := waited > congestedTime/2 && (refusal || problem.GetCode() == wire.Code_CODE_EXPIRED); problem == nil || overflowed {
-		o.answered(now, waited, send.bytes(), overflowed || waited > congestedTime)
+		o.answered(now, waited, path, send.bytes(), overflowed || waited > congestedTime)
 	}
 	if made.expiresMs == 0 && problem.GetCode() == wire.Code_CODE_EXPIRED {
 		send.unvouched = true

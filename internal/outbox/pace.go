@@ -13,7 +13,7 @@ const (
 	minFlightBytes = 8 << 10
 	// congestedTime is an answer so slow that attempts will soon expire in the bridge's queue.
 	congestedTime = 1300 * time.Millisecond
-	// lastingTime of slow answers is a queue. After a stall they come all at once.
+	// lastingTime of slow answers, besides the round trips, is a queue. After a stall they come all at once.
 	lastingTime = 500 * time.Millisecond
 	// slowTime is how long a slow answer is remembered.
 	slowTime = 3 * time.Second
@@ -51,8 +51,8 @@ func (p *pace) patience(now time.Duration) time.Duration {
 	return hedgeAfter
 }
 
-// answered takes how long an attempt of some size waited, besides the round trips.
-func (p *pace) answered(now, waited time.Duration, bytes int, slow bool) {
+// answered takes how long an attempt of some size waited, besides the round trips of its path.
+func (p *pace) answered(now, waited, path time.Duration, bytes int, slow bool) {
 	if ackTime := min(2*waited, holdTime); ackTime > p.patience(now)*3/4 {
 		p.ackTime, p.slowUntil = max(ackTime, hedgeAfter), now+slowTime
 	}
@@ -62,7 +62,7 @@ func (p *pace) answered(now, waited time.Duration, bytes int, slow bool) {
 	if p.behindUntil = now; slow || p.starved.Len() > 0 {
 		p.behindUntil += slowTime
 	}
-	lasting := p.behindUntil > now && now-p.behindSince >= lastingTime
+	lasting := p.behindUntil > now && now-p.behindSince >= lastingTime+path
 	if lasting {
 		p.congestedUntil = now + slowTime
 	}

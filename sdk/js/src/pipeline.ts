@@ -86,8 +86,8 @@ export class Pipeline<T extends Draft> {
   private refused = false;
   /** The round follows a problem that was no refusal, and its first post tries the way for the rest. */
   private scouting = false;
-  /** An attempt has been lost with its leader, and no post has been saved, refused or sent behind a scout since. */
-  private lostLeader = false;
+  /** Since the last saved post, an attempt has been lost with its leader. Only once may that widen what follows a scout. */
+  private election?: "unused" | "used";
   /** The weight that has gone behind a scout which is still unanswered. */
   following = 0;
   /** Above 0 while the channel is stalled. */
@@ -172,9 +172,9 @@ export class Pipeline<T extends Draft> {
       slot.uncertain = true;
       // The leader has changed or is gone, so the next attempt may well be lost.
       this.stalledAt ??= now;
-      this.lostLeader = true;
+      this.election ??= "unused";
     }
-    if (error.code === "overloaded") this.lostLeader = false;
+    if (error.code === "overloaded") this.election &&= "used";
     if (code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - networkMs;
     if (oldest && !error.transient) {
       this.popFailed(slot, error, now);
@@ -255,9 +255,11 @@ export class Pipeline<T extends Draft> {
    * election there is time for only one such answer, so they do not wait for it to widen the window either.
    */
   private followScout(now: number, rttMs: number): void {
-    if (!(this.scouting || this.lostLeader) || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
-    const limit = this.lostLeader ? this.pace.stretchedLimit : this.pace.limit;
-    this.scouting = this.lostLeader = false;
+    const urgent = this.election === "unused";
+    if (!(this.scouting || urgent) || now - this.progressAt < TURNED_AWAY_MS + this.pace.pathMs(rttMs)) return;
+    const limit = urgent ? this.pace.stretchedLimit : this.pace.limit;
+    this.scouting = false;
+    this.election &&= "used";
     for (const { post } of this.slots.slice(this.flight, MAX_FLIGHT)) {
       if (this.pace.following >= limit) break;
       this.flight++;
@@ -319,7 +321,7 @@ export class Pipeline<T extends Draft> {
       this.flight = this.refused && this.hedges === 0 ? Math.min(this.flight + 1, MAX_FLIGHT) : MAX_FLIGHT;
       this.hedges = this.following = this.backoff.failures = 0;
       this.stalledAt = undefined;
-      this.lostLeader = false;
+      this.election = undefined;
       this.progressAt = now;
       this.out.saved(slot.post, slot.ack);
     }

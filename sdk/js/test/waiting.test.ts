@@ -220,3 +220,11 @@ test.each([100, 800, 1000])("a new client's backlog takes one slow answer after 
   expect(posts.filter(({ state }) => state !== "saved")).toHaveLength(0);
   expect(rig.attempts.length).toBeLessThan(1.5 * posts.length);
 });
+
+test("a backlog does not follow its scout again while attempts keep being lost", async () => {
+  const rig = new Rig();
+  rig.answer = () => ({ afterMs: 500, problem: { code: Code.UNKNOWN } });
+  await Promise.all(numbered("post", 1000).map((key) => rig.send("c", key)));
+  rig.pass(30_000);
+  expect(rig.attempts.length).toBeLessThan(400);
+});
