@@ -491,3 +491,11 @@ peer cuts its limit. Its own lanes then starve, and each answer that leaves one 
 no single attempts. The product is wrong, and the check is right. The fault is not mended, and the run was not repeated.
 
 No real machines ran this commit, and the 39 scenarios without phones last ran at 271d788.
+
+## At b9b851e
+
+That commit adds a far peer's round trips to the 500 ms, and lets a phone widen its window only once between saved posts. The whole audit then held with the seed
+that had failed, 59: 51 scenarios, 683,039 posts and 14,928,110 deliveries. The slowest took 3.75 s, in `returns-far`, which had no refusal. CI shared the machine for two thirds of the run.
+
+Both mends have a price. At 300 ms a Go peer notices a real queue after 1.4 s instead of 0.5 s, and no scenario has distance and overload together. In the model of `waiting.test.ts`,
+a phone whose attempts are lost twice takes 5.4 to 6.5 s, where it took 3.3 to 4.4 s without the bound (three runs each). Allowing the wide window twice was not tried.
