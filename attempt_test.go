@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/testnet"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // bareLink is a peer's link without the peer, so that a test can write its own attempts.

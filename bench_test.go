@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func fill(b *testing.B, peer *shardline.Peer, channel string, count int) {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxCatchUps is more than one so that a small hole need not wait for a large download.

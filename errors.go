@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/peer"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Errors to test for with errors.Is.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // startNetwork stands in for a deployed network and the app's backend. It returns a function

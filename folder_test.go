@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // harms returns a file with a bit flipped, a stretch zeroed and its end lost, at places all through it.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func grantFor(t *testing.T, network *testnet.Network, peer *shardline.Peer, user, channel string) string {

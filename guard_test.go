@@ -16,13 +16,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/testnet"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // pad gives a part of a message an unknown field, so that the message just fills a frame.

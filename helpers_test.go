@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func must[T any](value T, err error) func(*testing.T) T {

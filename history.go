@@ -8,9 +8,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/peer"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // readPatience is how long a read goes on without progress before it fails.

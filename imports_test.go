@@ -7,6 +7,8 @@ import (
 	"testing"
 )
 
+const internal = "github.com/shardline/shardline/internal/"
+
 func list(t *testing.T, format, pkg string) []string {
 	t.Helper()
 	return strings.Fields(string(must(exec.CommandContext(t.Context(), "go", "list", "-f", format, pkg).Output())(t)))
@@ -14,11 +16,38 @@ func list(t *testing.T, format, pkg string) []string {
 
 func TestCoresImportNoIO(t *testing.T) {
 	t.Parallel()
-	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "hub", "store"}
-	for _, core := range []string{"admit", "apply", "replica", "crowd", "feed", "follow", "mesh", "meter", "outbox", "peercore", "renewal", "roster", "uplink"} {
+	banned := []string{"net", "net/http", "os", "sync", "context", "crypto/rand", "math/rand", "log", "log/slog", "link", "link/hub", "home/store"}
+	cores := []string{
+		"base/meter", "proto/follow",
+		"home/admit", "home/apply", "home/replica",
+		"bridge/crowd", "bridge/feed", "bridge/roster",
+		"peer/mesh", "peer/outbox", "peer/peercore", "peer/renewal", "peer/uplink",
+	}
+	for _, core := range cores {
 		for _, imported := range list(t, `{{join .Imports " "}}`, "./internal/"+core) {
-			if slices.Contains(banned, strings.TrimPrefix(imported, "github.com/shardline/shardline/internal/")) {
+			if slices.Contains(banned, strings.TrimPrefix(imported, internal)) {
 				t.Errorf("the core %s imports %s", core, imported)
+			}
+		}
+	}
+}
+
+func TestEachRoomImportsOnlyThoseBelowIt(t *testing.T) {
+	t.Parallel()
+	below := map[string][]string{
+		"proto":  {"base"},
+		"base":   {"proto"},
+		"link":   {"base", "proto"},
+		"home":   {"base", "proto", "link"},
+		"bridge": {"base", "proto", "link", "home"},
+		"peer":   {"base", "proto", "link"},
+	}
+	for room, allowed := range below {
+		for _, imported := range list(t, `{{join .Imports " "}}`, "./internal/"+room+"/...") {
+			path, isInternal := strings.CutPrefix(imported, internal)
+			other, _, _ := strings.Cut(path, "/")
+			if isInternal && other != room && !slices.Contains(allowed, other) {
+				t.Errorf("internal/%s imports %s", room, imported)
 			}
 		}
 	}

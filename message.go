@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // ID names a message. IDs sort by time, as bytes and as text, and ascend with seq in a channel.

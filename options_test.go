@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func TestWhatCanNeverWorkIsInvalidAtOnce(t *testing.T) {

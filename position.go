@@ -1,6 +1,6 @@
 package shardline
 
-import "github.com/shardline/shardline/internal/wire"
+import "github.com/shardline/shardline/internal/proto/wire"
 
 // Position is where a subscription starts in a channel. The zero value is [Now].
 type Position struct {

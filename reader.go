@@ -4,9 +4,9 @@ import (
 	"context"
 	"iter"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/follow"
 	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 )
 
 // reader is the part of a subscription that only the loop over Events touches.

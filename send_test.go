@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func TestASendKeyNamesOneMessage(t *testing.T) {

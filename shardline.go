@@ -16,10 +16,10 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/peer"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Limits on what a caller may ask.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // A peer that is back from a long cut dials its standby only 5 to 15 s later.

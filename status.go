@@ -1,10 +1,10 @@
 package shardline
 
 import (
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/mesh"
-	"github.com/shardline/shardline/internal/peercore"
-	"github.com/shardline/shardline/internal/uplink"
+	"github.com/shardline/shardline/internal/peer/mesh"
+	"github.com/shardline/shardline/internal/peer/peercore"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // State is how well a peer is connected.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/shardline/shardline/internal/crowd"
-	"github.com/shardline/shardline/internal/follow"
+	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/peer"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Subscription yields each message of its channels once and in order, from history or live as

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/localnet"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func unlimited(l *netmap.Limits) {

@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 const (

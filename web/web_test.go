@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/web"
 )
 

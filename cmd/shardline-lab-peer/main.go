@@ -2,7 +2,7 @@
 // app that uses the Go package. `shardline-lab run --peer-program` starts it.
 package main
 
-import "github.com/shardline/shardline/lab/node"
+import "github.com/shardline/shardline/test/lab/node"
 
 func main() {
 	if err := node.Main(nil); err != nil {

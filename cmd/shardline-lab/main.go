@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/lab/bridgenode"
-	"github.com/shardline/shardline/lab/node"
-	"github.com/shardline/shardline/lab/sim"
-	"github.com/shardline/shardline/lab/trace"
+	"github.com/shardline/shardline/test/lab/bridgenode"
+	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/sim"
 )
 
 // nodeArgument makes the program one of a run's child processes.

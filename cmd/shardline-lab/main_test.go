@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/lab/check"
-	"github.com/shardline/shardline/lab/trace"
+	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/trace"
 )
 
 // asCommand makes the test binary run as shardline-lab. The nodes that it starts inherit that.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/lab/check"
-	"github.com/shardline/shardline/lab/page"
-	"github.com/shardline/shardline/lab/record"
+	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/page"
+	"github.com/shardline/shardline/test/lab/record"
 )
 
 const reportUsage = "write the report as JSON to `FILE`, and as a page beside it (default: JSON on standard output)"

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/shardline/shardline/lab/play"
-	"github.com/shardline/shardline/lab/record"
-	"github.com/shardline/shardline/lab/trace"
+	"github.com/shardline/shardline/test/lab/play"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/trace"
 )
 
 func runCommand() *cobra.Command {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/group"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxPassing of the largest sends fill a trunk's queue.

@@ -18,16 +18,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/group"
-	"github.com/shardline/shardline/internal/history"
-	"github.com/shardline/shardline/internal/hub"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/bridge/roster"
+	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/roster"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

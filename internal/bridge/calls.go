@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // callTime is shorter than a peer's wait for spans, so that one stalled home holds up no other.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func TestADeadBridgesMembersNeedNoStandbyToKeepTheirPlaces(t *testing.T) {

@@ -3,10 +3,10 @@ package bridge
 import (
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/hub"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // driver is the bridge as the hub sees it.

@@ -1,6 +1,6 @@
 package bridge
 
-import "github.com/shardline/shardline/internal/history"
+import "github.com/shardline/shardline/internal/bridge/history"
 
 // Served is for tests outside the package, which alone can import testnet.
 func (b *Bridge) Served(shard uint32) bool { return b.served(shard) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // strangeGrants are a link's grants that no issuer in a map has signed. The bridge may have missed

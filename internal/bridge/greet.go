@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // guestTime bounds a link that needs no grant.

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/testnet"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func TestInspectingEndsWithTheGrant(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/history"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // homes is the history server's way to every channel's home.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/history"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/testnet"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // Seats that have restarted may have been rolled back, and nothing checks a range's first page against its cursor.

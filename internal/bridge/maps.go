@@ -3,9 +3,9 @@ package bridge
 import (
 	"fmt"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // receiveMap adopts a newer map, and answers an older one with the bridge's own.

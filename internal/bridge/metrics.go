@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // metrics publishes a bridge's Status to Prometheus.

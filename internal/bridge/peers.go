@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/shardline/shardline/internal/history"
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/roster"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/history"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // maxQueryBytes is more than any valid query has. A read's queries go on to their homes in one frame.

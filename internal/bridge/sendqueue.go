@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

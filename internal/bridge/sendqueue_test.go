@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 var kilobyte = make([]byte, 1024)

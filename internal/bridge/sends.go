@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A link's sends are refused once they have waited this long, or their queue is full.

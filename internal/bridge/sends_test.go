@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/hub"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/roster"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 type idleDriver struct{ hub.Driver }

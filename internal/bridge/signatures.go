@@ -3,8 +3,8 @@ package bridge
 import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // signedBy reports which sends a key has signed. Checked together, they cost a third as much each

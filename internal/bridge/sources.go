@@ -3,10 +3,10 @@ package bridge
 import (
 	"sync"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/group"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/home/group"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // source is one shard's feeds. It has a lock of its own, since it reads the disk.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/group"
+	"github.com/shardline/shardline/internal/home/group"
 )
 
 // Status is a bridge at one moment.

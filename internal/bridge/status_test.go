@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // A bridge deletes a former seat's data on this word.

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/feed"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/apiclient"
+	"github.com/shardline/shardline/internal/cli/apiclient"
 )
 
 // withPeer adds --peer to a command that talks to one.

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func refuse(w http.ResponseWriter) {

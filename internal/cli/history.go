@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
 func historyCommand() *cobra.Command {

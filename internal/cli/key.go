@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 func keyCommand() *cobra.Command {

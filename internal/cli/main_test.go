@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // asProgram makes the test binary run as the command line.

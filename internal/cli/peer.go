@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/httpapi"
-	"github.com/shardline/shardline/internal/keyfile"
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
 const (

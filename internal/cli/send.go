@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 func sendCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
 // pipes is a listener whose connections, unlike sockets, let virtual time pass.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
 const reconnectTime = 500 * time.Millisecond

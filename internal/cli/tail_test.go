@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/apiclient"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/keyfile"
-	"github.com/shardline/shardline/internal/localnet"
-	"github.com/shardline/shardline/internal/testnet"
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // peerProcess is a `shardline peer` on a network of its own, with a second user who posts.

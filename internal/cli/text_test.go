@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
 func TestOrdinaryTextIsPrintedAsItIs(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // ReadHello returns an accepted link's first frame, if it is a Hello for this protocol and

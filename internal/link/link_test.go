@@ -12,8 +12,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // pair connects two links over loopback. The dialler expects want, or else the acceptor's own key.

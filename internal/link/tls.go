@@ -12,7 +12,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // HandshakeTime bounds a dial, a handshake, and the wait for a link's first frame.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // AcceptWebSocket upgrades a browser's request and has it prove its key. The link lasts until ctx ends.

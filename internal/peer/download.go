@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/uplink"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/hub"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // driver is the peer as the hub sees it.

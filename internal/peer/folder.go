@@ -14,10 +14,10 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/keyfile"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/uplink"
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const folderFormat = 1

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 func TestAFolderOfAnotherFormatIsNotRead(t *testing.T) {

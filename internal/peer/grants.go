@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/identity"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // maxAdded leaves room on a link for the callback's grants, whose lives overlap.

@@ -12,17 +12,17 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/hub"
-	"github.com/shardline/shardline/internal/identity"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/mesh"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/outbox"
-	"github.com/shardline/shardline/internal/peercore"
-	"github.com/shardline/shardline/internal/renewal"
-	"github.com/shardline/shardline/internal/uplink"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/peer/mesh"
+	"github.com/shardline/shardline/internal/peer/outbox"
+	"github.com/shardline/shardline/internal/peer/peercore"
+	"github.com/shardline/shardline/internal/peer/renewal"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // ErrClosed is the error of a call on a peer that has been closed.

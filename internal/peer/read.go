@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/chain"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/uplink"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/follow"
-	"github.com/shardline/shardline/internal/uplink"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // anyChannel is the key of those who watch the peer's state. No channel has this name.

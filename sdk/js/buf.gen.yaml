@@ -1,6 +1,6 @@
 version: v2
 inputs:
-  - directory: ../../internal/wire
+  - directory: ../../internal/proto/wire
 plugins:
   - local: node_modules/.bin/protoc-gen-es
     out: src/gen

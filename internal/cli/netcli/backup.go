@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/keyfile"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
 )
 
 func backupCommand() *cobra.Command {

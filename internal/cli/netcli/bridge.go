@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/keyfile"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const (

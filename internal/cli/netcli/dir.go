@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
 )
 
 // dirFlag adds --dir to a command that works on a network's folder.

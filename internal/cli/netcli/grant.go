@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/access"
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 func grantCommand() *cobra.Command {

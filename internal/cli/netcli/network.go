@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/chain"
+	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/keyfile"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/operate"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // editCommand is a command that makes one change to the map.

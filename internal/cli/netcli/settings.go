@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/identity"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 type limit struct {

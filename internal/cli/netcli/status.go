@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/apiclient"
 	"github.com/shardline/shardline/internal/bridge"
-	"github.com/shardline/shardline/internal/chain"
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/netmap"
-	"github.com/shardline/shardline/internal/operate"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 func statusCommand() *cobra.Command {

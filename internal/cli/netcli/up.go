@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/cli"
-	"github.com/shardline/shardline/internal/localnet"
+	"github.com/shardline/shardline/internal/cli/localnet"
 )
 
 func upCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import { proofStatement, sendStatement } from "../src/statements.js";
 import { seeded } from "./support/talk.js";
 
 const vectors = JSON.parse(
-  readFileSync(new URL("../../../internal/chain/testdata/vectors.json", import.meta.url), "utf8"),
+  readFileSync(new URL("../../../internal/proto/chain/testdata/vectors.json", import.meta.url), "utf8"),
 );
 const bytes = (base64: string) => new Uint8Array(Buffer.from(base64, "base64"));
 

@@ -11,5 +11,5 @@ export function setup(): void {
   const build = (to: string, from: string) =>
     execFileSync("go", ["build", "-o", to, from], { cwd: sdkDir, stdio: "inherit" });
   build(program, "../../cmd/shardline");
-  if (process.platform === "linux") build(auditProgram, "../../audit");
+  if (process.platform === "linux") build(auditProgram, "../../test/audit");
 }

@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// deposedSilence is longer than a leader that is still there takes to answer for what it has lost.
+	deposedSilence = 500 * time.Millisecond
+	// lostHint is time for the election that follows a leader's death.
+	lostHint = 50 * time.Millisecond
+)
+
+// Attempts are those that a bridge has passed over one link, until they are answered. Answering the
+// lost ones spares their senders the guess whether they are only queued.
+type Attempts struct {
+	// From and To name the bridges at the link's ends.
+	From, To string
+
+	open ordered.Map[attemptName, passed]
+}
+
+type attemptName struct{ attempt, route, via uint64 }
+
+type passed struct {
+	attemptName
+	Destination
+}
+
+// Destination is an attempt's home, and who was taken to lead that when it was passed on.
+type Destination struct {
+	Shard  uint32
+	Leader string
+}
+
+// Pass notes an attempt that goes over the link.
+func (a *Attempts) Pass(to Destination, send *wire.Send) {
+	name := attemptName{send.Attempt, send.Route, send.Via}
+	a.open.Put(name, passed{name, to})
+}
+
+// Answer notes an ack that came over the link.
+func (a *Attempts) Answer(ack *wire.Ack) { a.open.Delete(attemptName{ack.Attempt, ack.Route, ack.Via}) }
+
+// Lost answers all of them, for a link that has ended.
+func (a *Attempts) Lost() []*wire.Ack { return a.giveUp(func(Destination) bool { return true }) }
+
+// Deposed answers those on a silent link whose shards have since got a leader elsewhere. The link
+// may yet bring a second answer, which a sender ignores.
+func (a *Attempts) Deposed(silence time.Duration, leaderOf func(shard uint32) string) []*wire.Ack {
+	if silence <= deposedSilence {
+		return nil
+	}
+	return a.giveUp(func(to Destination) bool {
+		leader := leaderOf(to.Shard)
+		return leader != "" && leader != to.Leader && leader != a.To
+	})
+}
+
+func (a *Attempts) giveUp(lost func(Destination) bool) (acks []*wire.Ack) {
+	var problem *wire.Problem
+	for p := range a.open.All {
+		if !lost(p.Destination) {
+			continue
+		}
+		if problem == nil {
+			problem = wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost touch with %s", a.From, a.To).WithRetry(lostHint)
+		}
+		a.open.Delete(p.attemptName)
+		acks = append(acks, &wire.Ack{Attempt: p.attempt, Route: p.route, Via: p.via, Problem: problem})
+	}
+	return acks
+}

@@ -1,0 +1,170 @@
+// Package history serves ranges of channels to peers, from aligned pages that a bridge fetches
+// from the home once, however many wait for them.
+package history
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// pageMessages aligns pages, so that readers with different cursors share them.
+	pageMessages = 128
+	cacheBytes   = 512 << 20
+	// loneBytes is as far as the cache grows for one read alone. Nobody is there to share its pages,
+	// and fresh memory costs more than reading them does.
+	loneBytes = 32 << 20
+	// pageOverhead stands for a cached page's memory besides its records.
+	pageOverhead = 512 + 40*pageMessages
+	maxLoads     = 64
+)
+
+// Home is the way to a channel's home.
+type Home interface {
+	// Locate resolves queries on a quorum's word. A query that fails, or takes seconds, gets a span with a problem.
+	Locate(ctx context.Context, queries []*wire.Query) []Located
+	// Fetch returns the records after a seq, up to through or to chain.RunBytes. It fails once the
+	// view's link has ended.
+	Fetch(view View, after, through uint64) (chain.Run, *wire.Problem)
+	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+}
+
+// Located is a span, and the link over which a seat gave it, or 0 for the bridge's own.
+type Located struct {
+	*wire.Span
+	Via wire.LinkID
+}
+
+// View is a channel as one running seat has it. Only within a view does a seq always mean the same
+// message, since seats that restart may have been rolled back.
+type View struct {
+	Channel string
+	Epoch   uint32
+	Via     wire.LinkID
+}
+
+// piece is a part of a range that lies within one aligned page.
+type piece struct {
+	View
+	after, through uint64
+	// head is how far the channel is known to reach.
+	head uint64
+}
+
+type pageKey struct {
+	View
+	after uint64
+}
+
+// page is cached from the moment that it is asked for, so that later askers wait for the same load.
+type page struct {
+	follow.Sealed
+	problem *wire.Problem
+	// through is as far as it was asked to reach.
+	through uint64
+	loaded  chan struct{}
+	bytes   int
+}
+
+type cache struct {
+	home  Home
+	loads chan struct{}
+	// readers counts the reads that are taking pages.
+	readers atomic.Int32
+
+	mu    sync.Mutex
+	pages *simplelru.LRU[pageKey, *page]
+	bytes int
+	// fetched counts the loads.
+	fetched uint64
+}
+
+func newCache(home Home) *cache {
+	c := &cache{home: home, loads: make(chan struct{}, maxLoads)}
+	// The size is positive, so there is no error.
+	c.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, evicted *page) { c.bytes -= evicted.bytes })
+	return c
+}
+
+// request returns the page that begins after start, and loads it unless it reaches far enough.
+func (c *cache) request(want piece, start uint64) *page {
+	key := pageKey{want.View, start}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cached, ok := c.pages.Get(key); ok && cached.through >= want.through {
+		return cached
+	}
+	c.pages.Remove(key)
+	key.Channel = strings.Clone(key.Channel)
+	p := &page{through: min(pageStart(start)+pageMessages, max(want.head, want.through)), loaded: make(chan struct{})}
+	c.pages.Add(key, p)
+	c.fetched++
+	go c.load(key, p)
+	return p
+}
+
+func pageStart(after uint64) uint64 { return after - after%pageMessages }
+
+func (c *cache) load(key pageKey, p *page) {
+	defer close(p.loaded)
+	c.loads <- struct{}{}
+	if p.Run, p.problem = c.home.Fetch(key.View, key.after, p.through); p.problem == nil {
+		p.Seal = c.home.Seal(key.Channel, key.Epoch, p.Run)
+	}
+	<-c.loads
+	if p.problem == nil && p.Through() < p.through && key.after == pageStart(key.after) {
+		// Large payloads have cut it short. Left until it is due, the rest would cost a round trip.
+		c.request(piece{View: key.View, through: p.through}, p.Through())
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cached, _ := c.pages.Peek(key); cached != p {
+		return
+	}
+	limit := cacheBytes
+	if c.readers.Load() <= 1 {
+		limit = max(c.bytes, loneBytes)
+	}
+	p.bytes = p.Bytes() + pageOverhead
+	if c.bytes += p.bytes; p.problem != nil {
+		c.pages.Remove(key)
+	}
+	for c.bytes > limit {
+		c.pages.RemoveOldest()
+	}
+}
+
+// get returns the first records of a piece, sealed.
+func (c *cache) get(ctx context.Context, want piece) (follow.Sealed, *wire.Problem) {
+	p, problem := c.request(want, pageStart(want.after)).await(ctx)
+	if problem != nil && want.after != pageStart(want.after) || problem == nil && p.Through() <= want.after {
+		// Large payloads cut the aligned page short, or retention has removed its start.
+		p, problem = c.request(want, want.after).await(ctx)
+	}
+	if problem != nil {
+		return follow.Sealed{}, problem
+	}
+	part := follow.Sealed{Run: p.Slice(want.after, want.through), Seal: p.Seal}
+	if part.Through() != p.Through() {
+		part.Seal = c.home.Seal(want.Channel, want.Epoch, part.Run)
+	}
+	return part, nil
+}
+
+func (p *page) await(ctx context.Context) (*page, *wire.Problem) {
+	select {
+	case <-p.loaded:
+		return p, p.problem
+	case <-ctx.Done():
+		return nil, errCancelled
+	}
+}

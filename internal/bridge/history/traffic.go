@@ -1,0 +1,116 @@
+package history
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// chaseTime lets the last readers of a busy channel finish.
+const chaseTime = 3 * time.Second
+
+// traffic decides when pages go.
+type traffic struct {
+	start time.Time
+	// turns leaves half the processors to saves and live delivery, and serves pages in order.
+	turns chan struct{}
+	// lines are where pages wait for the pace. Each lets only a few on to the turns, so no page has a
+	// crowd of another priority in front of it.
+	lines  map[crowd.Priority]chan struct{}
+	flight flight
+
+	mu          sync.Mutex
+	gate        crowd.Gate
+	pace        crowd.Pace
+	chasedUntil time.Duration
+}
+
+func newTraffic() *traffic {
+	senders := max(runtime.GOMAXPROCS(0)/2, 1)
+	return &traffic{
+		start: time.Now(), turns: make(chan struct{}, senders),
+		lines:  map[crowd.Priority]chan struct{}{crowd.Small: make(chan struct{}, senders), crowd.Large: make(chan struct{}, senders)},
+		flight: flight{lastSent: map[Reader]time.Time{}},
+	}
+}
+
+func (t *traffic) lock() (now time.Duration) {
+	t.mu.Lock()
+	return time.Since(t.start)
+}
+
+// Observe takes the round trip of a probe of a home.
+func (t *traffic) Observe(home uint32, rtt time.Duration) {
+	now := t.lock()
+	defer t.mu.Unlock()
+	t.pace.Observe(now, home, rtt)
+}
+
+// Hurry says that readers are chasing a busy channel, so that pages are its live messages.
+// They then skip the pace for a while. Large reads still need a place.
+func (t *traffic) Hurry() {
+	now := t.lock()
+	defer t.mu.Unlock()
+	t.chasedUntil = now + chaseTime
+}
+
+func (t *traffic) chased() bool {
+	now := t.lock()
+	defer t.mu.Unlock()
+	return now < t.chasedUntil
+}
+
+// keepPlace returns since when a read has had its place, which is wire.Never until it gets one.
+// If there is a wait, the read must end and come back after it.
+func (t *traffic) keepPlace(entered time.Duration) (since, wait time.Duration) {
+	now := t.lock()
+	defer t.mu.Unlock()
+	if entered != wire.Never {
+		wait, _ = t.gate.Yield(now, entered)
+		return entered, wait
+	}
+	if wait, admitted := t.gate.Enter(now); !admitted {
+		return wire.Never, wait
+	}
+	return now, 0
+}
+
+func (t *traffic) leave(entered time.Duration) {
+	now := t.lock()
+	defer t.mu.Unlock()
+	if entered != wire.Never {
+		t.gate.Leave(now, entered)
+	}
+}
+
+// places returns how many reads have one.
+func (t *traffic) places() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.gate.Inside()
+}
+
+func (t *traffic) send(ctx context.Context, to Reader, page *wire.Page, priority crowd.Priority) *wire.Problem {
+	bytes := len(page.Run.Records)
+	if line := t.lines[priority]; line != nil && !t.chased() {
+		select {
+		case line <- struct{}{}:
+		case <-ctx.Done():
+			return errCancelled
+		}
+		defer func() { <-line }()
+		now := t.lock()
+		wait := t.pace.Take(now, bytes, t.gate.Inside())
+		t.mu.Unlock()
+		time.Sleep(wait)
+	}
+	t.turns <- struct{}{}
+	defer func() { <-t.turns }()
+	t.flight.enter(to, bytes)
+	to.Send(page)
+	return nil
+}

@@ -1,0 +1,113 @@
+package roster
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	standbyWait = 30 * time.Second
+	// shedChoices is how many standbys are looked at for one to shed.
+	shedChoices = 8
+)
+
+// Arrival is a peer whose Hello the driver has checked.
+type Arrival struct {
+	Key    identity.Key
+	Shard  uint32
+	Rights access.Rights
+	// Address is where its connection came from, with the port that it listens on, or 0.
+	Address netip.AddrPort
+	// Returning is whether it showed a pass for the shard.
+	Returning bool
+	// Urgent is set on a standby that the peer is likely to promote at once.
+	Urgent bool
+}
+
+func (r *Roster) checkSeat(shard uint32) *wire.Problem {
+	if !r.netmap.HasSeat(r.Name, shard) {
+		return wire.Problemf(wire.Code_CODE_WRONG_SHARD, "%s has no seat in shard %d", r.Name, shard)
+	}
+	if r.draining {
+		return wire.Problemf(wire.Code_CODE_DRAINING, "%s is shutting down", r.Name)
+	}
+	return nil
+}
+
+// Admit welcomes a peer, or closes its link with the reason.
+func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, primary bool) {
+	problem := r.checkSeat(arrival.Shard)
+	if older := r.byKey[arrival.Key]; problem == nil && older != nil {
+		r.dismiss(older, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the same identity has connected again").WithRetry(time.Second))
+	}
+	if problem == nil {
+		problem = r.makeLinkRoom(primary || arrival.Urgent)
+	}
+	if problem != nil {
+		r.Effects.Close(link, problem)
+		return
+	}
+	peer := &member{link: link, Arrival: arrival, heard: now, slot: r.Rand.IntN(len(r.slots))}
+	r.members[link], r.byKey[peer.Key] = peer, peer
+	r.standbys.Put(peer, peer)
+	r.slots[peer.slot].Put(peer, peer)
+	if primary {
+		r.promote(now, peer, false)
+	} else {
+		r.Effects.Send(link, &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User})
+	}
+}
+
+// makeLinkRoom sheds a standby if a needed link does not fit, or says why there is no room.
+func (r *Roster) makeLinkRoom(needed bool) *wire.Problem {
+	limit := r.netmap.Limits.BridgeLinks
+	if !needed {
+		limit = r.netmap.Limits.SpareLinks()
+	}
+	if len(r.members) < limit {
+		return nil
+	}
+	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name)
+	switch {
+	case !needed:
+		return problem.WithRetry(standbyWait)
+	case r.standbys.Len() == 0:
+		return problem.WithRetry(time.Second)
+	}
+	// A peer that doubts its primary pings its standby, so the quietest is the least likely to be missed.
+	standbys := r.standbys.Values()
+	quietest := standbys[0]
+	for range shedChoices {
+		if other := standbys[r.Rand.IntN(len(standbys))]; other.heard < quietest.heard {
+			quietest = other
+		}
+	}
+	// Its Promote may be on the way, and the peer would then be without a primary for the whole wait.
+	r.dismiss(quietest, problem.WithRetry(0))
+	return nil
+}
+
+func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {
+	if peer.primary {
+		return
+	}
+	if problem := r.makeRoom(now, peer, failedOver); problem != nil {
+		r.dismiss(peer, problem)
+		return
+	}
+	peer.primary = true
+	r.standbys.Delete(peer)
+	r.countIn(now, peer)
+	r.Effects.Send(peer.link, &wire.Welcome{
+		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
+	})
+	r.bookSettling(now, peer, failedOver)
+	r.callBack(now, peer)
+}
+
+// Drain sends the peers away over the next second, and admits no more.
+func (r *Roster) Drain() { r.draining = true }

@@ -1,0 +1,81 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// busyRate is the messages a second below which refusing some would not help anyone catch up.
+	busyRate = 100
+	// burstMessages is more than an ordinary burst adds to a channel.
+	burstMessages = 2000
+	// minChasing and minSwamped keep a few peers from speaking for a channel.
+	minChasing = 4
+	minSwamped = 8
+	// swampedBacklog is reported for a swamped channel. How far behind its members are is not known.
+	swampedBacklog = 2 * time.Second
+)
+
+// repairs finds a swamped channel: one that stays busy while most of its members here are pulling
+// it or reading it as history. Failed relays and returning crowds cause repairs too, but not for
+// long in a channel that fast, and slow peers are not most.
+type repairs struct {
+	// round counts the reviews, and repairing the members that have needed a repair since the last.
+	round, repairing int
+	reviewed         follow.Head
+	// missed counts the messages of the busy rounds in a row in which some did.
+	missed uint64
+}
+
+// Backlog returns how far the bridge is behind in serving its peers a home's channels.
+func (r *Roster) Backlog(home uint32) time.Duration {
+	if r.tickedAt < r.swampedUntil[home] {
+		return max(r.lateness, swampedBacklog)
+	}
+	return r.lateness
+}
+
+// Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.
+func (r *Roster) Chased() bool { return r.tickedAt < r.chasedUntil }
+
+// Reading notes that a peer is being sent a channel's history.
+func (r *Roster) Reading(link wire.LinkID, channel string) {
+	if peer := r.members[link]; peer != nil {
+		if m := peer.joined.Get(channel); m != nil {
+			r.noteRepair(m)
+		}
+	}
+}
+
+func (r *Roster) noteRepair(m *membership) {
+	t := m.topic
+	if m.repairedIn <= t.round {
+		m.repairedIn = t.round + 1
+		t.repairing++
+	}
+	if t.missedNow() <= burstMessages {
+		return
+	}
+	if r.chasedUntil = r.tickedAt + wire.BeatEvery/2; t.repairing >= max(minSwamped, t.members/2+1) {
+		r.swampedUntil[t.home] = r.chasedUntil
+	}
+}
+
+// missedNow adds the round so far to missed, or is zero unless the round is busy and some are
+// repairing. A channel that refusals have quietened counts as busy until they have caught up.
+func (t *topic) missedNow() uint64 {
+	head := t.window.Head.Seq
+	busy := head >= t.reviewed.Seq+busyRate || t.missed > burstMessages && head >= t.reviewed.Seq
+	if !t.reviewed.Known || !busy || t.repairing < minChasing {
+		return 0
+	}
+	return t.missed + head - t.reviewed.Seq
+}
+
+// review ends the topic's round, once a beat.
+func (t *topic) review() {
+	t.repairs = repairs{round: t.round + 1, reviewed: t.window.Head, missed: t.missedNow()}
+}

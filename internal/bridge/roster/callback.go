@@ -1,0 +1,32 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// callAgain is the first wait after a call back that failed. It doubles each time.
+const callAgain = 20 * time.Second
+
+func (r *Roster) callBack(now time.Duration, peer *member) {
+	address := peer.Address
+	if address.Port() != 0 && !peer.reachable && !peer.calling && now >= peer.callAt && r.netmap.MayDial(address.String()) {
+		peer.calling = true
+		r.Effects.CallBack(peer.link, address.String(), peer.Key)
+	}
+}
+
+// CalledBack says whether a peer could be dialled.
+func (r *Roster) CalledBack(now time.Duration, link wire.LinkID, reachable bool) {
+	peer := r.members[link]
+	if peer == nil {
+		return
+	}
+	peer.calls++
+	peer.calling, peer.reachable, peer.callAt = false, reachable, now+callAgain<<min(peer.calls-1, 8)
+	for m := range peer.joined.All {
+		r.enlist(m)
+		r.introduce(now, m)
+	}
+}

@@ -1,0 +1,91 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func newCappedRig() *rig { return newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 1000}) }
+
+func (r *rig) failOver(link wire.LinkID) {
+	r.admit(link, false, true)
+	r.Receive(r.now, link, wire.Wrap(&wire.Promote{}))
+}
+
+func TestReturningMembersTakeOnlyTheSlack(t *testing.T) {
+	r := newCappedRig()
+	r.Census(0, "b", &wire.Census{Members: 100})
+	for link := range wire.LinkID(20) {
+		r.admit(link+1, true, true)
+	}
+	if last := r.closed[20]; r.Links() != 5 || last.GetCode() != wire.Code_CODE_SHARD_FULL || last.Retry() > time.Millisecond {
+		t.Errorf("%d were let in, and the last was told %v", r.Links(), last)
+	}
+	if r.told != 5 {
+		t.Errorf("the other seats have heard of %d", r.told)
+	}
+}
+
+func TestMembersThatAreCountedTwiceDisplaceNobody(t *testing.T) {
+	r := newCappedRig()
+	// Seat b has failed with 50 members, of whom half have moved to c already.
+	others := func() {
+		r.Census(r.now, "b", &wire.Census{Members: 50})
+		r.Census(r.now, "c", &wire.Census{Members: 75})
+	}
+	others()
+	for link := range wire.LinkID(25) {
+		r.failOver(link + 1)
+	}
+	if r.admit(26, true, true); len(r.closed) > 0 {
+		t.Fatalf("closed %v", r.closed)
+	}
+	r.wait(countedTwice + time.Second)
+	others()
+	if r.admit(27, true, true); r.closed[27].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Error("a count that has stayed too high is still excused")
+	}
+}
+
+func TestADeadSeatsPlacesAreForItsMembersThatHaveNoStandby(t *testing.T) {
+	r := newCappedRig()
+	r.Census(0, "b", &wire.Census{Members: 50})
+	r.Census(0, "c", &wire.Census{Members: 50})
+	r.BridgeDown("b")
+	if r.admit(100, true, false); r.closed[100].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Error("a newcomer took one")
+	}
+	for link := range wire.LinkID(50) {
+		r.admit(link+1, true, true)
+	}
+	if r.Links() != 50 {
+		t.Errorf("%d of 50 were let back", r.Links())
+	}
+	r.Census(0, "b", &wire.Census{Members: 50})
+	if r.admit(51, true, true); r.closed[51].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Error("a seat that has reported again is still taken for dead")
+	}
+}
+
+func TestAMemberThatIsCutOffHoldsNoPlace(t *testing.T) {
+	r := newCappedRig()
+	r.admit(1, true, true)
+	r.admit(2, true, true)
+	expect := func(links, places int) {
+		t.Helper()
+		if own, total := r.Members(r.now, 0); own != links || total != places || r.told != places {
+			t.Fatalf("at %v %d links take %d places, and the other seats have heard of %d", r.now, own, total, r.told)
+		}
+	}
+	r.wait(wire.PingEvery + wire.BeatEvery)
+	expect(2, 2)
+	r.wait(3 * wire.BeatEvery)
+	expect(2, 0)
+	r.Receive(r.now, 1, wire.Wrap(&wire.Ping{}))
+	r.LinkDown(2)
+	r.wait(2 * wire.BeatEvery)
+	expect(1, 1)
+}

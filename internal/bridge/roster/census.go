@@ -1,0 +1,146 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	censusEvery = 200 * time.Millisecond
+	// censusLag is how far behind the other seats' counts may be, and censusLife when one is void.
+	censusLag  = 3 * censusEvery
+	censusLife = 3 * time.Second
+	// censusSteps has a count told at once when returning members have added one such part of the cap.
+	censusSteps = 200
+)
+
+// headcount is a shard's size as this seat knows it.
+type headcount struct {
+	// own counts the seat's primary links, and silent those among them whose peers have missed a ping.
+	// Such a peer may be back on another seat already, so it holds no place.
+	own, silent int
+	others      [netmap.Seats]report
+	// recent counts the newcomers since recentFrom, of whom the other seats may not have heard.
+	recent     int
+	recentFrom time.Duration
+	// failovers are when members moved here whom their old seat may still count.
+	failovers []time.Duration
+	told      report
+	booked    turns
+}
+
+type report struct {
+	members int
+	at      time.Duration
+	// cutOff is set once the link that brought it has ended.
+	cutOff bool
+}
+
+func (r *Roster) count(shard uint32) *headcount {
+	if r.counts[shard] == nil {
+		r.counts[shard] = &headcount{}
+	}
+	return r.counts[shard]
+}
+
+func (c *headcount) present() int { return c.own - c.silent }
+
+func (r *Roster) countIn(now time.Duration, peer *member) {
+	count := r.count(peer.Shard)
+	if count.own++; peer.Returning && count.present()-count.told.members > r.netmap.Limits.ShardPeers/censusSteps {
+		r.tellCount(now, peer.Shard)
+	}
+}
+
+func (r *Roster) countOut(peer *member) {
+	r.countSilent(peer, false)
+	r.count(peer.Shard).own--
+}
+
+func (r *Roster) countSilent(peer *member, silent bool) {
+	if peer.silent == silent {
+		return
+	}
+	if peer.silent = silent; silent {
+		r.count(peer.Shard).silent++
+	} else {
+		r.count(peer.Shard).silent--
+	}
+}
+
+// Members returns how many peers of a shard have this bridge as their primary, and how many places
+// are taken on all seats.
+func (r *Roster) Members(now time.Duration, shard uint32) (own, total int) {
+	count := r.count(shard)
+	total = count.present()
+	for _, other := range count.others {
+		if now-other.at < censusLife {
+			total += other.members
+		}
+	}
+	return count.own, total
+}
+
+// Census takes another seat's count.
+func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
+	if !r.netmap.HasSeat(r.Name, census.Shard) {
+		return
+	}
+	for seat, name := range r.netmap.Shards[census.Shard].Seats {
+		if name == bridge {
+			r.count(census.Shard).others[seat] = report{members: int(census.Members), at: now}
+		}
+	}
+}
+
+// BridgeDown reports the end of another bridge's link. If it has died, its members are about to dial
+// the other seats, and must not find their places taken by its last count.
+func (r *Roster) BridgeDown(bridge string) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		if seat := slices.Index(r.netmap.Shards[shard].Seats[:], bridge); seat >= 0 {
+			r.count(shard).others[seat].cutOff = true
+		}
+	}
+}
+
+// vacateSeats does the same for the seats that a new map gives to other bridges.
+func (r *Roster) vacateSeats(m *netmap.Map) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		for seat, name := range r.netmap.Shards[shard].Seats {
+			if m.Shards[shard].Seats[seat] != name {
+				r.count(shard).others[seat].cutOff = true
+			}
+		}
+	}
+}
+
+// vacated returns the places that are still counted for seats whose links have ended.
+func (c *headcount) vacated(now time.Duration) (places int) {
+	for _, other := range c.others {
+		if other.cutOff && now-other.at < censusLife {
+			places += other.members
+		}
+	}
+	return places
+}
+
+func (r *Roster) tellCounts(now time.Duration) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		if count := r.count(shard); count.present() != count.told.members || now-count.told.at >= censusLife/3 {
+			r.tellCount(now, shard)
+		}
+	}
+}
+
+func (r *Roster) tellCount(now time.Duration, shard uint32) {
+	count := r.count(shard)
+	count.told = report{members: count.present(), at: now}
+	for _, name := range r.netmap.Shards[shard].Seats {
+		if name != r.Name {
+			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present())})
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// meshMembers is the fewest local members that are worth a mesh.
+	meshMembers = 2
+	// rootShare is how many members one root is for. It keeps trees about four deep.
+	rootShare = 160
+	// sampleSize bounds the relays that one introduction looks at.
+	sampleSize = 96
+	spares     = 2
+
+	firstOfferWait = 1500 * time.Millisecond
+	maxOfferShift  = 2
+	// rootTime is how long a root that is not needed stays one.
+	rootTime = 5 * time.Second
+	// promiseTime is how long a place is kept for a member that has been sent to it.
+	promiseTime = 3 * time.Second
+	// doubtTime is how long a relay that has lost or refused a child comes after all others.
+	doubtTime = 10 * time.Second
+
+	ticketLife = 10 * time.Minute
+)
+
+// circle is the members of one channel, in one shard, on this bridge.
+type circle struct {
+	members, roots int
+	relays         ordered.Map[*membership, *membership]
+}
+
+// place is where a member stands in its mesh, as it last said.
+type place struct {
+	depth, room, leafRoom int
+	// promised counts the members on their way to it, and promisedLeaves the leaves among them.
+	promised, promisedLeaves int
+	promisedAt, doubtedUntil time.Duration
+	// given is the parent that it was last offered.
+	given *membership
+	// adopted is whether it has a parent. A relay that takes one stays eager until its subtree is ready.
+	adopted bool
+	// root is whether the bridge means to go on pushing to it.
+	root bool
+	// offers counts the introductions since it last had a parent. The next is due at offerAt.
+	offers  int
+	offerAt time.Duration
+	ticket  *wire.Ticket
+	renewMs int64
+}
+
+func (c *circle) setRoot(m *membership, root bool) {
+	if m.root == root {
+		return
+	}
+	if m.root = root; root {
+		c.roots++
+		m.depth = 1
+	} else {
+		c.roots--
+	}
+}
+
+func (r *Roster) enlist(m *membership) {
+	if m.peer.reachable {
+		m.circle.relays.Put(m, m)
+	}
+}
+
+func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.Standing) {
+	if m == nil {
+		return
+	}
+	adopted := !standing.Eager || standing.Depth > 1
+	orphaned, unfed := m.adopted && !adopted, !m.eager
+	m.setSource(standing.Eager, adopted)
+	room, leafRoom := int(min(standing.Room, wire.FanOut)), int(min(standing.LeafRoom, wire.FanOut))
+	m.promised = max(m.promised-max(m.room-room, 0), 0)
+	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
+	if m.claim.seq == 0 && standing.After > m.topic.window.Head.Seq {
+		m.claim = claim{seq: standing.After, at: now}
+	}
+	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
+	if adopted || orphaned {
+		m.depth, m.offers = int(standing.Depth), 0
+	}
+	r.enlist(m)
+	if orphaned {
+		m.depth = 0
+	}
+	if unfed && m.eager {
+		r.Counters.Pushed += r.serve(m, new(answerBytes))
+	}
+	r.introduce(now, m)
+}
+
+// introduce keeps a member's ticket current, and finds a parent for one that the bridge pushes to.
+func (r *Roster) introduce(now time.Duration, m *membership) {
+	// One with a parent and no ticket came from another bridge with its edges, which need tickets to last.
+	networkMs := r.Feeds.NetworkMs(now)
+	if due := m.ticket == nil && m.adopted || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
+		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
+	}
+	c, relay := m.circle, m.circle.relays.Get(m) != nil
+	r.callBack(now, m.peer)
+	// A relay's place waits for its call back and for its first report.
+	unsettled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling || m.peer.reachable && !relay
+	if m.adopted || !m.placed || unsettled {
+		return
+	}
+	switch wanted := 1 + c.members/rootShare; {
+	case m.root && c.roots > 1+2*c.members/rootShare && now >= m.offerAt:
+		c.setRoot(m, false)
+		m.offers = 0
+	case !m.root && relay && (c.roots < wanted || m.offers >= 2 && c.roots <= 2*wanted):
+		// A relay that finds no parent shows that the roots are full, or have failed.
+		c.setRoot(m, true)
+		m.offerAt = now + rootTime
+	}
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && !r.holdsStill(now) {
+		r.offer(now, m, relay)
+	}
+}
+
+// renew issues a ticket, unless it would end no later than the present one.
+func (r *Roster) renew(m *membership, networkMs int64) bool {
+	expiresMs := min(m.peer.Rights.ReadUntil(m.topic.name), networkMs+ticketLife.Milliseconds())
+	if expiresMs <= max(m.ticket.GetExpiresMs(), networkMs) {
+		return false
+	}
+	half := (expiresMs - networkMs) / 2
+	m.ticket, m.renewMs = r.Notary.Ticket(m.topic.name, m.peer.Shard, m.peer.Key, expiresMs), networkMs+half-r.Rand.Int64N(half/4+1)
+	return true
+}
+
+// offer names the shallowest relay with room, and some others at random for a lazy edge.
+func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
+	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
+	m.offers++
+	if m.given != nil {
+		m.given.doubtedUntil, m.given = now+doubtTime, nil
+	}
+	relays := m.circle.relays.Values()
+	var parent *membership
+	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
+		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
+		if other != m && other.vouched() && other.canAdopt(now, relay) && (parent == nil || other.rank(now) < parent.rank(now)) {
+			parent = other
+		}
+	}
+	if parent == nil {
+		return
+	}
+	parent.promise(now, relay)
+	m.depth, m.given = parent.depth+1, parent
+	chosen := []*membership{parent}
+	for range 2 * spares {
+		if other := relays[r.Rand.IntN(len(relays))]; other != m && other.vouched() && len(chosen) <= spares && !slices.Contains(chosen, other) {
+			chosen = append(chosen, other)
+		}
+	}
+	if m.ticket == nil {
+		r.renew(m, r.Feeds.NetworkMs(now))
+	}
+	offer := &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket}
+	for _, other := range chosen {
+		offer.Contacts = append(offer.Contacts, &wire.Contact{Identity: other.peer.Key[:], Address: other.peer.Address.String()})
+	}
+	r.Effects.Send(m.peer.link, offer)
+}
+
+func (m *membership) canAdopt(now time.Duration, relay bool) bool {
+	if now-m.promisedAt > promiseTime {
+		m.promised, m.promisedLeaves = 0, 0
+	}
+	return m.peer.answering(now) && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
+}
+
+func (m *membership) promise(now time.Duration, relay bool) {
+	if m.promised, m.promisedAt = m.promised+1, now; !relay {
+		m.promisedLeaves++
+	}
+}
+
+// rank orders would-be parents. Without the doubt, a root that withholds would stay the first
+// choice for ever, since its children leave it room.
+func (m *membership) rank(now time.Duration) int {
+	if now < m.doubtedUntil {
+		return m.depth + wire.MaxDepth
+	}
+	return m.depth
+}

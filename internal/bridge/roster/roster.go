@@ -1,0 +1,250 @@
+// Package roster is a bridge's side of its shards: who is attached, which channels they want,
+// whom it pushes to and whom it introduces to whom. It does no IO.
+//
+// What a peer says of its place in a mesh only steers introductions. Delivery rests on the beats.
+package roster
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Effects is what a roster asks of its driver.
+type Effects interface {
+	wire.Links
+	// CallBack dials a peer to see whether others can. The answer comes as CalledBack.
+	CallBack(link wire.LinkID, address string, key identity.Key)
+	// Tell sends a frame to another bridge, if it can.
+	Tell(bridge string, message wire.Message)
+}
+
+// Feeds is where a roster gets channels and news of their homes. The feed core is one.
+type Feeds interface {
+	Follow(channel string, fromEarlier bool)
+	Unfollow(channel string)
+	NetworkMs(now time.Duration) int64
+	Stale(now time.Duration) []uint32
+	Lag(now time.Duration, home uint32) time.Duration
+}
+
+// Notary signs for the bridge. access.Notary is the real one.
+type Notary interface {
+	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+	Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket
+}
+
+// Config is a roster's fixed surroundings.
+type Config struct {
+	// Name is the bridge's.
+	Name    string
+	Effects Effects
+	Feeds   Feeds
+	Notary  Notary
+	Rand    *rand.Rand
+}
+
+// Counters count payloads that the bridge sent to peers live.
+type Counters struct {
+	Pushed, Pulled uint64
+}
+
+// Roster is a bridge's peers and their channels.
+type Roster struct {
+	Config
+	Counters Counters
+
+	netmap   *netmap.Map
+	members  map[wire.LinkID]*member
+	byKey    map[identity.Key]*member
+	standbys ordered.Map[*member, *member]
+	counts   map[uint32]*headcount
+	draining bool
+	// gathering holds, by slot, the members whose pushes are gathered.
+	gathering [gatherSlots]ordered.Map[*member, *member]
+
+	topics ordered.Map[string, *topic]
+	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
+	unsealed ordered.Map[*topic, *topic]
+	sealAt   time.Duration
+	memory   follow.Budget
+	// swampedUntil is, by home, how long a swamped channel counts.
+	swampedUntil map[uint32]time.Duration
+	chasedUntil  time.Duration
+
+	beats
+	strain
+}
+
+// member is a peer's link to this bridge.
+type member struct {
+	link wire.LinkID
+	Arrival
+	primary bool
+	heard   time.Duration
+	// countedUntil is how long its last pull stands for its next.
+	countedUntil time.Duration
+	// silent is whether it is left out of its shard's count.
+	silent  bool
+	slot    int
+	gathers bool
+	joined  ordered.Map[string, *membership]
+
+	// reachable is whether a call back has succeeded, and calling whether one is under way.
+	reachable, calling bool
+	calls              int
+	callAt             time.Duration
+}
+
+// answerTime is the longest that a peer in good health goes without a ping.
+const answerTime = wire.PingEvery + 2*wire.BeatEvery
+
+func (peer *member) answering(now time.Duration) bool { return now-peer.heard < answerTime }
+
+// New returns an empty roster.
+func New(config Config, m *netmap.Map) *Roster {
+	return &Roster{
+		Config: config, netmap: m, sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
+		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
+	}
+}
+
+// SetMap passes a newer map on, sends away the peers of shards that the bridge has left, and
+// starts channels afresh where the home has a new epoch.
+func (r *Roster) SetMap(m *netmap.Map) {
+	for _, issuer := range r.netmap.Issuers {
+		if !slices.Contains(m.Issuers, issuer) {
+			r.voidGrants(issuer)
+		}
+	}
+	r.vacateSeats(m)
+	r.netmap = m
+	for slot := range r.slots {
+		for peer := range r.slots[slot].All {
+			for joined := range peer.joined.All {
+				if t := joined.topic; t.epoch != m.Shards[t.home].Epoch {
+					joined.placed, joined.has, joined.told, joined.claim = false, 0, 0, claim{}
+				}
+			}
+			r.Effects.Send(peer.link, wire.SignedMap(m.Signed))
+			if problem := r.checkSeat(peer.Shard); problem != nil {
+				r.dismiss(peer, problem)
+			}
+		}
+	}
+	for t := range r.topics.All {
+		if epoch := m.Shards[t.home].Epoch; epoch != t.epoch {
+			r.restart(t, epoch)
+		}
+	}
+}
+
+// voidGrants ends an issuer's grants. The next beats end the channels and links that rested on them.
+func (r *Roster) voidGrants(issuer identity.Key) {
+	for _, peer := range r.members {
+		peer.Rights = peer.Rights.Without(issuer)
+		for m := range peer.joined.All {
+			m.untilMs = 0
+		}
+	}
+}
+
+// Rights returns what the peer on a link may do, and whether the link is a peer's at all.
+func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
+	if peer := r.members[link]; peer != nil {
+		return peer.Rights, true
+	}
+	return access.Rights{}, false
+}
+
+// Grant widens a peer's rights.
+func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) (err error) {
+	if peer := r.members[link]; peer != nil {
+		peer.Rights, err = peer.Rights.With(grant, r.Feeds.NetworkMs(now))
+	}
+	return err
+}
+
+// Receive handles a peer's frame about its link or its channels.
+func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) {
+	peer := r.members[link]
+	if peer == nil {
+		return
+	}
+	peer.heard = now
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Ping:
+		r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
+	case *wire.Frame_Promote:
+		r.promote(now, peer, true)
+	case *wire.Frame_Join:
+		r.join(now, peer, kind.Join.Wants)
+	case *wire.Frame_Leave:
+		for _, channel := range kind.Leave.Channels {
+			if m := peer.joined.Get(channel); m != nil {
+				r.leave(m)
+				r.release(m.topic)
+			}
+		}
+	case *wire.Frame_Standing:
+		r.noteStanding(now, peer.joined.Get(kind.Standing.Channel), kind.Standing)
+	case *wire.Frame_Pull:
+		r.pull(now, peer, kind.Pull.After)
+	}
+}
+
+// LinkDown forgets a peer, if the link was one's.
+func (r *Roster) LinkDown(link wire.LinkID) {
+	peer := r.members[link]
+	if peer == nil {
+		return
+	}
+	for m := range peer.joined.All {
+		r.leave(m)
+	}
+	if peer.primary {
+		r.countOut(peer)
+	}
+	r.standbys.Delete(peer)
+	r.slots[peer.slot].Delete(peer)
+	r.gathering[peer.slot%gatherSlots].Delete(peer)
+	delete(r.members, link)
+	delete(r.byKey, peer.Key)
+}
+
+func (r *Roster) dismiss(peer *member, problem *wire.Problem) {
+	r.Effects.Close(peer.link, problem)
+	r.LinkDown(peer.link)
+}
+
+// Tick seals and beats what is due.
+func (r *Roster) Tick(now time.Duration) {
+	if now >= r.sealAt {
+		r.sealDue(now)
+	}
+	if now >= r.slotAt() {
+		r.beatNextSlot(now)
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (r *Roster) Deadline() time.Duration { return min(r.sealAt, r.slotAt()) }
+
+// Links returns the number of peers attached, standbys included.
+func (r *Roster) Links() int { return len(r.members) }
+
+// Subscribers returns how many of the bridge's peers have joined a channel.
+func (r *Roster) Subscribers(channel string) int {
+	if t := r.topics.Get(channel); t != nil {
+		return t.members
+	}
+	return 0
+}

@@ -1,0 +1,270 @@
+package roster
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// rig is a roster in one shard, with a record of what it did.
+type rig struct {
+	*Roster
+	now      time.Duration
+	closed   map[wire.LinkID]*wire.Problem
+	denied   []string
+	followed map[string]bool
+	pushes   map[wire.LinkID]int
+	offers   int
+	// head is the last that a beat named.
+	head uint64
+	// told is the last count that the other seats were sent.
+	told int
+	// freshAt is when the feeds last had all that their homes had saved.
+	freshAt time.Duration
+}
+
+func (r *rig) Send(link wire.LinkID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Joined:
+		r.denied = append(r.denied, m.Channel)
+	case *wire.Run:
+		r.pushes[link]++
+	case *wire.Beat:
+		for _, head := range m.Heads {
+			r.head = head.Seq
+		}
+	case *wire.Introduce:
+		r.offers += min(len(m.Contacts), 1)
+	}
+}
+func (r *rig) Close(link wire.LinkID, goodbye *wire.Problem) { r.closed[link] = goodbye }
+func (r *rig) CallBack(wire.LinkID, string, identity.Key)    {}
+func (r *rig) Follow(channel string, _ bool)                 { r.followed[channel] = true }
+func (r *rig) Unfollow(channel string)                       { delete(r.followed, channel) }
+func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
+func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func (r *rig) Lag(now time.Duration, _ uint32) time.Duration { return now - r.freshAt }
+
+func (r *rig) Tell(_ string, m wire.Message) { r.told = int(wire.Wrap(m).GetCensus().GetMembers()) }
+
+func newRig(limits netmap.Limits) *rig {
+	r := &rig{closed: map[wire.LinkID]*wire.Problem{}, followed: map[string]bool{}, pushes: map[wire.LinkID]int{}}
+	m := &netmap.Map{Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}, Limits: limits}
+	r.Roster = New(Config{Name: "a", Effects: r, Feeds: r, Notary: access.Notary{Key: identity.Generate()}, Rand: rand.New(rand.NewPCG(1, 0))}, m)
+	return r
+}
+
+func (r *rig) wait(d time.Duration) {
+	for end := r.now + d; r.Deadline() < end; r.Tick(r.now) {
+		r.now = r.Deadline()
+	}
+}
+
+func grant(channel string, seconds int64) *access.Grant {
+	g := &access.Grant{Read: access.Scope{Channels: []string{channel}}}
+	g.ExpiresAt = jwt.NewNumericDate(time.Unix(seconds, 0))
+	return g
+}
+
+func (r *rig) admit(link wire.LinkID, primary, returning bool) {
+	rights, _ := access.Rights{}.With(grant("club", 1000), 0)
+	r.Admit(r.now, link, Arrival{Key: identity.Key{byte(link)}, Rights: rights, Returning: returning}, primary)
+}
+
+func (r *rig) join(link wire.LinkID, channel string) {
+	r.Receive(r.now, link, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: channel, Eager: true}}}))
+}
+
+func TestAFullShardTurnsAwayOnlyNewcomers(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 100})
+	r.Census(0, "b", &wire.Census{Members: 100})
+	r.admit(1, true, false)
+	r.admit(2, true, true)
+	if len(r.closed) != 1 || r.closed[1].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Errorf("closed %v", r.closed)
+	}
+}
+
+func TestAFullBridgeShedsStandbysFirst(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 2})
+	r.admit(1, true, true)
+	r.admit(2, false, true)
+	r.admit(3, true, true)
+	r.admit(4, true, true)
+	if len(r.closed) != 2 || r.closed[2].Retry() == 0 || r.closed[4].Retry() == 0 || r.Links() != 2 {
+		t.Errorf("closed %v, and kept %d links", r.closed, r.Links())
+	}
+}
+
+// In a failover the peer may have made that link its primary already.
+func TestAStandbyThatIsShedNeedNotWait(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 100, BridgeLinks: 1})
+	r.admit(1, false, true)
+	r.admit(2, true, true)
+	r.admit(3, false, true)
+	if shed, turnedAway := r.closed[1], r.closed[3]; shed == nil || shed.Retry() > time.Millisecond || turnedAway.Retry() != standbyWait {
+		t.Errorf("the standby that was shed got %v, and the next %v", shed, turnedAway)
+	}
+}
+
+func TestAMembershipEndsWithItsGrant(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	r.admit(1, true, false)
+	r.join(1, "secret")
+	if err := r.Grant(0, 1, grant("secret", 3)); err != nil || len(r.denied) != 1 {
+		t.Fatalf("without a grant %v were denied: %v", r.denied, err)
+	}
+	r.join(1, "secret")
+	if r.wait(2 * time.Second); r.Subscribers("secret") != 1 {
+		t.Fatal("the grant did not let it join")
+	}
+	if r.wait(3 * time.Second); r.Subscribers("secret") != 0 || len(r.denied) != 2 {
+		t.Errorf("after the grant's end %v were denied", r.denied)
+	}
+}
+
+func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	r.admit(1, true, false)
+	r.join(1, "club")
+	r.LinkDown(1)
+	if r.wait(lingerTime / 2); !r.followed["club"] {
+		t.Error("the feed ended at once")
+	}
+	if r.wait(lingerTime); r.followed["club"] {
+		t.Error("the feed was never ended")
+	}
+}
+
+func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
+	const peers = 30
+	for name, c := range map[string]struct {
+		perSecond []uint64
+		repairing wire.LinkID
+		swamped   bool
+	}{
+		"most repair a flood":             {[]uint64{1500, 1500}, 16, true},
+		"a third repair a flood":          {[]uint64{5000, 5000, 5000}, 10, false},
+		"all repair at an ordinary rate":  {slices.Repeat([]uint64{40}, 100), peers, false},
+		"all repair some ordinary bursts": {[]uint64{500, 500, 20, 1000, 20, 1000}, peers, false},
+	} {
+		r, head, swamped := newRig(netmap.DefaultLimits()), uint64(0), false
+		for link := range wire.LinkID(peers) {
+			r.admit(link+1, true, false)
+			r.join(link+1, "club")
+		}
+		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
+		for _, messages := range c.perSecond {
+			r.wait(time.Second)
+			head += messages
+			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
+			for link := range c.repairing {
+				r.Receive(r.now, link+1, wire.Wrap(&wire.Ping{}))
+				r.Reading(link+1, "club")
+			}
+			if swamped = swamped || r.Backlog(0) > time.Second; r.Backlog(1) > time.Millisecond {
+				t.Errorf("%s: another home is told of a backlog", name)
+			}
+		}
+		if r.wait(time.Second); swamped != c.swamped || r.Backlog(0) > time.Millisecond {
+			t.Errorf("%s: swamped is %v, and %v is left afterwards", name, swamped, r.Backlog(0))
+		}
+	}
+}
+
+func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
+	const peers, last = 40, wire.LinkID(40)
+	r, head := newRig(netmap.DefaultLimits()), uint64(0)
+	for link := range wire.LinkID(peers) {
+		r.admit(link+1, true, true)
+		r.join(link+1, "club")
+	}
+	pushesInASecond := func() map[wire.LinkID]int {
+		clear(r.pushes)
+		for range 20 {
+			head++
+			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
+			r.wait(2*slotTime + 1)
+		}
+		return r.pushes
+	}
+	r.wait(strainTime)
+	if pushes := pushesInASecond(); pushes[1] != 20 || pushes[last] < 3 || pushes[last] > 4 {
+		t.Errorf("the first to return had %d pushes, and the last %d", pushes[1], pushes[last])
+	}
+	r.wait(backlogTime + peers*returners.every - strainTime)
+	if pushes := pushesInASecond(); pushes[last] != 20 {
+		t.Errorf("after its turn the last had %d pushes", pushes[last])
+	}
+}
+
+func TestACallBackDoesNotProlongGathering(t *testing.T) {
+	const last = wire.LinkID(40)
+	r := newRig(netmap.DefaultLimits())
+	for link := range last {
+		r.admit(link+1, true, true)
+	}
+	r.join(last, "club")
+	turn := r.members[last].callAt
+	r.wait(turn)
+	r.now = turn
+	r.CalledBack(r.now, last, true)
+	r.wait(time.Second / 2)
+	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[last] != 1 {
+		t.Error("a relay's pushes are still gathered after its turn")
+	}
+}
+
+func TestASinkingRelayIsPushedToAndOfferedNoOtherParent(t *testing.T) {
+	const root, sinker = 1, 2
+	r := newRig(netmap.DefaultLimits())
+	stand := func(link wire.LinkID, depth uint32) {
+		r.Receive(r.now, link, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: depth, Room: 2, LeafRoom: 2}))
+	}
+	for _, link := range []wire.LinkID{root, sinker} {
+		r.admit(link, true, false)
+		r.join(link, "club")
+		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
+		r.CalledBack(0, link, true)
+		stand(link, 1)
+	}
+	stand(sinker, 2)
+	r.wait(5 * time.Second)
+	clear(r.pushes)
+	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[sinker] != 1 || r.offers != 1 {
+		t.Fatalf("while it sank it had %d pushes, and %d offers in all", r.pushes[sinker], r.offers)
+	}
+	if stand(sinker, 1); r.offers != 2 {
+		t.Error("it was offered no parent after losing that one")
+	}
+}
+
+// The peer has the new map first, and so does not join again when the bridge gets it.
+func TestANewEpochVoidsWhatAMeshedMemberWasToldAndSent(t *testing.T) {
+	r := newRig(netmap.DefaultLimits())
+	pull := func() { r.Receive(r.now, 1, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 5}}})) }
+	r.admit(1, true, true)
+	r.Receive(0, 1, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: "club", After: new(uint64(5))}}}))
+	r.Deliver(0, "club", chain.At(900, chain.Hash{}))
+	r.wait(2 * wire.BeatEvery)
+	pull()
+	restored := *r.netmap
+	restored.Shards = []netmap.Shard{{Seats: restored.Shards[0].Seats, Epoch: 1}}
+	r.SetMap(&restored)
+	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}))
+	clear(r.pushes)
+	r.wait(2 * wire.BeatEvery)
+	if pull(); r.head != 6 || r.pushes[1] != 1 {
+		t.Errorf("the last beat named %d, and a pull got %d runs", r.head, r.pushes[1])
+	}
+}

@@ -1,0 +1,182 @@
+package operate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+func checkNamed(m *netmap.Map, names ...string) error {
+	for _, name := range names {
+		if m.Named(name) == nil {
+			return fmt.Errorf("the map has no bridge named %q", name)
+		}
+	}
+	return nil
+}
+
+func checkShard(m *netmap.Map, shard uint32) error {
+	if int(shard) >= len(m.Shards) {
+		return fmt.Errorf("there is no shard %d: the shards are 0 to %d", shard, len(m.Shards)-1)
+	}
+	return nil
+}
+
+// Add puts new bridges in the map, without seats, and updates where known ones are.
+func Add(bridges []netmap.Bridge) Edit {
+	return func(m *netmap.Map) error {
+		for _, bridge := range bridges {
+			switch known := m.Named(bridge.Name); {
+			case slices.Contains(m.Retired, bridge.Key):
+				return fmt.Errorf("nothing was changed: the key of %[1]q has been retired: take it off the list, give the host a new key, "+
+					"or trust this one again with --reinstate %[1]s", bridge.Name)
+			case known == nil:
+				m.Bridges = append(m.Bridges, bridge)
+			case known.Key == bridge.Key:
+				*known = bridge
+			default:
+				return fmt.Errorf("%q is in the map with another key: add the new bridge under a new name, then replace the old one", bridge.Name)
+			}
+		}
+		return nil
+	}
+}
+
+// Reinstate is Add, and trusts the retired keys of the named bridges again.
+func Reinstate(names []string, bridges []netmap.Bridge) Edit {
+	return func(m *netmap.Map) error {
+		for _, name := range names {
+			i := slices.IndexFunc(bridges, func(b netmap.Bridge) bool { return b.Name == name })
+			if i < 0 {
+				return fmt.Errorf("--reinstate: the list has no host named %q", name)
+			}
+			m.Retired = slices.DeleteFunc(m.Retired, func(key identity.Key) bool { return key == bridges[i].Key })
+		}
+		return Add(bridges)(m)
+	}
+}
+
+// Remove takes a bridge that has no seats out of the map, and retires its key.
+func Remove(name string) Edit {
+	return func(m *netmap.Map) error {
+		if shards := m.ShardsOf(name); len(shards) > 0 {
+			return fmt.Errorf("%q still has seats in shards %v: move them, or replace it", name, shards)
+		}
+		if err := checkNamed(m, name); err != nil {
+			return err
+		}
+		m.Retired = append(m.Retired, m.Named(name).Key)
+		m.Bridges = slices.DeleteFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
+		return nil
+	}
+}
+
+// Move is one seat changing hands.
+type Move struct {
+	Shard    uint32
+	From, To string
+}
+
+// Apply is the move as an Edit.
+func (move Move) Apply(m *netmap.Map) error {
+	if err := cmp.Or(checkNamed(m, move.From, move.To), checkShard(m, move.Shard)); err != nil {
+		return err
+	}
+	seats := &m.Shards[move.Shard].Seats
+	seat := slices.Index(seats[:], move.From)
+	switch {
+	case seat < 0:
+		return fmt.Errorf("%q has no seat in shard %d", move.From, move.Shard)
+	case slices.Contains(seats[:], move.To):
+		return fmt.Errorf("%q already has a seat in shard %d", move.To, move.Shard)
+	}
+	seats[seat] = move.To
+	return nil
+}
+
+// Replace gives all of a bridge's seats to another, and retires its key.
+func Replace(old, successor string) Edit {
+	return func(m *netmap.Map) error {
+		for _, shard := range m.ShardsOf(old) {
+			if err := (Move{Shard: shard, From: old, To: successor}).Apply(m); err != nil {
+				return err
+			}
+		}
+		return cmp.Or(checkNamed(m, successor), Remove(old)(m))
+	}
+}
+
+// Force starts a new epoch in each shard, from the disk of the first survivor that is seated in it.
+func Force(shards []uint32, survivors []string) Edit {
+	return func(m *netmap.Map) error {
+		if err := checkNamed(m, survivors...); err != nil {
+			return err
+		}
+		for _, shard := range slices.Compact(slices.Sorted(slices.Values(shards))) {
+			if err := checkShard(m, shard); err != nil {
+				return err
+			}
+			first := slices.IndexFunc(survivors, func(name string) bool { return m.HasSeat(name, shard) })
+			if first < 0 {
+				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q", shard, m.Shards[shard].Seats)
+			}
+			m.Shards[shard].Epoch++
+			m.Shards[shard].Survivor, m.Shards[shard].Seen = survivors[first], 0
+		}
+		return nil
+	}
+}
+
+// NextMove returns a move that makes the bridges' loads more even without crowding a zone, if
+// there is one. It takes from the busiest bridge and gives to the idlest.
+func NextMove(m *netmap.Map) (best Move, found bool) {
+	load := map[string]int{}
+	for _, bridge := range m.Bridges {
+		load[bridge.Name] = len(m.ShardsOf(bridge.Name))
+	}
+	widest := 1
+	for shard := range uint32(len(m.Shards)) {
+		for seat, from := range m.Seated(shard) {
+			for i := range m.Bridges {
+				to, seated := &m.Bridges[i], m.Seated(shard)
+				seated[seat] = to
+				gap := load[from.Name] - load[to.Name]
+				if gap > widest && !m.HasSeat(to.Name, shard) && zoneClashes(seated) <= zoneClashes(m.Seated(shard)) {
+					best, found, widest = Move{Shard: shard, From: from.Name, To: to.Name}, true, gap
+				}
+			}
+		}
+	}
+	return best, found
+}
+
+func zoneClashes(seated [netmap.Seats]*netmap.Bridge) (pairs int) {
+	for seat, bridge := range seated {
+		for _, other := range seated[:seat] {
+			if bridge.Zone != "" && bridge.Zone == other.Zone {
+				pairs++
+			}
+		}
+	}
+	return pairs
+}
+
+// Weaknesses lists what a valid map allows and an operator should still know.
+func Weaknesses(m *netmap.Map) (notes []string) {
+	if roomy := m.RoomyShardPeers(); m.Limits.ShardPeers > roomy {
+		notes = append(notes, fmt.Sprintf("with over %d peers in each shard, some have no standby and fail over more slowly: "+
+			"add bridges, lower --shard-peers or raise --bridge-links", roomy))
+	}
+	for shard := range uint32(len(m.Shards)) {
+		if zoneClashes(m.Seated(shard)) > 0 {
+			notes = append(notes, fmt.Sprintf("shard %d has two seats in one zone, and stalls if that zone fails", shard))
+		}
+	}
+	if len(m.DialRanges) == 0 {
+		notes = append(notes, "the map has no dial range, so peers cannot relay and bridges carry every delivery")
+	}
+	return notes
+}

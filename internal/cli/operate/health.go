@@ -1,0 +1,88 @@
+package operate
+
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Absent says why a bridge is not running on the given map, or returns "".
+func (s Survey) Absent(m *netmap.Map, name string) string {
+	switch report := s.Of(name); {
+	case report.Status == nil:
+		return fmt.Sprintf("%s does not answer: %s", name, report.Error)
+	case report.Status.MapVersion != m.Version:
+		return fmt.Sprintf("%s holds map version %d, not %d", name, report.Status.MapVersion, m.Version)
+	}
+	return ""
+}
+
+// Uncleared says why a bridge does not count as a full member of a shard, or returns "".
+func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
+	switch absent, seat := s.Absent(m, name), s.Of(name).Seat(shard); {
+	case absent != "":
+		return absent
+	case seat == nil || seat.Epoch != m.Shards[shard].Epoch:
+		return fmt.Sprintf("%s has not taken its seat in shard %d", name, shard)
+	case !seat.Cleared:
+		return fmt.Sprintf("%s is not cleared in shard %d: it waits for %s", name, shard, seat.Waiting)
+	}
+	return ""
+}
+
+// unbegun reports whether a seat is cleared but has applied nothing.
+func (s Survey) unbegun(m *netmap.Map, name string, shard uint32) bool {
+	return s.Uncleared(m, name, shard) == "" && s.Of(name).Seat(shard).Applied == 0
+}
+
+// heldUpBy reports whether a seat is uncleared because it has restarted while another is down.
+func (s Survey) heldUpBy(m *netmap.Map, name string, shard uint32, down string) bool {
+	seat := s.Of(name).Seat(shard)
+	return s.Of(down).Status == nil && s.Absent(m, name) == "" && seat != nil && seat.Waiting == replica.WaitingForAnswers
+}
+
+// Leader returns the bridge that leads a shard by its own account, or "".
+func (s Survey) Leader(m *netmap.Map, shard uint32) (leader string) {
+	var term uint64
+	for _, name := range m.Shards[shard].Seats {
+		if seat := s.Of(name).Seat(shard); seat != nil && seat.Leader == name && seat.Term >= term {
+			leader, term = name, seat.Term
+		}
+	}
+	return leader
+}
+
+// Faults lists what keeps the network from full strength.
+func (s Survey) Faults(m *netmap.Map) (faults []string) {
+	for _, bridge := range m.Bridges {
+		if absent := s.Absent(m, bridge.Name); absent != "" {
+			faults = append(faults, absent)
+			continue
+		}
+		diskLow := false
+		for _, shard := range m.ShardsOf(bridge.Name) {
+			if reason := s.Uncleared(m, bridge.Name, shard); reason != "" {
+				faults = append(faults, reason)
+			}
+			seat := s.Of(bridge.Name).Seat(shard)
+			diskLow = diskLow || seat != nil && seat.DiskLow
+		}
+		if diskLow {
+			faults = append(faults, bridge.Name+" is short of disk")
+		}
+	}
+	for shard := range uint32(len(m.Shards)) {
+		if s.Leader(m, shard) == "" {
+			faults = append(faults, fmt.Sprintf("shard %d has no leader", shard))
+			continue
+		}
+		// A check that passed now could not record that the epoch has begun.
+		for _, name := range m.Shards[shard].Seats {
+			if !m.Shards[shard].Settled() && s.unbegun(m, name, shard) {
+				faults = append(faults, fmt.Sprintf("%s has yet to apply the first entry of shard %d", name, shard))
+			}
+		}
+	}
+	return faults
+}

@@ -1,0 +1,72 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// ParseHosts reads a list of bridges, one a line: NAME HOST:PORT KEY [zone=ZONE] [web=URL].
+// A # begins a comment.
+func ParseHosts(text string) (bridges []netmap.Bridge, err error) {
+	if !utf8.ValidString(text) {
+		return nil, errors.New("the list of hosts is not UTF-8")
+	}
+	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		bridge, err := parseHost(fields)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		if slices.ContainsFunc(bridges, func(b netmap.Bridge) bool {
+			return b.Name == bridge.Name || b.Address == bridge.Address || b.Key == bridge.Key
+		}) {
+			return nil, fmt.Errorf("line %d: an earlier line has the same name, address or key", i+1)
+		}
+		bridges = append(bridges, bridge)
+	}
+	if len(bridges) == 0 {
+		return nil, errors.New("the list names no host")
+	}
+	return bridges, nil
+}
+
+func parseHost(fields []string) (bridge netmap.Bridge, err error) {
+	if len(fields) < 3 {
+		return bridge, errors.New("want NAME HOST:PORT KEY [zone=ZONE] [web=URL]")
+	}
+	bridge.Name, bridge.Address = fields[0], fields[1]
+	host, port, _ := net.SplitHostPort(bridge.Address)
+	if number, err := strconv.ParseUint(port, 10, 16); host == "" || number == 0 || err != nil {
+		return bridge, fmt.Errorf("%.80q is not HOST:PORT", bridge.Address)
+	}
+	if bridge.Key, err = identity.Parse(fields[2]); err != nil {
+		return bridge, err
+	}
+	for _, option := range fields[3:] {
+		switch name, value, _ := strings.Cut(option, "="); name {
+		case "zone":
+			bridge.Zone = value
+		case "web":
+			bridge.Web = value
+			if web, err := url.Parse(value); err != nil || web.Host == "" || web.Scheme != "ws" && web.Scheme != "wss" {
+				return bridge, fmt.Errorf("%.80q is not a ws:// or wss:// URL", value)
+			}
+		default:
+			return bridge, fmt.Errorf("%.80q is neither zone=ZONE nor web=URL", option)
+		}
+	}
+	return bridge, nil
+}

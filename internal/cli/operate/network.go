@@ -1,0 +1,156 @@
+// Package operate is the operator's side of a network: its keys, changes to its map, and
+// questions to its bridges.
+package operate
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// The files of a network's folder.
+const (
+	MapFile        = "network.map"
+	NetworkKeyFile = "network.pem"
+	IssuerKeyFile  = "issuer.pem"
+)
+
+// Network is a network's folder and the newest map in it. Each key is read only when it is
+// needed, so a folder without the network's key still serves to grant and inspect.
+type Network struct {
+	Dir string
+	Map *netmap.Map
+}
+
+// Create makes a network's keys and signs the draft as its first map.
+func Create(dir string, draft netmap.Map) (*Network, error) {
+	if _, err := os.Stat(filepath.Join(dir, MapFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a network", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	key, err := keyfile.ReadOrCreate(filepath.Join(dir, NetworkKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	issuer, err := keyfile.ReadOrCreate(filepath.Join(dir, IssuerKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	draft.Version, draft.Issuers = 1, []identity.Key{identity.Of(issuer)}
+	m, err := netmap.Sign(draft, key)
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{Dir: dir}
+	return n, n.adopt(m)
+}
+
+// Open reads a network's folder.
+func Open(dir string) (*Network, error) {
+	m, err := ReadMap(filepath.Join(dir, MapFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no network (make one with `shardline up` or `shardline network create`): %w", dir, err)
+	}
+	return &Network{Dir: dir, Map: m}, err
+}
+
+// adopt stores a newer map, unless another command has stored a different one since Open.
+func (n *Network) adopt(m *netmap.Map) error {
+	path := filepath.Join(n.Dir, MapFile)
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if stored, err := ReadMap(path); err == nil && stored.Version >= m.Version && stored.Signed != m.Signed {
+		return fmt.Errorf("another command has just changed %s: try again", path)
+	}
+	n.Map = m
+	return WriteMap(path, m)
+}
+
+// Learn keeps a bridge's map if it is newer than the folder's.
+func (n *Network) Learn(m *netmap.Map) error {
+	switch {
+	case m.Network != n.Map.Network || m.Version < n.Map.Version || m.Signed == n.Map.Signed:
+		return nil
+	case m.Version == n.Map.Version:
+		return fmt.Errorf("a bridge holds another map of version %d, signed from another copy of this folder: "+
+			"replace %s with the bridge's file", m.Version, filepath.Join(n.Dir, MapFile))
+	}
+	return n.adopt(m)
+}
+
+// Edit changes a draft of the next map.
+type Edit func(draft *netmap.Map) error
+
+// Preview returns the next map, unsigned.
+func (n *Network) Preview(edit Edit) (*netmap.Map, error) {
+	draft := *n.Map
+	draft.Version++
+	draft.Bridges, draft.Shards = slices.Clone(draft.Bridges), slices.Clone(draft.Shards)
+	draft.Issuers, draft.DialRanges = slices.Clone(draft.Issuers), slices.Clone(draft.DialRanges)
+	draft.Retired = slices.Clone(draft.Retired)
+	if err := edit(&draft); err != nil {
+		return nil, err
+	}
+	for _, move := range movesBetween(n.Map, &draft) {
+		shard := &draft.Shards[move.Shard]
+		shard.Since[slices.Index(shard.Seats[:], move.To)] = draft.Version
+	}
+	return &draft, nil
+}
+
+// Sign makes the next map and stores it. It is stored before any bridge sees it, so that one
+// version is never signed twice.
+func (n *Network) Sign(edit Edit) error {
+	draft, err := n.Preview(edit)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(n.Dir, NetworkKeyFile)
+	key, err := keyfile.Read(path)
+	if err != nil {
+		return err
+	}
+	if identity.Of(key) != n.Map.Network {
+		return fmt.Errorf("%s is not the key of network %s", path, n.Map.Network)
+	}
+	next, err := netmap.Sign(*draft, key)
+	if err != nil {
+		return err
+	}
+	return n.adopt(next)
+}
+
+func (n *Network) issuer() (ed25519.PrivateKey, error) {
+	path := filepath.Join(n.Dir, IssuerKeyFile)
+	key, err := keyfile.Read(path)
+	if err == nil && !slices.Contains(n.Map.Issuers, identity.Of(key)) {
+		return nil, fmt.Errorf("%s is not the key of an issuer in the map", path)
+	}
+	return key, err
+}
+
+// Grant issues a grant with the folder's issuer key.
+func (n *Network) Grant(user string, grant access.Grant, lifetime time.Duration) (string, error) {
+	issuer, err := n.issuer()
+	if err != nil {
+		return "", err
+	}
+	return access.Issue(issuer, user, grant, time.Now(), lifetime)
+}

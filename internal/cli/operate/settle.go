@@ -1,0 +1,43 @@
+package operate
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Settle signs and publishes a map that records which shards the survey found whole, if that is
+// news. Hosts that are rebuilt with that map then know that the epoch has begun, and a bridge that
+// has lost a seat knows that its copy is spare.
+func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) error {
+	shards := survey.newlyWhole(n.Map)
+	if len(shards) == 0 {
+		return nil
+	}
+	say("recording in the map that the shards' present seats hold their messages")
+	return n.enact(ctx, seen(shards, n.Map.Version, func(*netmap.Map) error { return nil }), say)
+}
+
+// newlyWhole lists the shards whose three seats are cleared and hold a log, which the map does not say yet.
+func (s Survey) newlyWhole(m *netmap.Map) (shards []uint32) {
+	for shard := range uint32(len(m.Shards)) {
+		lacks := func(name string) bool {
+			return s.Uncleared(m, name, shard) != "" || s.unbegun(m, name, shard)
+		}
+		if !m.Shards[shard].Settled() && !slices.ContainsFunc(m.Shards[shard].Seats[:], lacks) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// seen records that shards were whole under a version, and then makes an edit.
+func seen(shards []uint32, version uint64, edit Edit) Edit {
+	return func(m *netmap.Map) error {
+		for _, shard := range shards {
+			m.Shards[shard].Seen = version
+		}
+		return edit(m)
+	}
+}

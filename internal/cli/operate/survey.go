@@ -1,0 +1,145 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// visitTime bounds the wait for one bridge's report.
+const visitTime = 5 * time.Second
+
+// Report is what one bridge says of itself, or why it says nothing.
+type Report struct {
+	Name   string         `json:"name"`
+	Error  string         `json:"error,omitempty"`
+	Status *bridge.Status `json:"status,omitempty"`
+
+	held *netmap.Map
+}
+
+// Seat returns the bridge's seat in a shard, or nil if it reports none.
+func (r Report) Seat(shard uint32) *bridge.ShardStatus {
+	if r.Status != nil {
+		for i, seat := range r.Status.Shards {
+			if seat.Shard == shard {
+				return &r.Status.Shards[i]
+			}
+		}
+	}
+	return nil
+}
+
+// Survey has a report for each bridge, in the map's order.
+type Survey []Report
+
+// Of returns the named bridge's report.
+func (s Survey) Of(name string) Report {
+	if i := slices.IndexFunc(s, func(r Report) bool { return r.Name == name }); i >= 0 {
+		return s[i]
+	}
+	return Report{Name: name, Error: "it is not in the map"}
+}
+
+// Survey asks every bridge how it is, and about a channel if one is named. A newer map that any of
+// them holds replaces the folder's.
+func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
+	for {
+		asked := n.Map
+		survey, err := n.visitAll(ctx, asked.Bridges, visit{channel: channel})
+		if err = cmp.Or(err, n.learnFrom(survey)); err != nil || n.Map == asked {
+			return survey, err
+		}
+	}
+}
+
+// Publish hands the folder's map to every bridge in it, and reports on them once they hold it.
+func (n *Network) Publish(ctx context.Context) (Survey, error) {
+	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{publish: true})
+	return survey, cmp.Or(err, n.learnFrom(survey))
+}
+
+func (n *Network) learnFrom(survey Survey) (err error) {
+	for _, report := range survey {
+		if report.held != nil && err == nil {
+			err = n.Learn(report.held)
+		}
+	}
+	return err
+}
+
+// visit is one guest link to a bridge.
+type visit struct {
+	channel string
+	publish bool
+
+	own      *netmap.Map
+	endpoint *link.Endpoint
+	grant    string
+}
+
+func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit) (_ Survey, err error) {
+	guest := identity.Generate()
+	if v.grant, err = n.Grant("operator", access.Grant{Identity: identity.Of(guest), Operator: true}, time.Hour); err != nil {
+		return nil, err
+	}
+	if v.endpoint, err = link.NewEndpoint(guest, nil); err != nil {
+		return nil, err
+	}
+	v.own = n.Map
+	survey := make(Survey, len(bridges))
+	var visits sync.WaitGroup
+	for i, target := range bridges {
+		visits.Go(func() {
+			survey[i].Name = target.Name
+			if err := v.run(ctx, target, &survey[i]); err != nil {
+				survey[i].Error, survey[i].Status = err.Error(), nil
+			}
+		})
+	}
+	visits.Wait()
+	return survey, context.Cause(ctx)
+}
+
+func (v visit) run(ctx context.Context, target netmap.Bridge, report *Report) error {
+	ctx, cancel := context.WithTimeout(ctx, visitTime)
+	defer cancel()
+	l, err := v.endpoint.Dial(ctx, target.Address, target.Key)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, l.Close)
+	l.Queue(&wire.Hello{Version: wire.Version, Network: v.own.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{v.grant}})
+	if v.publish {
+		l.Queue(wire.SignedMap(v.own.Signed))
+	}
+	l.Send(&wire.Inspect{Channel: v.channel})
+	for {
+		frame, err := l.Read()
+		switch {
+		case ctx.Err() != nil:
+			return fmt.Errorf("no answer in %v", visitTime)
+		case err != nil:
+			return err
+		case frame.GetGoodbye() != nil:
+			return frame.GetGoodbye()
+		case frame.GetMap() != "":
+			if report.held, err = netmap.Parse(frame.GetMap(), v.own.Network); err != nil {
+				return err
+			}
+		case frame.GetReport() != nil:
+			return json.Unmarshal(frame.GetReport(), &report.Status)
+		}
+	}
+}

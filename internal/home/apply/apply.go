@@ -1,0 +1,166 @@
+// Package apply turns committed log entries into numbered, hash-chained messages. Every seat
+// comes to the same result, since it depends on nothing but the log.
+package apply
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Mark is a place in a channel's chain. It is zero before the first message.
+type Mark struct {
+	ID   chain.ID
+	Hash chain.Hash
+}
+
+// Name is what a send key is scoped to.
+type Name struct{ Channel, User, Key string }
+
+// NameOf returns the name under which a send is saved.
+func NameOf(send *wire.Send) Name { return Name{send.Channel, send.User, send.Key} }
+
+// Ledger is the applied state of one shard.
+type Ledger interface {
+	Head(channel string) (Mark, error)
+	// Find returns the newest message with the name, or nil.
+	Find(Name) (chain.Record, error)
+}
+
+// ChannelRun is the new records of one channel.
+type ChannelRun struct {
+	Channel string
+	Run     chain.Run
+}
+
+// Changes is what some entries add to a Ledger.
+type Changes struct {
+	Progress *savepb.Progress
+	Runs     []ChannelRun
+	// Outcomes has, by the index of each entry with sends, one Outcome for each.
+	Outcomes map[uint64][]Outcome
+	// Steps has one for each entry.
+	Steps []Step
+}
+
+// growth is a channel's part of the Changes being built.
+type growth struct {
+	channel string
+	from    Mark
+	seq     uint64
+	records []byte
+}
+
+// overlay is a Ledger with the entries so far on top.
+type overlay struct {
+	Ledger
+	shard, epoch  uint32
+	stamp, cutoff chain.Stamp
+	order         []*growth
+	channels      map[string]*growth
+	added         map[Name]chain.Record
+	steps         []Step
+}
+
+// Entries applies entries, which follow from, without changing the ledger.
+func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
+	o := &overlay{
+		Ledger: ledger, shard: shard, epoch: epoch,
+		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff),
+		channels: map[string]*growth{}, added: map[Name]chain.Record{},
+	}
+	progress := &savepb.Progress{Index: from.Index, Term: from.Term}
+	changes := &Changes{Progress: progress, Outcomes: map[uint64][]Outcome{}}
+	for _, entry := range entries {
+		if entry.GetIndex() != progress.Index+1 {
+			return nil, fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), progress.Index)
+		}
+		outcomes, err := o.batch(entry.Data, entry.GetTerm() != progress.Term)
+		progress.Index, progress.Term = entry.GetIndex(), entry.GetTerm()
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", progress.Index, err)
+		}
+		if len(outcomes) > 0 {
+			changes.Outcomes[progress.Index] = outcomes
+		}
+	}
+	progress.Stamp, progress.Cutoff, changes.Steps = uint64(o.stamp), uint64(o.cutoff), o.steps
+	for _, g := range o.order {
+		run, err := chain.NewRun(g.from.ID.Seq(), g.from.Hash, g.records)
+		if err != nil {
+			return nil, err
+		}
+		changes.Runs = append(changes.Runs, ChannelRun{g.channel, run})
+	}
+	return changes, nil
+}
+
+func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
+	var batch savepb.Batch
+	if err := batch.UnmarshalVTUnsafe(data); err != nil {
+		return nil, err
+	}
+	step := Step{From: o.stamp, To: max(o.stamp, chain.Stamp(batch.Stamp)), BeginsTerm: beginsTerm}
+	o.stamp, o.cutoff = step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
+	outcomes := make([]Outcome, len(batch.Sends))
+	for i, encoded := range batch.Sends {
+		send := new(wire.Send)
+		if err := send.UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+		judge := Judge{Find: o.Find, Now: o.stamp + 1, Cutoff: o.cutoff}
+		var outcome Outcome
+		var err error
+		if !batch.KeysUnused {
+			outcome, err = judge.Repeat(send)
+		}
+		if err == nil && !outcome.Decided() {
+			outcome, err = judge.Obstacle(send, false)
+		}
+		if err == nil && !outcome.Decided() {
+			outcome.ID, err = o.save(send)
+		}
+		if err != nil {
+			return nil, err
+		}
+		outcomes[i] = outcome
+	}
+	step.Saves = o.stamp > step.To
+	o.steps = append(o.steps, step)
+	return outcomes, nil
+}
+
+func (o *overlay) Find(name Name) (chain.Record, error) {
+	if record, ok := o.added[name]; ok {
+		return record, nil
+	}
+	return o.Ledger.Find(name)
+}
+
+func (o *overlay) save(send *wire.Send) (chain.ID, error) {
+	g := o.channels[send.Channel]
+	if g == nil {
+		head, err := o.Head(send.Channel)
+		if err != nil {
+			return chain.ID{}, err
+		}
+		// The copy keeps a listener that stores the name from holding the whole entry.
+		g = &growth{channel: strings.Clone(send.Channel), from: head, seq: head.ID.Seq()}
+		o.channels[g.channel], o.order = g, append(o.order, g)
+	}
+	o.stamp++
+	g.seq++
+	id, start := chain.NewID(o.stamp, o.shard, o.epoch, g.seq), len(g.records)
+	g.records = chain.AppendRecord(g.records, chain.Fields{
+		ID: id, Sender: identity.Key(send.Sender), User: send.User, Key: send.Key,
+		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload,
+	})
+	o.added[NameOf(send)] = g.records[start:]
+	return id, nil
+}

@@ -1,0 +1,335 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+const (
+	// spaceInterval is how often free disk is measured.
+	spaceInterval = 250 * time.Millisecond
+	// witnessInterval is how often the witness is saved.
+	witnessInterval = 5 * time.Second
+)
+
+// Host runs all of one bridge's seats on one store.
+type Host struct {
+	config     Config
+	self       identity.Key
+	started    time.Time
+	metrics    *metrics
+	links      *links
+	folder     *store.Folder
+	witness    *store.Witness
+	witnessing sync.WaitGroup
+	draining   atomic.Bool
+
+	netmap atomic.Pointer[netmap.Map]
+	// seats is replaced, never changed, and only by the supervisor.
+	seats atomic.Pointer[map[uint32]*seat]
+	// storeMu keeps the supervisor from closing the store under a backup.
+	storeMu sync.RWMutex
+	store   *store.Store
+	// leftovers are as of the arranged map. Both belong to the supervisor.
+	arranged  *netmap.Map
+	leftovers []uint32
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	newMap   chan struct{}
+	failure  chan error
+	finished chan struct{}
+	closeErr error
+}
+
+// Open starts the seats that the map gives this bridge. Damaged data is set aside, and the seats
+// then refill from the others.
+func Open(config Config) (*Host, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Clock == nil {
+		config.Clock = time.Now
+	}
+	if config.Served == nil {
+		config.Served = func(uint32) bool { return false }
+	}
+	folder, err := store.Lock(config.FS, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
+		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),
+	}
+	h.witness = store.OpenWitness(config.WitnessFile, config.Map.Network, h.self, config.Logger)
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	if config.Lag == nil {
+		h.config.Lag = startLagProbe(h.ctx.Done()).lag
+	}
+	h.netmap.Store(config.Map)
+	h.seats.Store(&map[uint32]*seat{})
+	h.links, h.metrics = newLinks(h), newMetrics(h)
+	if err = h.openStore(); errors.Is(err, store.ErrDamaged) {
+		err = h.startAfresh(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, h.shutDown())
+	}
+	h.witnessing.Go(h.keepWitness)
+	go h.supervise()
+	return h, nil
+}
+
+// Close stops the seats. Every Save and Confirm has been answered when it returns.
+func (h *Host) Close() error {
+	h.cancel()
+	<-h.finished
+	return h.closeErr
+}
+
+// SetMap follows a newer map, which is already durable. It does not block: retired keys lose
+// their links at once, and seats start and stop shortly after.
+func (h *Host) SetMap(m *netmap.Map) {
+	h.netmap.Store(m)
+	h.links.follow()
+	signal(h.newMap)
+}
+
+func (h *Host) supervise() {
+	defer close(h.finished)
+	ticker := time.NewTicker(spaceInterval)
+	defer ticker.Stop()
+	var err error
+	for space := h.folder.Space(); err == nil && h.ctx.Err() == nil; {
+		select {
+		case <-h.ctx.Done():
+		case <-h.newMap:
+			err = h.arrangeSeats()
+		case err = <-h.failure:
+		case err = <-h.store.Damage():
+		case <-h.store.Dead():
+			err = h.store.Death()
+		case <-ticker.C:
+			if now := h.folder.Space(); now != space {
+				space = now
+				h.config.Logger.Warn("free disk crossed a mark", "space", space.String())
+				h.eachSeat(func(s *seat) { s.core.SetSpace(now) })
+			}
+			err = h.discardLeftover()
+		}
+		if errors.Is(err, store.ErrDamaged) {
+			err = h.startAfresh(err)
+		}
+	}
+	h.closeErr = h.shutDown()
+	if err != nil {
+		// Fatal may well call Close, which waits for this goroutine.
+		go h.config.Fatal(err)
+	}
+}
+
+// keepWitness saves the witness now and then, and at the end.
+func (h *Host) keepWitness() {
+	for h.ctx.Err() == nil {
+		select {
+		case <-h.ctx.Done():
+		case <-time.After(witnessInterval):
+		}
+		h.witness.Save()
+	}
+}
+
+// fail passes the supervisor an error that a seat cannot go on from.
+func (h *Host) fail(err error) {
+	select {
+	case h.failure <- err:
+	default:
+	}
+}
+
+func (h *Host) openStore() error {
+	opened, err := h.folder.Open(h.config.Map.Network, h.config.Logger)
+	if err != nil {
+		return err
+	}
+	h.storeMu.Lock()
+	h.store = opened
+	h.storeMu.Unlock()
+	return h.arrangeSeats()
+}
+
+func (h *Host) startAfresh(damage error) error {
+	if err := h.closeStore(); err != nil {
+		h.config.Logger.Warn("closing damaged data", "error", err)
+	}
+	aside, err := h.folder.SetAside()
+	if err != nil {
+		return fmt.Errorf("%w, and cannot be set aside: %w", damage, err)
+	}
+	h.config.Logger.Error("set damaged data aside; refilling from the other bridges", "moved_to", aside, "error", damage)
+	h.metrics.damage.Inc()
+	select {
+	case again := <-h.failure:
+		h.config.Logger.Debug("a seat met the damage too", "error", again)
+	default:
+	}
+	return h.openStore()
+}
+
+func (h *Host) closeStore() error {
+	stopping := *h.seats.Swap(&map[uint32]*seat{})
+	for _, s := range stopping {
+		s.stop()
+	}
+	if h.store == nil {
+		return nil
+	}
+	closing, closed := h.store, make(chan error, 1)
+	select {
+	case <-closing.Dead():
+		return nil
+	default:
+	}
+	go func() {
+		h.storeMu.Lock()
+		h.store = nil
+		h.storeMu.Unlock()
+		closed <- closing.Close()
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case <-closing.Dead():
+		return closing.Death()
+	}
+}
+
+func (h *Host) shutDown() error {
+	h.cancel()
+	h.links.close()
+	h.witnessing.Wait()
+	return errors.Join(h.closeStore(), h.folder.Close())
+}
+
+// arrangeSeats makes the running seats those of the map.
+func (h *Host) arrangeSeats() error {
+	m, seats := h.netmap.Load(), maps.Clone(*h.seats.Load())
+	defer h.links.follow()
+	defer h.seats.Store(&seats)
+	for shard := range uint32(len(m.Shards)) {
+		keys := replica.LayoutOf(m, shard).Keys
+		index, s := slices.Index(keys[:], h.self), seats[shard]
+		if s != nil && s.index == index {
+			s.do(func() { s.setMap(m) })
+			continue
+		}
+		if s != nil {
+			s.stop()
+			delete(seats, shard)
+		}
+		if index >= 0 {
+			started, err := startSeat(h, m, shard, index)
+			if err != nil {
+				return err
+			}
+			seats[shard] = started
+		}
+	}
+	return h.findLeftovers(m)
+}
+
+func (h *Host) seat(shard uint32) *seat { return (*h.seats.Load())[shard] }
+
+// eachSeat runs an event in every seat's loop.
+func (h *Host) eachSeat(event func(*seat)) {
+	for _, s := range *h.seats.Load() {
+		s.do(func() { event(s) })
+	}
+}
+
+// Status describes each seat that the map gives this bridge.
+func (h *Host) Status() []Status {
+	m := h.netmap.Load()
+	var all []Status
+	if bridge := m.WithKey(h.self); bridge != nil {
+		for _, shard := range m.ShardsOf(bridge.Name) {
+			status := Status{Shard: shard, Epoch: m.Shards[shard].Epoch, Waiting: "the seat to start"}
+			if s := h.seat(shard); s != nil {
+				if shown := s.status(); shown.Epoch == status.Epoch {
+					status = shown
+				}
+			}
+			all = append(all, status)
+		}
+	}
+	return all
+}
+
+// Leader returns the name of a shard's leader, or "" if this bridge does not know it.
+func (h *Host) Leader(shard uint32) string {
+	if s := h.seat(shard); s != nil {
+		return s.status().Leader
+	}
+	return ""
+}
+
+// ReportBacklog takes a bridge's word on how far behind it is in serving its peers.
+func (h *Host) ReportBacklog(shard uint32, backlog time.Duration) {
+	if s := h.seat(shard); s != nil && backlog > 0 {
+		s.do(func() { s.core.ReportBacklog(backlog) })
+	}
+}
+
+// HandOver moves every leadership to another bridge and keeps it away. It returns once each shard
+// that this bridge led has a new leader.
+func (h *Host) HandOver(ctx context.Context) error {
+	h.draining.Store(true)
+	h.eachSeat(func(s *seat) { s.core.Drain() })
+	ticker := time.NewTicker(5 * time.Millisecond)
+	defer ticker.Stop()
+	for _, s := range *h.seats.Load() {
+		led := false
+		for s.ctx.Err() == nil {
+			status := s.status()
+			if led = led || status.leads; !led || status.Leader != "" && !status.leads {
+				break
+			}
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+				return fmt.Errorf("no other bridge took the lead of shard %d: %w", s.shard, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// Backup writes a consistent copy of the data into a new folder, which can later serve as a bridge's Dir.
+func (h *Host) Backup(dir string) error {
+	h.storeMu.RLock()
+	defer h.storeMu.RUnlock()
+	if h.store == nil || h.ctx.Err() != nil {
+		return errors.New("the store is closed")
+	}
+	for _, seat := range h.Status() {
+		if !seat.Cleared {
+			return fmt.Errorf("the copy could lack any message of shard %d, whose seat here waits for %s", seat.Shard, seat.Waiting)
+		}
+	}
+	return h.store.Backup(dir)
+}

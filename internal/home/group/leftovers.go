@@ -1,0 +1,45 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A bridge keeps the data of a seat that it has lost, since the seat may have to come back. It
+// deletes that only on two proofs that the copy is spare: the map says that all three holders have
+// recovered the shard, and a quorum of them is serving it now. Data of an earlier epoch stays, since
+// it may be the only copy of what a force has lost.
+
+// findLeftovers lists the shards that lack only the second proof.
+func (h *Host) findLeftovers(m *netmap.Map) error {
+	h.arranged, h.leftovers = m, nil
+	for shard := range uint32(len(m.Shards)) {
+		if keys := replica.LayoutOf(m, shard).Keys; slices.Contains(keys[:], h.self) {
+			continue
+		}
+		switch epoch, held, err := h.store.Holds(shard); {
+		case err != nil:
+			return err
+		case held && epoch != m.Shards[shard].Epoch:
+			h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", epoch)
+		case held && m.Shards[shard].Settled():
+			h.leftovers = append(h.leftovers, shard)
+		}
+	}
+	return nil
+}
+
+// discardLeftover deletes one that has both.
+func (h *Host) discardLeftover() error {
+	i := slices.IndexFunc(h.leftovers, h.config.Served)
+	// Served speaks of the newest map's epoch, so the list must be of that map too.
+	if i < 0 || h.netmap.Load() != h.arranged {
+		return nil
+	}
+	shard := h.leftovers[i]
+	h.leftovers = slices.Delete(h.leftovers, i, i+1)
+	h.config.Logger.Info("deleting a former seat's data, which its three holders have", "shard", shard)
+	return h.store.Discard(shard)
+}

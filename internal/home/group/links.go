@@ -1,0 +1,229 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// A link that TCP would retry for minutes is given up after deadTime, so that a healed
+	// partition is noticed soon.
+	pingInterval = time.Second
+	deadTime     = 4 * time.Second
+	dialTime     = 3 * time.Second
+	maxRedial    = 500 * time.Millisecond
+	// queueBytes holds Raft's window for every shard that two bridges can share.
+	queueBytes = 128 << 20
+)
+
+// links joins this bridge to each that shares a shard with it. Each end sends on the link that it
+// dialled, so the two never have to agree which of two links to keep.
+type links struct {
+	host    *Host
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	partners map[identity.Key]*partner
+}
+
+type partner struct {
+	key     identity.Key
+	address string
+	// ctx ends, and with it every link, when the map no longer has the partner.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	redial  chan struct{}
+	out, in atomic.Pointer[link.Link]
+}
+
+func newLinks(h *Host) *links { return &links{host: h, partners: map[identity.Key]*partner{}} }
+
+// follow makes the partners those of the current map.
+func (ls *links) follow() {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	m, wanted := ls.host.netmap.Load(), map[identity.Key]*netmap.Bridge{}
+	if self := m.WithKey(ls.host.self); self != nil && ls.host.ctx.Err() == nil {
+		for _, shard := range m.ShardsOf(self.Name) {
+			for _, bridge := range m.Seated(shard) {
+				wanted[bridge.Key] = bridge
+			}
+		}
+		delete(wanted, self.Key)
+	}
+	for key, p := range ls.partners {
+		if bridge := wanted[key]; bridge == nil || bridge.Address != p.address {
+			p.cancel()
+			delete(ls.partners, key)
+		}
+	}
+	for key, bridge := range wanted {
+		if ls.partners[key] == nil {
+			p := &partner{key: key, address: bridge.Address, redial: make(chan struct{}, 1)}
+			p.ctx, p.cancel = context.WithCancel(ls.host.ctx)
+			ls.partners[key] = p
+			ls.running.Go(func() { ls.keepDialling(p) })
+		}
+	}
+}
+
+// close needs the host's context to have ended.
+func (ls *links) close() {
+	ls.follow()
+	ls.running.Wait()
+}
+
+func (ls *links) partner(key identity.Key) *partner {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.partners[key]
+}
+
+// to returns the link for sending to a bridge, or nil.
+func (ls *links) to(key identity.Key) *link.Link {
+	if p := ls.partner(key); p != nil {
+		return p.out.Load()
+	}
+	return nil
+}
+
+// from returns the link that a bridge has dialled, or nil.
+func (ls *links) from(key identity.Key) *link.Link {
+	if p := ls.partner(key); p != nil {
+		return p.in.Load()
+	}
+	return nil
+}
+
+func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*link.Link, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	l, err := ls.host.config.Endpoint.Dial(ctx, address, key)
+	if err != nil {
+		return nil, err
+	}
+	m := ls.host.netmap.Load()
+	l.SetQueueLimit(queueBytes)
+	l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GROUP, MapVersion: m.Version})
+	return l, nil
+}
+
+func (ls *links) keepDialling(p *partner) {
+	const minRedial = 20 * time.Millisecond
+	for pause := minRedial; p.ctx.Err() == nil; pause = min(2*pause, maxRedial) {
+		began := time.Now()
+		l, err := ls.dial(p.ctx, p.address, p.key)
+		if err == nil {
+			if err = ls.keepAlive(p, l); time.Since(began) > maxRedial {
+				pause = minRedial
+			}
+		}
+		ls.host.config.Logger.Debug("no group link", "address", p.address, "error", err)
+		select {
+		case <-p.ctx.Done():
+		case <-p.redial:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// keepAlive offers a link for sending until the other end stops answering pings.
+func (ls *links) keepAlive(p *partner, l *link.Link) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	go func() {
+		defer l.Close()
+		for ticks := time.Tick(pingInterval); ctx.Err() == nil; {
+			l.Send(&wire.Ping{})
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	p.out.Store(l)
+	defer p.out.Store(nil)
+	for {
+		packet, err := readPacket(l, deadTime)
+		if err != nil {
+			return err
+		}
+		ls.host.deliver(p.key, packet)
+	}
+}
+
+// readPacket returns the next group frame. It answers pings, and skips the rest.
+func readPacket(l *link.Link, limit time.Duration) (*savepb.Packet, error) {
+	for {
+		frame, err := l.ReadWithin(limit)
+		if err != nil {
+			return nil, err
+		}
+		switch kind := frame.Kind.(type) {
+		case *wire.Frame_Ping:
+			l.Send(&wire.Beat{})
+		case *wire.Frame_Goodbye:
+			return nil, errors.New(kind.Goodbye.GetDetail())
+		case *wire.Frame_Group:
+			packet := new(savepb.Packet)
+			return packet, packet.UnmarshalVTUnsafe(kind.Group)
+		}
+	}
+}
+
+// Accept serves an inbound group link, whose Hello has been read, until it ends.
+func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
+	defer l.Close()
+	p := h.links.partner(l.Remote)
+	if p == nil {
+		return
+	}
+	defer context.AfterFunc(p.ctx, l.Close)()
+	signal(p.redial)
+	packet, err := readPacket(l, 2*deadTime)
+	if offer := packet.GetOffer(); err == nil && offer != nil {
+		if s := h.seat(packet.Shard); s != nil {
+			s.receiveSnapshot(l, offer)
+		}
+		return
+	}
+	if err != nil {
+		return
+	}
+	if older := p.in.Swap(l); older != nil {
+		older.Close()
+	}
+	for ; err == nil; packet, err = readPacket(l, 2*deadTime) {
+		h.deliver(p.key, packet)
+	}
+	if p.in.CompareAndSwap(l, nil) {
+		for _, s := range *h.seats.Load() {
+			s.from(p.key, s.core.Disconnected)
+		}
+	}
+}
+
+func (h *Host) deliver(key identity.Key, packet *savepb.Packet) {
+	if s, envelope := h.seat(packet.Shard), packet.GetEnvelope(); s != nil && envelope != nil {
+		s.from(key, func(from int) { s.core.Receive(from, envelope) })
+	}
+}
+
+// from runs an event in the loop, if the key then holds another of the shard's seats.
+func (s *seat) from(key identity.Key, event func(from int)) {
+	s.do(func() {
+		if from := s.seatOf(key); from != replica.Nobody {
+			event(from)
+		}
+	})
+}

@@ -1,0 +1,177 @@
+package group
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func TestSavedMessagesOutliveTheLeaderAndARestartOfAll(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	var ids []chain.ID
+	save := func(count int) {
+		for range count {
+			ids = append(ids, c.save("club", fmt.Sprint(len(ids)), []byte("hello")))
+		}
+	}
+	save(20)
+	c.wantHistory("club", ids, c.nodes...)
+	leader := c.awaitLeader()
+	c.stop(leader)
+	save(20)
+	c.wantHistory("club", ids, c.followers(leader)...)
+	c.stop(c.nodes...)
+	c.start(c.nodes...)
+	save(20)
+	c.wantHistory("club", ids, c.nodes...)
+	if !slices.IsSortedFunc(ids, chain.ID.Compare) || ids[59].Seq() != 60 {
+		t.Errorf("the IDs do not ascend to seq 60: %v", ids)
+	}
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] && c.leader(1) == c.nodes[0] })
+}
+
+func TestAnAckSaysWhenItsSendLeftTheLog(t *testing.T) {
+	t.Parallel()
+	ack := startCluster(t, 1).send(newSend("club", "a", []byte("one")))
+	if ack.Problem != nil {
+		t.Fatal(ack.Problem)
+	}
+	if entered := chain.IDFromBytes(ack.Id).Stamp().UnixMilli(); ack.TimeMs < entered {
+		t.Errorf("it entered at %d and left at %d", entered, ack.TimeMs)
+	}
+}
+
+func TestSendKeysOrderAndExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := newSend("club", "a", []byte("one"))
+	saved := c.send(first)
+	behind := func(key string, salt []byte, lapses time.Duration) func(*wire.Send) {
+		return func(s *wire.Send) {
+			if s.Behind = (&wire.Behind{Key: key, Salt: salt}); lapses != 0 {
+				s.Behind.LapsesMs = time.Now().Add(lapses).UnixMilli()
+			}
+		}
+	}
+	for i, test := range []struct {
+		name   string
+		change func(*wire.Send)
+		code   wire.Code
+		repeat bool
+	}{
+		{"same payload, new salt", func(s *wire.Send) { s.Key = "a" }, 0, true},
+		{"repeat of a saved send after its expiry", func(s *wire.Send) { s.Key, s.ExpiresMs = "a", 1 }, 0, true},
+		{"another payload", func(s *wire.Send) { s.Key, s.Payload = "a", []byte("two") }, wire.Code_CODE_KEY_REUSED, false},
+		{"another user", func(s *wire.Send) { s.Key, s.User = "a", "bob" }, 0, false},
+		{"another channel", func(s *wire.Send) { s.Key, s.Channel = "a", "square" }, 0, false},
+		{"expired", func(s *wire.Send) { s.ExpiresMs -= 30_000 }, wire.Code_CODE_EXPIRED, false},
+		{"expires too late", func(s *wire.Send) { s.ExpiresMs += 60_000 }, wire.Code_CODE_EXPIRED, false},
+		{"behind a saved send", behind("a", first.Salt, 0), 0, false},
+		{"behind another salt", behind("a", make([]byte, 16), 0), wire.Code_CODE_OUT_OF_ORDER, false},
+		{"behind a send that may yet come", behind("z", first.Salt, time.Minute), wire.Code_CODE_OUT_OF_ORDER, false},
+		{"behind a lapsed send", behind("z", first.Salt, -time.Minute), 0, false},
+		{"short salt", func(s *wire.Send) { s.Salt = nil }, wire.Code_CODE_INVALID, false},
+	} {
+		send := newSend("club", fmt.Sprint(i), first.Payload)
+		test.change(send)
+		ack := c.send(send)
+		if ack.Problem.GetCode() != test.code || bytes.Equal(ack.Id, saved.Id) != test.repeat ||
+			test.code == 0 && len(ack.SavedBy) < 2 || test.code == wire.Code_CODE_EXPIRED && ack.TimeMs == 0 {
+			t.Errorf("%s: %v", test.name, ack)
+		}
+	}
+	if got := len(c.history(c.nodes[1], "club")); got != 4 {
+		t.Errorf("the channel has %d messages, not 4", got)
+	}
+	leader := c.awaitLeader()
+	ack := attempt(c.followers(leader)[0].host.Load(), newSend("club", "elsewhere", nil))
+	if ack.Problem.GetCode() != wire.Code_CODE_UNAVAILABLE {
+		t.Errorf("a follower answered %v", ack)
+	}
+}
+
+func TestRivalsForOneKeyInFlightSaveOneMessage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	for round := range uint64(50) {
+		acks := make(chan *wire.Ack, 3)
+		for _, payload := range []string{"one", "one", "two"} {
+			c.nodes[0].host.Load().Save(0, newSend("club", fmt.Sprint(round), []byte(payload)), func(ack *wire.Ack) { acks <- ack })
+		}
+		saved, reused := 0, 0
+		for range 3 {
+			if ack := <-acks; chain.IDFromBytes(ack.Id).Seq() == round+1 {
+				saved++
+			} else if ack.Problem.GetCode() == wire.Code_CODE_KEY_REUSED {
+				reused++
+			}
+		}
+		if saved != 2 || reused != 1 {
+			t.Fatalf("round %d: %d got the ID, and %d were told that the key is used", round, saved, reused)
+		}
+	}
+}
+
+func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.publish(func(m *netmap.Map) {
+		m.Limits = netmap.DefaultLimits()
+		m.Limits.UserMessageRate, m.Limits.UserMessageBurst = 1, 1000
+	})
+	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] })
+	const count = 1000
+	acks, sends := make([]chan *wire.Ack, count), make([]*wire.Send, count)
+	for i := range count {
+		if sends[i] = newSend("club", fmt.Sprint(i), make([]byte, 1024)); i > 0 {
+			sends[i].Behind = &wire.Behind{Key: sends[i-1].Key, Salt: sends[i-1].Salt}
+		}
+		acks[i] = make(chan *wire.Ack, 2)
+		for range 2 {
+			c.nodes[0].host.Load().Save(0, sends[i], func(ack *wire.Ack) { acks[i] <- ack })
+		}
+	}
+	for i := range count {
+		first, second := <-acks[i], <-acks[i]
+		if chain.IDFromBytes(first.Id).Seq() != uint64(i+1) || !bytes.Equal(first.Id, second.Id) {
+			t.Fatalf("the copies of send %d were answered %v and %v", i, first, second)
+		}
+	}
+	var refusal *wire.Problem
+	for i := 0; refusal == nil; i++ {
+		refusal = c.send(newSend("club", fmt.Sprint("more", i), nil)).Problem
+	}
+	if refusal.Code != wire.Code_CODE_OVERLOADED || refusal.RetryMs == 0 {
+		t.Errorf("over the limit: %v", refusal)
+	}
+	if ack := c.send(sends[0]); chain.IDFromBytes(ack.Id).Seq() != 1 {
+		t.Errorf("a repeat over the limit: %v", ack)
+	}
+}
+
+func TestAnAttemptWithoutAnExpiryOnlyAsks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.save("club", "saved", nil)
+	ask := func(key string) *wire.Ack {
+		send := newSend("club", key, nil)
+		send.ExpiresMs = 0
+		return c.send(send)
+	}
+	if ack := ask("saved"); chain.IDFromBytes(ack.Id) != id {
+		t.Errorf("a saved send: %v", ack)
+	}
+	c.await("the leader to vouch that the other was not saved", func() bool {
+		ack := ask("lost")
+		return ack.Problem.GetCode() == wire.Code_CODE_OVERLOADED && ack.Problem.RetryMs > 0 && ack.TimeMs >= id.Time().UnixMilli()
+	})
+	c.wantHistory("club", []chain.ID{id}, c.nodes...)
+}

@@ -1,0 +1,321 @@
+package group
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// keepBytes of applied log, and up to twice that, stay in memory for each seat.
+const keepBytes = 8 << 20
+
+// seat drives one Replica. Its loop never waits for a write or a callback: the log, the state and
+// the answers each have a goroutine of their own.
+type seat struct {
+	host   *Host
+	shard  uint32
+	index  int
+	logger *slog.Logger
+	store  *store.Store
+	disk   *store.Shard
+
+	events       *queue[func()]
+	requests     *queue[admit.Request]
+	waitingBytes atomic.Int64
+	// waitingSince is when the oldest request arrived, as of the loop's last turn.
+	waitingSince atomic.Int64
+	writes       *queue[*replica.Write]
+	jobs         *queue[stateJob]
+	answers      *queue[func()]
+
+	// These belong to the loop.
+	core      *replica.Replica
+	desk      *admit.Desk
+	netmap    *netmap.Map
+	layout    replica.Layout
+	waiting   []admit.Request
+	waiters   []waiter
+	unflushed []*link.Link
+	// disarmPulses is nil unless the seat led at its last tick.
+	disarmPulses func()
+
+	retention atomic.Int64
+	// committed is the stamp of the applied progress.
+	committed atomic.Uint64
+	// receiving lets in one snapshot at a time.
+	receiving sync.Mutex
+	incoming  atomic.Pointer[link.Link]
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// running counts the loop and the answers, and users all else that uses the disk.
+	running, users sync.WaitGroup
+
+	mu    sync.Mutex
+	shown Status
+}
+
+func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
+	disk, saved, err := h.store.Load(shard)
+	if err != nil {
+		return nil, err
+	}
+	saved.Witnessed = h.witness.Of(shard)
+	s := &seat{
+		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk,
+		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
+		writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](),
+	}
+	s.ctx, s.cancel = context.WithCancel(h.ctx)
+	s.core = replica.New(replica.Config{
+		Seat: index, KeepBytes: keepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
+	}, replica.LayoutOf(m, shard), saved)
+	s.core.SetSpace(h.folder.Space())
+	if h.draining.Load() {
+		s.core.Drain()
+	}
+	s.desk = admit.NewDesk(s.core, disk)
+	s.setMap(m)
+	s.show()
+	s.running.Go(s.loop)
+	s.running.Go(s.answer)
+	s.users.Go(s.writeLog)
+	s.users.Go(s.changeState)
+	return s, nil
+}
+
+// stop returns once nothing of the seat uses the disk, or the disk is dead.
+func (s *seat) stop() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.running.Wait()
+	idle := make(chan struct{})
+	go func() {
+		s.users.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+	case <-s.store.Dead():
+	}
+}
+
+// enter lets another goroutine use the disk until it calls users.Done, unless the seat has stopped.
+func (s *seat) enter() (Status, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return Status{}, false
+	}
+	s.users.Add(1)
+	return s.shown, true
+}
+
+func (s *seat) status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shown
+}
+
+// do runs an event in the loop. It reports false, and never runs it, once the seat has stopped.
+func (s *seat) do(event func()) bool { return s.events.put(event) }
+
+func (s *seat) setMap(m *netmap.Map) {
+	s.netmap, s.layout = m, replica.LayoutOf(m, s.shard)
+	s.core.SetLayout(s.layout)
+	s.desk.SetMap(m.Shards[s.shard].Seats, m.Limits)
+	s.retention.Store(int64(s.layout.Retention))
+}
+
+// seatOf returns the index of another bridge's seat, or replica.Nobody.
+func (s *seat) seatOf(key identity.Key) int {
+	if key == s.host.self {
+		return replica.Nobody
+	}
+	return slices.Index(s.layout.Keys[:], key)
+}
+
+func (s *seat) loop() {
+	defer s.finish()
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for ticked := false; s.ctx.Err() == nil; {
+		now := time.Since(s.host.started)
+		s.core.SetTime(now, s.host.config.Clock())
+		for _, event := range s.events.take() {
+			event()
+		}
+		if ticked {
+			s.core.SetLag(s.host.config.Lag())
+			s.core.Tick()
+			s.repeatWishes()
+			s.armPulses()
+		}
+		if err := s.serve(now); err != nil {
+			s.host.fail(err)
+			return
+		}
+		s.perform(s.core.Take())
+		s.show()
+		s.release(now)
+		s.reply(now)
+		ticked = s.awaitWork(ticker.C)
+	}
+}
+
+// awaitWork returns once there is work, and reports whether a tick is due. Steady work must not put that off.
+func (s *seat) awaitWork(ticks <-chan time.Time) bool {
+	select {
+	case <-s.ctx.Done():
+	case <-s.events.ready:
+	case <-s.requests.ready:
+	case <-ticks:
+		return true
+	}
+	select {
+	case <-ticks:
+		return true
+	default:
+		return false
+	}
+}
+
+// serve makes at most one entry, so that a flood of sends does not hold up Raft's traffic.
+func (s *seat) serve(now time.Duration) error {
+	if s.waiting = append(s.waiting, s.requests.take()...); len(s.waiting) == 0 {
+		s.waitingSince.Store(int64(now))
+		return nil
+	}
+	s.waitingSince.Store(int64(s.waiting[0].Arrived))
+	taken, err := s.desk.Serve(now, s.waiting)
+	bytes := 0
+	for _, request := range s.waiting[:taken] {
+		bytes += request.Bytes()
+	}
+	s.waitingBytes.Add(-int64(bytes))
+	clear(s.waiting[:taken])
+	if s.waiting = s.waiting[taken:]; taken > 0 && len(s.waiting) > 0 {
+		signal(s.requests.ready)
+	}
+	return err
+}
+
+// perform starts the disk and the links together, so that the leader syncs while its followers do.
+func (s *seat) perform(out replica.Output) {
+	for _, job := range out.Applies {
+		s.jobs.put(stateJob{apply: job})
+	}
+	s.writes.put(out.Writes...)
+	for _, m := range out.Messages {
+		l := s.host.links.to(s.layout.Keys[m.To])
+		if l != nil && l.Queue(s.frame(m.Envelope)) {
+			s.unflushed = append(s.unflushed, l)
+		}
+	}
+	for _, l := range s.unflushed {
+		l.Flush()
+	}
+	s.unflushed = s.unflushed[:0]
+	for _, loss := range out.Losses {
+		s.logger.Info("lost the leader", "leader", s.status().Leader, "term", loss.Term, "reason", loss.Reason)
+	}
+	for _, offer := range out.Snapshots {
+		if _, ok := s.enter(); ok {
+			go s.sendSnapshot(s.netmap.Seated(s.shard)[offer.To], s.layout.Epoch, offer)
+		}
+	}
+}
+
+func (s *seat) frame(e *savepb.Envelope) wire.Group {
+	return savepb.Encode(&savepb.Packet{Shard: s.shard, Kind: &savepb.Packet_Envelope{Envelope: e}})
+}
+
+func (s *seat) show() {
+	s.committed.Store(s.core.Progress().Stamp)
+	core := s.core.Status()
+	status := Status{
+		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: core.Waiting,
+		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: core.Leader == s.index,
+	}
+	if core.Leader != replica.Nobody {
+		status.Leader = s.netmap.Shards[s.shard].Seats[core.Leader]
+	}
+	s.mu.Lock()
+	before := s.shown
+	s.shown = status
+	s.mu.Unlock()
+	switch {
+	case status.Waiting != before.Waiting && status.Waiting != "":
+		s.logger.Info("seat is waiting", "for", status.Waiting)
+	case status.Cleared && !before.Cleared:
+		s.logger.Info("seat is cleared", "epoch", status.Epoch)
+	}
+	if status.Leader != before.Leader && status.Leader != "" {
+		s.host.metrics.leaderChanges.Inc()
+		s.logger.Info("new leader", "leader", status.Leader, "term", status.Term)
+	}
+}
+
+func (s *seat) reply(now time.Duration) {
+	if replies := s.desk.Replies(); len(replies) > 0 {
+		s.answers.put(func() {
+			for _, reply := range replies {
+				s.host.metrics.answered(reply.Ack, now-reply.Arrived)
+				reply.Done(reply.Ack)
+			}
+		})
+	}
+}
+
+// answer runs callbacks, which may wait for their owner's lock.
+func (s *seat) answer() {
+	for open := true; open; {
+		_, open = <-s.answers.ready
+		for _, callback := range s.answers.take() {
+			callback()
+		}
+	}
+}
+
+// finish answers whoever still waits.
+func (s *seat) finish() {
+	s.events.close()
+	s.requests.close()
+	for _, event := range s.events.take() {
+		event()
+	}
+	s.desk.Abandon()
+	s.reply(time.Since(s.host.started))
+	for _, request := range append(s.waiting, s.requests.take()...) {
+		s.answers.put(func() { request.Done(&wire.Ack{Problem: notSeated(s.shard)}) })
+	}
+	for _, w := range s.waiters {
+		s.answers.put(func() { w.done(Confirmation{}, notSeated(s.shard)) })
+	}
+	s.answers.close()
+}
+
+func unavailable(format string, args ...any) *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, format, args...).WithRetry(replica.TickInterval)
+}
+
+func notSeated(shard uint32) *wire.Problem {
+	return unavailable("this bridge runs no seat of shard %d", shard)
+}

@@ -1,0 +1,207 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A snapshot has a link of its own, so that Raft's traffic never waits behind it:
+//
+//	leader:   offer
+//	follower: its marks, end
+//	leader:   the runs that the follower lacks, the marks that change, end
+//	follower: end, once it has installed them
+const (
+	// stallTime without progress ends a transfer.
+	stallTime      = 15 * time.Second
+	marksPerPacket = 2048
+	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
+	syncBytes = 2 << 20
+)
+
+var errUnwanted = errors.New("the offer is not from the current leader")
+
+// transfer is one end of a snapshot's link.
+type transfer struct {
+	*seat
+	link *link.Link
+}
+
+func (t transfer) send(packet *savepb.Packet) error {
+	packet.Shard = t.shard
+	t.link.Send(wire.Group(savepb.Encode(packet)))
+	ctx, cancel := context.WithTimeout(t.ctx, stallTime)
+	defer cancel()
+	return t.link.Drained(ctx)
+}
+
+// endTurn sends marks and then the end.
+func (t transfer) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error {
+	for some := range slices.Chunk(marks, marksPerPacket) {
+		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Marks{Marks: &savepb.Marks{Marks: some}}}); err != nil {
+			return err
+		}
+	}
+	return t.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
+}
+
+// readTurn reads up to the other side's end. It passes runs to stage, unless that is nil.
+func (t transfer) readTurn(stage func(run []byte) error) (*savepb.Manifest, error) {
+	manifest := new(savepb.Manifest)
+	for manifest.Progress == nil {
+		packet, err := readPacket(t.link, stallTime)
+		if run := packet.GetRun(); err == nil && run != nil && stage != nil {
+			err = stage(run)
+		}
+		if err != nil {
+			return nil, err
+		}
+		manifest.Marks, manifest.Progress = append(manifest.Marks, packet.GetMarks().GetMarks()...), packet.GetEnd()
+	}
+	return manifest, nil
+}
+
+func (s *seat) sendSnapshot(to *netmap.Bridge, epoch uint32, offer replica.Message) {
+	defer s.users.Done()
+	defer s.do(func() { s.core.SnapshotEnded(offer.To) })
+	began := time.Now()
+	l, err := s.host.links.dial(s.ctx, to.Address, to.Key)
+	if err == nil {
+		defer l.Close()
+		defer context.AfterFunc(s.ctx, l.Close)()
+		err = transfer{s, l}.offer(epoch, offer.Envelope)
+	}
+	if err != nil {
+		s.logger.Warn("snapshot failed", "to", to.Name, "error", err)
+		return
+	}
+	s.logger.Info("sent a snapshot", "to", to.Name, "took", time.Since(began))
+}
+
+func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
+	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Offer{Offer: offer}}); err != nil {
+		return err
+	}
+	theirs, err := t.readTurn(nil)
+	if err != nil {
+		return err
+	}
+	view, err := t.disk.View()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if view.Epoch != epoch {
+		return errors.New("the shard's epoch has changed")
+	}
+	marks, err := view.Missing(theirs.Marks, func(channel string, run chain.Run) error {
+		t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
+		return t.send(&savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
+	})
+	if err == nil {
+		err = t.endTurn(marks, view.Progress)
+	}
+	if err == nil {
+		_, err = t.readTurn(nil)
+	}
+	return err
+}
+
+// ask runs a question about another seat in the loop, and waits for the answer.
+func (t transfer) ask(question func(from int) bool) bool {
+	answer := make(chan bool, 1)
+	return t.do(func() {
+		from := t.seatOf(t.link.Remote)
+		answer <- from != replica.Nobody && question(from)
+	}) && <-answer
+}
+
+func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
+	if _, ok := s.enter(); !ok {
+		return
+	}
+	defer s.users.Done()
+	defer context.AfterFunc(s.ctx, l.Close)()
+	t := transfer{s, l}
+	var epoch uint32
+	wanted := func(from int) bool {
+		epoch = s.layout.Epoch
+		return s.core.WantsSnapshot(from, offer)
+	}
+	if !t.ask(wanted) {
+		return
+	}
+	if older := s.incoming.Swap(l); older != nil {
+		older.Close()
+	}
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	err := errUnwanted
+	if t.ask(wanted) {
+		err = t.accept(epoch, offer)
+	}
+	if err != nil {
+		s.logger.Warn("receiving a snapshot failed", "error", err)
+	}
+}
+
+func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
+	view, err := t.disk.View()
+	if err != nil {
+		return err
+	}
+	marks, err := view.Marks()
+	if view.Close(); err != nil {
+		return err
+	}
+	if err := t.endTurn(marks, view.Progress); err != nil {
+		return err
+	}
+	unsynced := 0
+	manifest, err := t.readTurn(func(encoded []byte) error {
+		if unsynced += len(encoded); unsynced > syncBytes {
+			unsynced = 0
+			if err := t.store.Sync(); err != nil {
+				return err
+			}
+		}
+		return t.stage(epoch, encoded)
+	})
+	if err != nil {
+		return err
+	}
+	installed := make(chan struct{})
+	if !t.ask(func(from int) bool { return t.core.InstallSnapshot(from, offer, manifest, func() { close(installed) }) }) {
+		return errUnwanted
+	}
+	select {
+	case <-installed:
+		return t.endTurn(nil, manifest.Progress)
+	case <-t.ctx.Done():
+		return t.ctx.Err()
+	}
+}
+
+func (t transfer) stage(epoch uint32, encoded []byte) error {
+	if t.host.folder.Space() == savepb.Space_SPACE_EXHAUSTED {
+		return errors.New("the disk is full")
+	}
+	var frame wire.Run
+	if err := frame.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	run, err := chain.ParseRun(&frame)
+	if err != nil {
+		return err
+	}
+	return t.disk.Stage(epoch, frame.Channel, run)
+}

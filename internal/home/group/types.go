@@ -1,0 +1,71 @@
+// Package group drives a bridge's seats: it wires the replica, apply and admit cores to the store
+// and to links.
+package group
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Config is what a Host needs. Only WitnessFile, FS, Clock, Lag, Logger, Registry and Served may be unset.
+type Config struct {
+	Key ed25519.PrivateKey
+	Map *netmap.Map
+	Dir string
+	// WitnessFile lies outside Dir. See store.Witness.
+	WitnessFile string
+	// FS is the disk when nil.
+	FS vfs.FS
+	// Clock is the wall clock, time.Now when nil.
+	Clock func() time.Time
+	// Lag is how long work that is ready waits for a processor. It is measured when nil.
+	Lag      func() time.Duration
+	Endpoint *link.Endpoint
+	Logger   *slog.Logger
+	Registry prometheus.Registerer
+
+	// Applied is called in log order, from one goroutine a shard, once the records are committed
+	// and Page can read them. It must return quickly.
+	Applied func(shard, epoch uint32, runs []ChannelRun)
+	// Rebuilt takes the place of Applied after a snapshot or a change of epoch.
+	Rebuilt func(shard uint32)
+	// Served reports whether a quorum of a shard's seats has just answered this bridge.
+	Served func(shard uint32) bool
+	// Fatal reports a failure of the disk, after which the Host saves nothing.
+	Fatal func(error)
+}
+
+// ChannelRun is the new records of one channel.
+type ChannelRun = apply.ChannelRun
+
+// Confirmation says that this seat holds all that its group had saved when Confirm was called.
+type Confirmation struct {
+	Epoch uint32
+	// TimeMs is an estimate of the current group time.
+	TimeMs int64
+	Leader string
+}
+
+// Status describes one seat.
+type Status struct {
+	Shard   uint32 `json:"shard"`
+	Epoch   uint32 `json:"epoch"`
+	Leader  string `json:"leader"`
+	Cleared bool   `json:"cleared"`
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+	// Waiting says what keeps the seat from being cleared.
+	Waiting string `json:"waiting,omitempty"`
+	// DiskLow is set while free disk is below its first mark.
+	DiskLow bool `json:"disk_low,omitempty"`
+
+	leads bool
+}

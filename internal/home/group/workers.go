@@ -1,0 +1,119 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// settleTime after the last apply, the state is synced. If this seat then has to begin a new
+// epoch, it knows those messages to be committed, and they keep their IDs.
+const settleTime = 200 * time.Millisecond
+
+// stateJob is entries to apply, or else a write that rebuilds the state.
+type stateJob struct {
+	apply   replica.Apply
+	rebuild *replica.Write
+	rebuilt chan struct{}
+}
+
+// writeLog performs all writes that wait with one sync.
+func (s *seat) writeLog() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.writes.ready:
+		}
+		for writes := s.writes.take(); len(writes) > 0 && s.ctx.Err() == nil; {
+			plain := slices.IndexFunc(writes, func(w *replica.Write) bool { return w.Rebuild != nil })
+			if plain == 0 {
+				s.awaitRebuild(writes[0])
+				writes = writes[1:]
+				continue
+			}
+			if plain < 0 {
+				plain = len(writes)
+			}
+			began := time.Now()
+			if err := s.disk.Write(writes[:plain]); err != nil {
+				s.host.fail(err)
+				return
+			}
+			s.host.metrics.writeSeconds.Observe(time.Since(began).Seconds())
+			writes = writes[plain:]
+			s.do(func() {
+				for range plain {
+					s.core.Written(nil)
+				}
+			})
+		}
+	}
+}
+
+func (s *seat) awaitRebuild(w *replica.Write) {
+	job := stateJob{rebuild: w, rebuilt: make(chan struct{})}
+	s.jobs.put(job)
+	select {
+	case <-job.rebuilt:
+	case <-s.ctx.Done():
+	}
+}
+
+// changeState applies, rebuilds and sweeps, one at a time.
+func (s *seat) changeState() {
+	settle := time.NewTimer(settleTime)
+	defer settle.Stop()
+	var sweep sweeper
+	for err := error(nil); ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-settle.C:
+			err = s.store.Sync()
+		case <-sweep.due:
+			err = sweep.step(s)
+		case <-s.jobs.ready:
+			for _, job := range s.jobs.take() {
+				if err == nil && s.ctx.Err() == nil {
+					err = s.run(job, &sweep)
+				}
+			}
+			settle.Reset(settleTime)
+		}
+		if err != nil {
+			s.host.fail(err)
+			return
+		}
+	}
+}
+
+func (s *seat) run(job stateJob, sweep *sweeper) error {
+	if job.rebuild != nil {
+		progress, err := s.disk.Rebuild(job.rebuild)
+		if err != nil {
+			return err
+		}
+		s.logger.Info("rebuilt the state", "epoch", job.rebuild.Hard.Epoch, "index", progress.Index)
+		s.host.config.Rebuilt(s.shard)
+		s.do(func() { s.core.Written(progress) })
+		close(job.rebuilt)
+		return nil
+	}
+	s.host.witness.Note(s.shard, job.apply.Witness())
+	changes, err := s.disk.Apply(job.apply)
+	if err != nil {
+		return err
+	}
+	if len(changes.Runs) > 0 {
+		s.host.config.Applied(s.shard, job.apply.Epoch, changes.Runs)
+	}
+	s.do(func() {
+		s.core.Applied(changes.Progress)
+		s.desk.Applied(time.Since(s.host.started), changes)
+	})
+	sweep.consider(chain.Stamp(changes.Progress.Cutoff), time.Duration(s.retention.Load()))
+	return nil
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Now returns group time: exact on the leader, an estimate elsewhere.
+func (r *Replica) Now() chain.Stamp {
+	if r.Leads() {
+		// It may have been elected since SetTime.
+		r.clock.advance(r.clock.elapsed, r.clock.wall, true)
+	}
+	return r.clock.now
+}
+
+// Propose logs sends as one entry and returns its index. The seat must be Open. For
+// keysUnused, see savepb.Batch.
+func (r *Replica) Propose(sends []*wire.Send, keysUnused bool) (uint64, error) {
+	stamp := r.Now()
+	batch := &savepb.Batch{Stamp: uint64(stamp), Sends: make([][]byte, len(sends)), KeysUnused: keysUnused}
+	for i, s := range sends {
+		batch.Sends[i] = savepb.Encode(&wire.Send{
+			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
+			ExpiresMs: s.ExpiresMs, Behind: s.Behind,
+		})
+	}
+	if keep := span(r.layout.Retention); keep > 0 && keep < stamp {
+		batch.Cutoff = uint64(stamp - keep)
+	}
+	if err := r.node.Propose(savepb.Encode(batch)); err != nil {
+		return 0, err
+	}
+	r.clock.proposed = stamp
+	r.drain()
+	return r.tail.Index, nil
+}
+
+// WantTime asks for committed group time to reach ms. The caller repeats it until that has happened.
+func (r *Replica) WantTime(ms int64) {
+	switch leader := r.leader(); {
+	case leader == Nobody:
+	case leader != r.config.Seat:
+		r.send(leader, r.peers[leader].boot, &savepb.Envelope{Kind: &savepb.Envelope_WantTimeMs{WantTimeMs: ms}})
+	case r.Status().Open && r.Now().UnixMilli() >= ms && r.latestStamp().UnixMilli() < ms:
+		_, _ = r.Propose(nil, false)
+	}
+}
+
+// latestStamp is the newest stamp that is committed, or on its way to that.
+func (r *Replica) latestStamp() chain.Stamp {
+	if r.tail.Index > r.progress.Index {
+		return max(r.clock.proposed, chain.Stamp(r.progress.Stamp))
+	}
+	return chain.Stamp(r.progress.Stamp)
+}
+
+// SweepInterval is how often expired messages are looked for.
+func SweepInterval(retention time.Duration) time.Duration {
+	return min(max(retention/10, time.Second), time.Minute)
+}
+
+// tickRetention keeps the cutoff moving on an idle shard.
+func (r *Replica) tickRetention() {
+	if r.layout.Retention > 0 && r.Leads() {
+		r.WantTime(r.Now().UnixMilli() - SweepInterval(r.layout.Retention).Milliseconds())
+	}
+}
+
+// Holders returns the seats that have synced a committed entry, if this settled leader has.
+// There are at least two.
+func (r *Replica) Holders(index uint64) []int {
+	holders := []int{r.config.Seat}
+	r.eachFollower(func(seat int, progress tracker.Progress) {
+		if progress.Match >= index {
+			holders = append(holders, seat)
+		}
+	})
+	return holders
+}
+
+// SetSpace reports how full this seat's disk is.
+func (r *Replica) SetSpace(space savepb.Space) {
+	if r.space = space; r.Leads() {
+		r.handOver()
+	}
+}
+
+// Full reports whether a shortage of disk leaves fewer than two seats with room. A leader that is
+// short by itself goes on until it has handed over.
+func (r *Replica) Full() bool {
+	short, roomy := r.space != savepb.Space_SPACE_AMPLE, 0
+	if !short {
+		roomy++
+	}
+	for _, seat := range r.others() {
+		switch {
+		case r.peers[seat].last.GetSpace() != savepb.Space_SPACE_AMPLE:
+			short = true
+		case r.ticks-r.peers[seat].heardAt < quorumTicks:
+			roomy++
+		}
+	}
+	return short && roomy < 2
+}
+
+// Committed returns the leader's commit index.
+func (r *Replica) Committed() uint64 { return r.node.BasicStatus().GetCommit() }

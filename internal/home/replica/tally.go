@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// tally is what the three answers of a roll call come to, this seat's own among them.
+type tally struct {
+	term uint64
+	// floor and version are of the other two.
+	floor   Position
+	version uint64
+	// blank is set if no seat has a log of this epoch.
+	blank    bool
+	founding bool
+	outdated bool
+	// onRecord is set if both others have this seat's holder down as active.
+	onRecord bool
+	// A newcomer has not been cleared since another took part in its seat, or its disk was lost.
+	// The rest are established.
+	established [netmap.Seats]bool
+	newcomers   int
+	// doubtful counts the newcomers, and the seats whose logs are shorter than they are known to have been.
+	doubtful int
+	// lost is set if no seat has an entry that one is known to have applied.
+	lost bool
+}
+
+func (r *Replica) tally() tally {
+	t := tally{version: math.MaxUint64, onRecord: true}
+	var rivals [netmap.Seats]uint64
+	var everywhere, witnessed, longest uint64
+	for seat, answer := range r.roll.answers {
+		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
+		everywhere, witnessed, longest = max(everywhere, answer.Everywhere), max(witnessed, answer.Witnessed), max(longest, answer.LastIndex)
+		for i, tenure := range answer.Seats {
+			rivals[i] = max(rivals[i], lastRival(tenure))
+		}
+		if seat == r.config.Seat {
+			continue
+		}
+		t.onRecord = t.onRecord && isActive(answer.Seats[r.config.Seat])
+		t.version, t.outdated = min(t.version, answer.Version), t.outdated || answer.Outdated
+		if last := (Position{answer.LastTerm, answer.LastIndex}); last.compare(t.floor) > 0 {
+			t.floor = last
+		}
+	}
+	t.blank, t.lost = longest == 0, longest < witnessed
+	for seat, answer := range r.roll.answers {
+		if t.established[seat] = answer.ClearedAt > rivals[seat]; !t.established[seat] {
+			t.newcomers++
+		}
+		wentBack := answer.LastIndex < max(everywhere, answer.Witnessed)
+		if wentBack || !t.established[seat] {
+			t.doubtful++
+		}
+		// The founder's flag may itself come from an old copy.
+		t.founding = t.founding && !wentBack
+	}
+	return t
+}
+
+// obstacle says what the seat must wait for, if the answers do not let it start.
+func (r *Replica) obstacle(t tally) string {
+	unfounded := t.blank && r.layout.Epoch > 0
+	switch {
+	case t.blank && (t.lost || r.layout.Begun):
+		return WaitingForOperator + "this epoch has begun before, and all three disks are empty or older, so put its data back, or force the shard"
+	case unfounded && r.layout.Survivor != r.config.Seat:
+		return "the survivor to begin the epoch"
+	case unfounded && r.tail.Index == 0 && t.outdated:
+		return "another survivor: this one holds nothing, and another seat does"
+	case unfounded && r.tail.Index == 0 && r.setAside:
+		return WaitingForOperator + "the survivor's data was damaged, so restore another copy, or delete damaged-N and restart it to begin empty"
+	case !t.blank && !t.founding && t.newcomers > 1:
+		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
+	case t.lost || !t.blank && !t.founding && t.doubtful > 1:
+		return WaitingForOperator + "a disk has gone back to an old copy, and a second is old or new too, so put one's latest data back, or force the shard"
+	}
+	return ""
+}
+
+// enterEpoch moves a disk of an earlier epoch into the map's. The survivor keeps its state only
+// if nobody holds a log of the new epoch; its own disk may be an old copy otherwise.
+func (r *Replica) enterEpoch(t tally) *Rebuild {
+	if r.hard.Epoch == r.layout.Epoch && (!t.blank || r.layout.Epoch == 0) {
+		return nil
+	}
+	rebuild := &Rebuild{}
+	if t.blank {
+		// The tail is not known to be committed, and another history may have used its seqs. Under
+		// the new epoch's IDs, no cursor can mistake the one for the other.
+		rebuild = &Rebuild{Found: true, Tail: r.log.after(r.handed)}
+		r.hard.Term++
+		r.tail = Position{r.hard.Term, r.tail.Index + 1}
+	} else {
+		r.tail = Position{}
+	}
+	r.hard.Epoch, r.hard.Founding, r.hard.ClearedAt = r.layout.Epoch, t.blank, 0
+	r.hard.BaseTerm, r.hard.BaseIndex = r.tail.Term, r.tail.Index
+	r.hard.Everywhere, r.everywhere = 0, 0
+	return rebuild
+}

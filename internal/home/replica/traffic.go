@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
+	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
+	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
+	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
+	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.toldBacklog().Milliseconds()), r.recovered(), r.Ceiling()
+	if r.Leads() {
+		e.Everywhere = r.everywhere
+	}
+	return Message{to, e}
+}
+
+func (r *Replica) send(to int, boot uint64, e *savepb.Envelope) {
+	r.out.Messages = append(r.out.Messages, r.address(to, boot, e))
+}
+
+// appended is where the last entries sent to a seat began, and when.
+type appended struct {
+	term, after uint64
+	tick        int
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	to := seatOf(m.GetTo())
+	p := &r.peers[to]
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
+		// Raft repeats a probe for each heartbeat that is answered, and a seat that thaws answers thousands at once.
+		this := appended{m.GetTerm(), m.GetIndex(), r.ticks}
+		if this == p.appended {
+			return
+		}
+		p.appended = this
+	}
+	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // Raft's messages have no field that can be invalid.
+	}
+	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
+	switch {
+	case m.GetType() != raftpb.MsgSnap:
+		if p.boot != 0 && (!full || len(m.Entries) == 0) {
+			r.send(to, p.boot, e)
+		}
+	case p.boot == 0 || full:
+		r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case !p.snapshotting:
+		// If one is under way, its end frees Raft to ask again.
+		p.snapshotting = true
+		r.out.Snapshots = append(r.out.Snapshots, r.address(to, p.boot, e))
+	}
+}
+
+// Receive takes an envelope from the holder of a seat.
+func (r *Replica) Receive(from int, e *savepb.Envelope) {
+	if r.dormant || e.Assignment != r.assignment {
+		return
+	}
+	if e.GetRaft() != nil && r.node != nil && r.peers[from].boot == 0 {
+		// The sender may have slept through another's tenure of its seat. A bare envelope tells it.
+		r.send(from, e.Boot, &savepb.Envelope{})
+	}
+	if e.ToBoot != r.roll.boot && e.GetCall() == nil {
+		return
+	}
+	if r.roll.version != 0 && r.roll.version <= e.Displaced {
+		// Another bridge has held this seat, under a map that this one missed.
+		r.beginRollCall()
+		return
+	}
+	switch kind := e.Kind.(type) {
+	case *savepb.Envelope_Call:
+		r.answerCall(from, e.Boot, kind.Call)
+	case *savepb.Envelope_Challenge:
+		if r.roll.echoes[from] != kind.Challenge {
+			r.roll.echoes[from] = kind.Challenge
+			r.call(from)
+		}
+	case *savepb.Envelope_Answer:
+		r.takeAnswer(from, e.Boot, kind.Answer)
+	}
+	if e.Boot != r.peers[from].boot {
+		return
+	}
+	if term := e.GetPulse(); term != 0 {
+		r.takePulse(from, term)
+		return
+	}
+	r.hear(from, e)
+	if m := r.open(from, e); m != nil && m.GetType() != raftpb.MsgSnap {
+		r.step(from, e, m)
+	}
+	if ms := e.GetWantTimeMs(); ms != 0 && r.Leads() {
+		r.WantTime(ms)
+	}
+}
+
+func (r *Replica) hear(from int, e *savepb.Envelope) {
+	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
+	r.noteBacklog(time.Duration(e.BacklogMs) * time.Millisecond)
+	r.clock.sample(from, chain.Stamp(e.Wall))
+	if r.hard.Epoch == r.layout.Epoch {
+		r.everywhere = max(r.everywhere, e.Everywhere)
+	}
+	if r.hard.Founding && r.hard.Epoch == r.layout.Epoch && e.Cleared {
+		r.hard.Founding = false
+		r.write(&Write{Hard: r.hard, Sync: true})
+	}
+}
+
+// open returns the Raft message in an envelope, if it is between the current processes.
+func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
+	if r.node == nil || e.GetRaft() == nil || e.Assignment != r.assignment ||
+		e.Boot != r.peers[from].boot || e.ToBoot != r.roll.boot {
+		return nil
+	}
+	m := new(raftpb.Message)
+	if proto.Unmarshal(e.GetRaft(), m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(r.config.Seat) {
+		return nil
+	}
+	return m
+}
+
+func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
+	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
+	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.applying) > 0 &&
+		r.log.bytes > patience*r.config.KeepBytes
+	if swamped || !r.mayStep(from, m) {
+		return
+	}
+	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
+		r.renewLease()
+		r.SetCeiling(e.Ceiling)
+		r.clock.now = chain.Stamp(e.Stamp)
+	}
+}
+
+// stepRaft takes a message from any seat, this one included, since its own may be what makes it stand.
+func (r *Replica) stepRaft(m *raftpb.Message) raft.BasicStatus {
+	before := r.node.BasicStatus()
+	_ = r.node.Step(m)
+	after := r.node.BasicStatus()
+	if after.GetVote() != raft.None && (after.GetTerm() != before.GetTerm() || after.GetVote() != before.GetVote()) {
+		r.awaitElection()
+	}
+	return after
+}
+
+// WantsSnapshot reports whether an offer comes from the current leader, so that its records may be staged.
+func (r *Replica) WantsSnapshot(from int, offer *savepb.Envelope) bool {
+	m := r.open(from, offer)
+	return m.GetType() == raftpb.MsgSnap && m.GetTerm() >= r.node.BasicStatus().GetTerm()
+}
+
+// InstallSnapshot follows an offer whose records have all been staged, and calls installed once the
+// disk has it. It reports false if the offer has gone stale.
+func (r *Replica) InstallSnapshot(from int, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
+	if !r.WantsSnapshot(from, offer) {
+		return false
+	}
+	m := r.open(from, offer)
+	m.Snapshot = describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
+	m.Snapshot.Data = savepb.Encode(manifest)
+	_ = r.node.Step(m)
+	r.drain()
+	r.afterWrites(installed)
+	return true
+}
+
+// SnapshotEnded reports that a transfer to a seat is over, whatever came of it. Raft then probes
+// that seat's log, and asks for another if it must.
+func (r *Replica) SnapshotEnded(to int) {
+	r.peers[to].snapshotting = false
+	if r.node != nil {
+		r.node.ReportSnapshot(raftID(to), raft.SnapshotFailure)
+	}
+}

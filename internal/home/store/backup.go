@@ -1,0 +1,92 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// backupMark is an empty file that lies in a backup until a bridge first opens it.
+const backupMark = "BACKUP"
+
+// Backup writes a consistent copy into a new folder, which can later serve as a data folder.
+func (s *Store) Backup(dir string) error {
+	files := s.folder.fs
+	if names, _ := files.List(dir); len(names) > 0 {
+		return fmt.Errorf("backup folder %s is not empty", dir)
+	}
+	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	if err := makeDurableDir(files, dir); err != nil {
+		return err
+	}
+	mark, err := files.Create(files.PathJoin(dir, backupMark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(mark.Close(), syncDir(files, dir)); err != nil {
+		return err
+	}
+	if err := s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL()); err != nil {
+		return errors.Join(err, files.Remove(files.PathJoin(dir, backupMark)))
+	}
+	return nil
+}
+
+// isBackup reports whether the folder is a backup that no bridge has opened yet.
+func (f *Folder) isBackup() (bool, error) {
+	_, err := f.fs.Stat(f.fs.PathJoin(f.dir, backupMark))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// checkNew keeps a restore that went wrong from passing for an empty folder, from which a forced
+// shard would begin without its messages.
+func (f *Folder) checkNew(restored bool) error {
+	if restored {
+		return errors.New("it is an unfinished backup, or its db folder cannot be read")
+	}
+	names, _ := f.fs.List(f.dir)
+	for _, name := range names {
+		if _, err := f.fs.Stat(f.fs.PathJoin(f.dir, name, backupMark)); err == nil {
+			return fmt.Errorf("it has no database, and a backup lies one level down, in %s: move that up or away", name)
+		}
+		if strings.HasPrefix(name, "MANIFEST-") {
+			return fmt.Errorf("it has a database's files, which belong one level down, in %s", databaseName)
+		}
+	}
+	return nil
+}
+
+// distrustBackup makes the seats of a restored backup newcomers, as empty ones are. Two of them
+// then wait to be forced, where they would have reused the numbers of all that was saved since.
+func (s *Store) distrustBackup() error {
+	files, dir := s.folder.fs, s.folder.dir
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	err := s.scan(s.db, []byte{kindHard}, []byte{kindHard + 1}, func(key, value []byte) (bool, error) {
+		var hard savepb.Hard
+		if err := hard.UnmarshalVTUnsafe(value); err != nil {
+			return false, damaged("%w", err)
+		}
+		hard.ClearedAt, hard.Founding = 0, false
+		return true, batch.Set(key, savepb.Encode(&hard), nil)
+	})
+	if err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return errors.Join(files.Remove(files.PathJoin(dir, backupMark)), syncDir(files, dir))
+}

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// Folder is a locked data folder.
+type Folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+// Lock creates a data folder if need be, and keeps other bridges out of it.
+func Lock(files vfs.FS, dir string) (*Folder, error) {
+	if err := makeDurableDir(files, dir); err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	lock, err := files.Lock(files.PathJoin(dir, "LOCK"))
+	if _, unusable := errors.AsType[*fs.PathError](err); unusable {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data folder %s is in use by another bridge: %w", dir, err)
+	}
+	return &Folder{files, dir, lock}, nil
+}
+
+func makeDurableDir(files vfs.FS, dir string) error {
+	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) || files.PathDir(dir) == dir {
+		return err
+	}
+	if err := makeDurableDir(files, files.PathDir(dir)); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(files, files.PathDir(dir))
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	handle, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// Close releases the folder.
+func (f *Folder) Close() error { return f.lock.Close() }
+
+// SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
+func (f *Folder) SetAside() (string, error) {
+	for n := 1; ; n++ {
+		aside := f.fs.PathJoin(f.dir, fmt.Sprint(asidePrefix, n))
+		if _, err := f.fs.Stat(aside); err != nil {
+			return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
+		}
+	}
+}
+
+func (f *Folder) holdsDamaged() bool {
+	names, _ := f.fs.List(f.dir)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
+}
+
+// Space says how full the folder's disk is. The marks leave room for flushes and compactions.
+func (f *Folder) Space() savepb.Space {
+	usage, err := f.fs.GetDiskUsage(f.dir)
+	switch mark := min(max(usage.TotalBytes/100, 1<<30), usage.TotalBytes/2); {
+	case err != nil || usage.AvailBytes >= mark:
+		return savepb.Space_SPACE_AMPLE
+	case usage.AvailBytes >= mark/2:
+		return savepb.Space_SPACE_LOW
+	}
+	return savepb.Space_SPACE_EXHAUSTED
+}

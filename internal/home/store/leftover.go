@@ -1,0 +1,27 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// Holds reports whether the store has anything of a shard, and of which epoch.
+func (s *Store) Holds(number uint32) (epoch uint32, held bool, err error) {
+	var hard savepb.Hard
+	err = (&Shard{store: s, number: number}).read(s.db, kindHard, &hard)
+	return hard.Epoch, hard.Version > 0, err
+}
+
+// Discard deletes all of a shard whose seat does not run.
+func (s *Store) Discard(number uint32) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	(&Shard{store: s, number: number}).clear(batch, kindChannel, kindGaps, kindHard, kindName, kindLog, kindProgress, kindRecord)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	// Pebble frees the room once the deletion is in a table, which on a quiet bridge could take for ever.
+	_, err := s.db.AsyncFlush()
+	return err
+}

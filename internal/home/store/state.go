@@ -1,0 +1,163 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// maxGrown bounds the channels whose heads a shard keeps in memory, to about 10 MB.
+const maxGrown = 1 << 15
+
+func (s *Shard) channel(from pebble.Reader, name string) (channel, error) {
+	value, err := s.store.get(from, s.channelKey(name))
+	if err != nil {
+		return channel{}, err
+	}
+	c, err := decodeChannel(value)
+	return c, s.store.events.check(err)
+}
+
+// Head implements apply.Ledger.
+func (s *Shard) Head(name string) (apply.Mark, error) {
+	c, err := s.channel(s.store.db, name)
+	return c.head, err
+}
+
+// Find implements apply.Ledger. The index is only ever added to, and may name records that are
+// merely staged or that a later epoch has overwritten, so each hit is checked.
+func (s *Shard) Find(name apply.Name) (chain.Record, error) {
+	ids, err := s.store.get(s.store.db, s.nameKey(name))
+	if ids == nil {
+		return nil, err
+	}
+	head, err := s.Head(name.Channel)
+	if err != nil {
+		return nil, err
+	}
+	var newest chain.Record
+	for raw := range slices.Chunk(ids, idBytes) {
+		id := chain.IDFromBytes(raw)
+		if id.Seq() > head.ID.Seq() || newest != nil && id.Seq() <= newest.ID().Seq() {
+			continue
+		}
+		value, err := s.store.get(s.store.db, s.recordKey(name.Channel, id.Seq()))
+		if err != nil {
+			return nil, err
+		}
+		if value == nil {
+			continue
+		}
+		record, _, err := decodeRecord(value)
+		if err != nil {
+			return nil, s.store.events.check(err)
+		}
+		if record.ID() == id && nameOf(name.Channel, record) == name {
+			newest = record
+		}
+	}
+	return newest, nil
+}
+
+// Apply applies committed entries, without a sync: the log would replay them.
+func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	changes, err := s.putEntries(batch, job)
+	if err != nil {
+		return nil, err
+	}
+	s.putProgress(batch, changes.Progress)
+	return changes, batch.Commit(pebble.NoSync)
+}
+
+func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Changes, error) {
+	if len(s.grown) > maxGrown {
+		clear(s.grown)
+	}
+	changes, err := apply.Entries(notingLedger{s}, s.number, job.Epoch, s.progress, job.Entries)
+	if err != nil {
+		return nil, err
+	}
+	s.putGaps(batch, s.gaps.With(changes.Steps))
+	for _, added := range changes.Runs {
+		s.putRun(batch, added.Channel, added.Run)
+		c := s.grown[added.Channel]
+		c.head = apply.Mark{ID: added.Run.Record(added.Run.Through()).ID(), Hash: added.Run.Hash()}
+		s.grown[added.Channel] = c
+		_ = batch.Set(s.channelKey(added.Channel), c.encode(), nil)
+	}
+	return changes, nil
+}
+
+// notingLedger saves reading a busy channel's head again and again.
+type notingLedger struct{ *Shard }
+
+func (l notingLedger) Head(name string) (apply.Mark, error) {
+	c, known := l.grown[name]
+	if known {
+		return c.head, nil
+	}
+	c, err := l.channel(l.store.db, name)
+	if err == nil {
+		l.grown[strings.Clone(name)] = c
+	}
+	return c.head, err
+}
+
+func (s *Shard) putRun(batch *pebble.Batch, name string, run chain.Run) {
+	for seq := run.After() + 1; seq <= run.Through(); seq++ {
+		record, hash := run.Record(seq), run.HashAt(seq)
+		id := record.ID()
+		put(batch, s.recordKey(name, seq), hash[:], record)
+		// Pebble's default merge appends. A plain set could hide an ID that the log has yet to need.
+		_ = batch.Merge(s.nameKey(nameOf(name, record)), id[:], nil)
+	}
+}
+
+func (s *Shard) putProgress(batch *pebble.Batch, progress *savepb.Progress) {
+	s.progress = progress
+	_ = batch.Set(prefix(kindProgress, s.number, 0), savepb.Encode(progress), nil)
+}
+
+// Rebuild performs a Write that has a Rebuild, while no other Write or Apply runs.
+func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
+	s.staging.Lock()
+	defer s.staging.Unlock()
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	defer clear(s.grown)
+	progress := new(savepb.Progress)
+	switch {
+	case w.Rebuild.Manifest != nil:
+		var manifest savepb.Manifest
+		if err := manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest); err != nil {
+			return nil, err
+		}
+		if err := s.putMarks(batch, manifest.Marks); err != nil {
+			return nil, err
+		}
+		progress = manifest.Progress
+	case w.Rebuild.Found:
+		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: w.Rebuild.Tail})
+		if err != nil {
+			return nil, err
+		}
+		progress = changes.Progress
+	default:
+		s.clear(batch, kindChannel, kindName, kindRecord)
+		s.putGaps(batch, nil)
+	}
+	progress.Index, progress.Term = w.Hard.BaseIndex, w.Hard.BaseTerm
+	s.putProgress(batch, progress)
+	s.clear(batch, kindLog)
+	s.base, s.last, s.epoch = w.Hard.BaseIndex, w.Hard.BaseIndex, w.Hard.Epoch
+	s.putWrite(batch, w)
+	return progress, batch.Commit(pebble.Sync)
+}

@@ -1,0 +1,219 @@
+// Package hub runs cores against real links and a real timer. Whichever goroutine has an event
+// runs the cores under one lock and then writes what they sent, so a frame crosses a node without
+// being handed to another thread.
+package hub
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// postponeBy is how much later a deadline must move before the timer follows it.
+	postponeBy = 500 * time.Millisecond
+	// flushShare is how many links one goroutine writes before others help.
+	flushShare = 64
+)
+
+// Driver is the node that a hub runs. All its methods are called under the hub's lock.
+type Driver interface {
+	Tick(now time.Duration)
+	Deadline() time.Duration
+	// LinkDown reports a link that ended other than by Close.
+	LinkDown(now time.Duration, id wire.LinkID, err error)
+}
+
+// Hub owns a node's links and its timer. Lock and Unlock bracket every use of the cores, and the
+// methods that say so need the lock.
+type Hub struct {
+	driver Driver
+	start  time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// crowd lines up the callers of LockBehind.
+	crowd   sync.Mutex
+	mu      sync.Mutex
+	slots   map[wire.LinkID]*slot
+	lastID  wire.LinkID
+	unsent  []*link.Link
+	timer   *time.Timer
+	armedAt time.Duration
+}
+
+// slot is a link, or a dial with the frames that wait for it.
+type slot struct {
+	link    *link.Link
+	early   []wire.Message
+	bytes   int
+	abandon context.CancelFunc
+}
+
+// New returns a hub whose timer starts at the first Unlock.
+func New(driver Driver) *Hub {
+	h := &Hub{driver: driver, start: time.Now(), slots: map[wire.LinkID]*slot{}, armedAt: wire.Never}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.timer = time.AfterFunc(wire.Never, func() {
+		now := h.Lock()
+		defer h.Unlock()
+		if h.armedAt = wire.Never; h.ctx.Err() == nil {
+			driver.Tick(now)
+		}
+	})
+	return h
+}
+
+// Context ends when the hub shuts down.
+func (h *Hub) Context() context.Context { return h.ctx }
+
+// Go runs a task that Shutdown waits for. Call it under the lock, or from another task.
+func (h *Hub) Go(task func()) {
+	if h.ctx.Err() == nil {
+		h.tasks.Go(task)
+	}
+}
+
+// Lock takes the lock and returns the cores' time.
+func (h *Hub) Lock() time.Duration {
+	h.mu.Lock()
+	return time.Since(h.start)
+}
+
+// LockBehind is Lock for work of which there can be thousands at once. Only one such caller waits
+// for the lock itself, so the timer and the callers of Lock never queue behind them all.
+func (h *Hub) LockBehind() time.Duration {
+	h.crowd.Lock()
+	defer h.crowd.Unlock()
+	return h.Lock()
+}
+
+// Unlock sets the timer, releases the lock and writes the frames that were queued.
+func (h *Hub) Unlock() {
+	if due := h.driver.Deadline(); (due < h.armedAt || due-h.armedAt > postponeBy) && h.ctx.Err() == nil {
+		h.armedAt = due
+		h.timer.Reset(due - time.Since(h.start))
+	}
+	unsent := h.unsent
+	h.unsent = nil
+	h.mu.Unlock()
+	for ; len(unsent) > flushShare; unsent = unsent[flushShare:] {
+		go flush(unsent[:flushShare])
+	}
+	flush(unsent)
+}
+
+func flush(links []*link.Link) {
+	for _, l := range links {
+		l.Flush()
+	}
+}
+
+// Send queues a frame. It needs the lock, and ignores a link that has ended.
+func (h *Hub) Send(id wire.LinkID, message wire.Message) {
+	switch s := h.slots[id]; {
+	case s == nil:
+	case s.link == nil:
+		if s.bytes += wire.Wrap(message).SizeVT(); s.bytes > link.DefaultQueueBytes {
+			s.abandon()
+		} else {
+			s.early = append(s.early, message)
+		}
+	case s.link.Queue(message):
+		h.unsent = append(h.unsent, s.link)
+	}
+}
+
+// Close ends a link without a LinkDown. It needs the lock.
+func (h *Hub) Close(id wire.LinkID, goodbye *wire.Problem) {
+	s := h.slots[id]
+	delete(h.slots, id)
+	switch {
+	case s == nil:
+	case s.link == nil:
+		s.abandon()
+	case goodbye != nil:
+		s.link.Goodbye(goodbye)
+	default:
+		s.link.Close()
+	}
+}
+
+// Has reports whether a link is open or being dialled. It needs the lock.
+func (h *Hub) Has(id wire.LinkID) bool { return h.slots[id] != nil }
+
+// Len returns the number of links. It needs the lock.
+func (h *Hub) Len() int { return len(h.slots) }
+
+// Handler takes a link's frames, one at a time and without the lock. An error ends the link.
+type Handler func(id wire.LinkID, frame *wire.Frame) error
+
+// Add registers an accepted link, which the caller then passes to Serve. It needs the lock.
+func (h *Hub) Add(l *link.Link) wire.LinkID {
+	h.lastID++
+	h.slots[h.lastID] = &slot{link: l}
+	return h.lastID
+}
+
+// Dial starts a link in the background and serves it. It needs the lock.
+func (h *Hub) Dial(open func(context.Context) (*link.Link, error), handle Handler) wire.LinkID {
+	id := h.Add(nil)
+	s := h.slots[id]
+	ctx, cancel := context.WithCancel(h.ctx)
+	s.abandon = cancel
+	h.Go(func() {
+		l, err := open(ctx)
+		cancel()
+		if err != nil {
+			h.down(id, err)
+			return
+		}
+		h.Lock()
+		if s.link = l; !h.Has(id) || s.bytes > link.DefaultQueueBytes {
+			l.Close()
+		}
+		for message := range slices.Values(s.early) {
+			h.Send(id, message)
+		}
+		s.early = nil
+		// The handshake has grown this goroutine's stack, so a fresh one serves the link.
+		h.Go(func() { h.Serve(id, l, handle) })
+		if h.ctx.Err() != nil {
+			l.Close()
+		}
+		h.Unlock()
+	})
+	return id
+}
+
+// Serve reads a link until it ends.
+func (h *Hub) Serve(id wire.LinkID, l *link.Link, handle Handler) {
+	defer context.AfterFunc(h.ctx, l.Close)()
+	h.down(id, l.Serve(func(frame *wire.Frame) error { return handle(id, frame) }))
+}
+
+func (h *Hub) down(id wire.LinkID, err error) {
+	now := h.LockBehind()
+	defer h.Unlock()
+	if h.Has(id) && h.ctx.Err() == nil {
+		delete(h.slots, id)
+		h.driver.LinkDown(now, id, err)
+	}
+}
+
+// Shutdown closes every link and waits for the tasks.
+func (h *Hub) Shutdown() {
+	h.mu.Lock()
+	h.cancel()
+	h.timer.Stop()
+	for id := range h.slots {
+		h.Close(id, nil)
+	}
+	h.mu.Unlock()
+	h.tasks.Wait()
+}

@@ -1,0 +1,28 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// StartAfresh joins a channel again from nothing, for a reader that has found its window off the home's chain.
+func (n *Node) StartAfresh(now time.Duration, name string) {
+	if ch := n.channels.Get(name); ch != nil {
+		n.startAfresh(now, ch)
+	}
+}
+
+// startAfresh joins a channel again from nothing, since its bridge or home has another chain. That follows a
+// rollback of the home which no new epoch has marked.
+func (n *Node) startAfresh(now time.Duration, ch *channel) {
+	n.restart(now, ch)
+	ch.newsFrom = now
+	n.announce(now, []*channel{ch})
+}
+
+// mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
+// still verify, and a neighbour may not have heard, or may have kept them back to replay.
+func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
+	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < n.Uplink.NetworkMs(ch.newsFrom)
+}

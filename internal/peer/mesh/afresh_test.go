@@ -1,0 +1,64 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func twoSavedAt(t *testing.T, at time.Duration) chain.Run {
+	t.Helper()
+	stamp := chain.StampAt(time.UnixMilli(at.Milliseconds()))
+	records := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(stamp, 0, 0, 1)})
+	run, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stamp+1, 0, 0, 2)}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run
+}
+
+func TestAfterARollbackNoNeighbourBringsLostMessagesBack(t *testing.T) {
+	const noticed = time.Minute
+	lost, saved := twoSavedAt(t, time.Second), twoSavedAt(t, noticed+time.Second)
+	for name, sign := range map[string]wire.Message{
+		"the bridge says so":   &wire.Joined{Channel: "club", Problem: &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE}},
+		"its run does not fit": saved.Frame("club", nil),
+	} {
+		r := newRig()
+		r.Checker = trusting{}
+		r.FromNeighbour(0, parent, wire.Wrap(lost.Frame("club", nil)))
+		window, _ := r.Window("club")
+		before := window.Start
+		r.join = nil
+		if r.FromBridge(noticed, wire.Wrap(sign)); window.Head.Known || window.Start <= before || r.join == nil || r.join.Wants[0].After != nil {
+			t.Fatalf("%s: the window is at %+v, and it joined with %v", name, window.Head, r.join)
+		}
+		r.FromBridge(noticed, wire.Wrap(chain.At(0, chain.Hash{}).Frame("club", nil)))
+		for _, run := range []chain.Run{lost, saved} {
+			r.receive(noticed, r.neighbours.Get(parent), run.Frame("club", nil))
+		}
+		if window.Head.Hash != saved.Hash() {
+			t.Errorf("%s: the window is at %+v", name, window.Head)
+		}
+	}
+}
+
+// A bridge that has restarted cannot know what a relay kept back from before a rollback.
+func TestOnlyTheBridgeBringsWhatIsFromLongBeforeAJoin(t *testing.T) {
+	const joined = time.Minute
+	for age, taken := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
+		r, run := newRig(), twoSavedAt(t, joined-age)
+		r.Checker = trusting{}
+		r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+		r.SetBridge(joined, r.bridge+100, r.shard)
+		window, _ := r.Window("club")
+		if r.FromNeighbour(joined, parent, wire.Wrap(run.Frame("club", nil))); (window.Head.Seq == 2) != taken {
+			t.Errorf("after a relay's run that was %v old, the window is at %+v", age, window.Head)
+		}
+		if r.FromBridge(joined, wire.Wrap(run.Frame("club", nil))); window.Head.Seq != 2 {
+			t.Errorf("after the bridge's run that was %v old, the window is at %+v", age, window.Head)
+		}
+	}
+}

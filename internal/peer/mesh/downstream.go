@@ -1,0 +1,209 @@
+package mesh
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// edge is another peer's use of this node for one channel.
+type edge struct {
+	to *neighbour
+	// A paused child has the bridge push for now.
+	eager, paused bool
+	// depth is the greatest at which a child's subtree is known to be ready for the child to stand.
+	depth int
+	// has is the highest seq that the other peer holds or has been sent.
+	has       uint64
+	expiresMs int64
+}
+
+func (e *edge) leaf() bool { return e.to.address.Port() == 0 }
+
+func (ch *channel) edgeTo(other *neighbour) *edge {
+	if i := slices.IndexFunc(ch.served, func(e *edge) bool { return e.to == other }); i >= 0 {
+		return ch.served[i]
+	}
+	return nil
+}
+
+func (ch *channel) hasChildren() bool {
+	return slices.ContainsFunc(ch.served, func(e *edge) bool { return e.eager })
+}
+
+// room returns how many more children the channel can take, and how many of them may be leaves.
+func (n *Node) room(ch *channel) (room, leafRoom int) {
+	if ch.depth() >= wire.MaxDepth || n.inbound >= MaxInbound {
+		return 0, 0
+	}
+	room, leafRoom = wire.FanOut, leafFanOut
+	for _, e := range ch.served {
+		if e.eager {
+			room--
+			if e.leaf() {
+				leafRoom--
+			}
+		}
+	}
+	room = min(room, maxChildren-n.children)
+	return room, min(room, leafRoom)
+}
+
+// serve handles a frame from a neighbour that dialled this node.
+func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Hello:
+		if kind.Hello.Version != wire.Version || kind.Hello.Shard != n.shard {
+			n.disconnect(now, from)
+		}
+	case *wire.Frame_Graft:
+		n.considerGraft(now, from, kind.Graft)
+	case *wire.Frame_Prune:
+		if ch := n.channels.Get(kind.Prune.Channel); ch != nil {
+			n.removeEdge(now, ch, from)
+			n.settle(ch)
+		}
+	case *wire.Frame_Standing:
+		n.noteFooting(from, kind.Standing)
+	case *wire.Frame_Have:
+		n.eachEdge(now, from, kind.Have.Heads, func(*channel, *edge) {})
+	case *wire.Frame_Pull:
+		have := &wire.Have{}
+		n.eachEdge(now, from, kind.Pull.After, func(ch *channel, e *edge) {
+			n.push(ch, e)
+			have.Heads = append(have.Heads, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
+		})
+		n.Effects.Send(from.link, have)
+	}
+}
+
+// eachEdge notes a neighbour's heads, and visits the current edges that they belong to.
+func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, visit func(*channel, *edge)) {
+	for _, head := range heads {
+		ch := n.channels.Get(head.Channel)
+		if ch == nil {
+			continue
+		}
+		n.expireEdges(now, ch)
+		if e := ch.edgeTo(from); e != nil {
+			e.has = max(e.has, head.Seq)
+			visit(ch, e)
+		}
+	}
+}
+
+func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Graft) {
+	ch := n.channels.Get(graft.Channel)
+	if ch == nil || graft.Ticket.GetExpiresMs() <= n.Uplink.NetworkMs(now) ||
+		!n.Checker.Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
+		if ch != nil {
+			n.removeEdge(now, ch, from)
+		}
+		n.Effects.Send(from.link, &wire.Prune{Channel: graft.Channel})
+		return
+	}
+	from.address = netip.AddrPortFrom(from.address.Addr(), uint16(graft.ListenPort))
+	e := &edge{to: from, eager: graft.Eager, depth: ch.depth() + 1, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
+	if old := ch.edgeTo(from); old != nil && old.eager == e.eager {
+		old.expiresMs = e.expiresMs
+		return
+	}
+	n.removeEdge(now, ch, from)
+	if !n.fits(ch, e) {
+		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name, Contacts: ch.suggestions()})
+		return
+	}
+	n.Effects.Send(from.link, &wire.Grafted{Channel: ch.name, Eager: e.eager, Path: n.pathThrough(ch), Contacts: ch.suggestions()})
+	ch.served = append(ch.served, e)
+	from.edges++
+	if e.eager {
+		n.children++
+		n.push(ch, e)
+		n.report(ch)
+	}
+}
+
+func (n *Node) fits(ch *channel, e *edge) bool {
+	if !e.eager {
+		return len(ch.served) < wire.FanOut+maxLazy
+	}
+	room, leafRoom := n.room(ch)
+	if e.leaf() {
+		room = leafRoom
+	}
+	return room > 0 && (ch.fed || ch.parent != nil) && ch.window.Holds(e.has) && !slices.Contains(ch.path, e.to.key.Hop())
+}
+
+// suggestions are the relays around this node that carry the channel.
+func (ch *channel) suggestions() (contacts []*wire.Contact) {
+	if ch.lazy != nil {
+		contacts = append(contacts, ch.lazy.contact())
+	}
+	for _, e := range ch.served {
+		if !e.leaf() && len(contacts) < maxContacts {
+			contacts = append(contacts, e.to.contact())
+		}
+	}
+	return contacts
+}
+
+func (n *Node) pathThrough(ch *channel) []uint64 { return append(slices.Clip(ch.path), n.Self.Hop()) }
+
+// setPath passes a change of path down the subtree, where it reveals cycles and excess depth.
+func (n *Node) setPath(ch *channel, path []uint64) {
+	if slices.Equal(path, ch.path) {
+		return
+	}
+	ch.path = path
+	for _, e := range ch.served {
+		if e.eager {
+			e.depth = min(e.depth, ch.depth()+1)
+			n.Effects.Send(e.to.link, &wire.Grafted{Channel: ch.name, Eager: true, Path: n.pathThrough(ch)})
+		}
+	}
+}
+
+// relay pushes to an edge that has asked for that.
+func (n *Node) relay(ch *channel, e *edge) {
+	if e.eager && !e.paused {
+		n.push(ch, e)
+	}
+}
+
+// push sends an edge what it lacks, if the window reaches back that far.
+func (n *Node) push(ch *channel, e *edge) {
+	for _, run := range ch.window.Since(e.has) {
+		n.Effects.Send(e.to.link, run.Frame(ch.name, run.Seal))
+		n.Counters.Relayed += uint64(run.Len())
+		e.has = run.Through()
+	}
+}
+
+func (n *Node) expireEdges(now time.Duration, ch *channel) {
+	networkMs := n.Uplink.NetworkMs(now)
+	n.pruneWhere(now, ch, func(e *edge) bool { return e.expiresMs <= networkMs || e.eager && !ch.window.Holds(e.has) })
+}
+
+func (n *Node) pruneWhere(now time.Duration, ch *channel, unwanted func(*edge) bool) {
+	for i := len(ch.served) - 1; i >= 0; i-- {
+		if e := ch.served[i]; unwanted(e) {
+			n.Effects.Send(e.to.link, &wire.Prune{Channel: ch.name})
+			n.removeEdge(now, ch, e.to)
+		}
+	}
+}
+
+func (n *Node) removeEdge(now time.Duration, ch *channel, other *neighbour) {
+	e := ch.edgeTo(other)
+	if e == nil {
+		return
+	}
+	ch.served = slices.DeleteFunc(ch.served, func(served *edge) bool { return served == e })
+	other.edges--
+	other.lastUsed = now
+	if e.eager {
+		n.children--
+	}
+}

@@ -1,0 +1,78 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// receive takes a run from a neighbour, or from the bridge if from is nil. The bridge's link
+// already proves who speaks, so only a neighbour's run needs its seal checked, and only the
+// bridge may make the window jump.
+func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
+	run, err := chain.ParseRun(frame)
+	if err != nil {
+		n.reject(now, from)
+		return
+	}
+	n.Counters.Received += uint64(run.Len())
+	ch := n.channels.Get(frame.Channel)
+	if ch == nil {
+		n.Counters.Unjoined += uint64(run.Len())
+		return
+	}
+	fit := ch.window.Head.Fit(run)
+	switch {
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run)):
+		n.Counters.Duplicates += uint64(run.Len())
+		return
+	case fit == follow.Fork && from == nil:
+		n.startAfresh(now, ch)
+		return
+	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
+		n.reject(now, from)
+		return
+	}
+	news := run.Since(ch.window.Head.Seq)
+	n.count(ch, from, run.Len(), news.Len())
+	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
+	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature()}
+	if news.Len() < run.Len() {
+		// The window counts only what is new, so it must not keep the whole frame alive.
+		run, seal.Signature = news.Clone(), slices.Clone(seal.Signature)
+	}
+	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
+	n.expireEdges(now, ch)
+	for _, e := range ch.served {
+		n.relay(ch, e)
+	}
+	if ch.parent != nil && from != ch.parent && !n.congested() {
+		// The parent need not send what a repair has brought.
+		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
+	}
+	n.memory.Trim(now, &ch.window)
+	n.advanceLadder(now, ch)
+	n.Effects.Advanced(ch.name)
+}
+
+func (n *Node) reject(now time.Duration, from *neighbour) {
+	n.Counters.Rejected++
+	if from != nil {
+		n.disconnect(now, from)
+	}
+}
+
+func (n *Node) count(ch *channel, from *neighbour, received, fresh int) {
+	n.Counters.Duplicates += uint64(received - fresh)
+	source, repairs := &n.Counters.FromPeers, &n.Counters.RepairsFromPeers
+	if from == nil {
+		source, repairs = &n.Counters.FromBridge, &n.Counters.RepairsFromBridge
+	}
+	*source += uint64(fresh)
+	if from == nil && !ch.fed || from != nil && from != ch.parent {
+		*repairs += uint64(fresh)
+	}
+}

@@ -1,0 +1,88 @@
+package mesh
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// dialler numbers a rig's further links by their dials. They lead nowhere.
+type dialler struct {
+	*rig
+	now  time.Duration
+	last wire.LinkID
+}
+
+func newDialler() *dialler {
+	d := &dialler{rig: newRig(), last: parent}
+	d.Effects, d.Checker = d, anyTicket{}
+	return d
+}
+
+func (d *dialler) Dial(string, identity.Key) wire.LinkID {
+	d.last++
+	return d.last
+}
+
+type anyTicket struct{ Checker }
+
+func (anyTicket) Ticket(*netmap.Map, string, uint32, identity.Key, *wire.Ticket) bool { return true }
+
+func (d *dialler) introduce(key identity.Key) {
+	contact := &wire.Contact{Identity: key[:], Address: "192.0.2.2:7400"}
+	d.FromBridge(d.now, wire.Wrap(&wire.Introduce{Channel: "club", Ticket: &wire.Ticket{}, Contacts: []*wire.Contact{contact}}))
+}
+
+// takes answers a graft on the last link, and reports whether that gave the node a parent.
+func (d *dialler) takes(path ...uint64) bool {
+	d.FromNeighbour(d.now, d.last, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: path}))
+	return d.Channels()[0].Parent != ""
+}
+
+func (d *dialler) beat() {
+	d.now += wire.BeatEvery
+	d.FromBridge(d.now, wire.Wrap(&wire.Beat{}))
+}
+
+func TestALeafGoesBackToItsParent(t *testing.T) {
+	d := newDialler()
+	for d.LinkDown(0, parent); d.now < shunTime; d.beat() {
+		if d.last != parent {
+			t.Fatalf("it had dialled at %v", d.now)
+		}
+	}
+	if !d.takes(9) || d.Channels()[0].Parent != (identity.Key{1}).String() {
+		t.Errorf("it stands at %+v", d.Channels()[0])
+	}
+}
+
+func TestALeafGivesUpOnAParentThatStaysAway(t *testing.T) {
+	d := newDialler()
+	for ; d.now < time.Hour; d.beat() {
+		d.LinkDown(d.now, d.last)
+	}
+	if dials := d.last - parent; dials != maxReturns {
+		t.Errorf("it dialled %d times", dials)
+	}
+}
+
+func TestAnOrphanWithChildrenSinksOnlyOnItsBridgesWord(t *testing.T) {
+	d, lazy := newDialler(), identity.Key{2}
+	d.ListenPort = 7400
+	d.introduce(lazy)
+	d.Accept(0, child, identity.Key{3}, netip.MustParseAddr("192.0.2.3"))
+	d.FromNeighbour(0, child, wire.Wrap(&wire.Graft{Channel: "club", Eager: true, Ticket: &wire.Ticket{ExpiresMs: 1}}))
+	if d.LinkDown(0, parent); d.takes(8, 9) {
+		t.Fatal("it sank below its lazy neighbour")
+	}
+	if d.introduce(lazy); d.takes(5, 6, 7, 8, 9) {
+		t.Fatal("it sank to where it can have no children")
+	}
+	if d.introduce(lazy); !d.takes(8, 9) || d.Channels()[0].Children != 1 {
+		t.Errorf("sent deeper by its bridge, it stands at %+v", d.Channels()[0])
+	}
+}

@@ -1,0 +1,108 @@
+// Package peercore joins a peer's three cores, so that the product and the simulator drive one value.
+package peercore
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/peer/mesh"
+	"github.com/shardline/shardline/internal/peer/outbox"
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Core is a peer without IO.
+type Core struct {
+	Uplink *uplink.Uplink
+	Mesh   *mesh.Node
+	Outbox *outbox.Outbox
+	// Map is nil until the first one arrives.
+	Map *netmap.Map
+}
+
+// uplinkEffects passes what the uplink decides on to the other cores.
+type uplinkEffects struct {
+	mesh.Effects
+	core *Core
+}
+
+func (e uplinkEffects) PrimaryChanged(now time.Duration, link wire.LinkID, shard uint32) {
+	e.core.Mesh.SetBridge(now, link, shard)
+}
+
+func (e uplinkEffects) Follows(home uint32) bool { return e.core.Mesh.Follows(home) }
+
+func (e uplinkEffects) Sending() bool { return e.core.Outbox.Sending() }
+
+func (e uplinkEffects) StandbySilentUntil() time.Duration { return e.core.Outbox.StandbySilentUntil() }
+
+func (e uplinkEffects) ShutOut(now time.Duration, problem *wire.Problem) {
+	e.core.Mesh.DenyAll(now, problem)
+}
+
+// New builds a peer. It sets the config's Effects itself.
+func New(config uplink.Config, effects mesh.Effects, checker mesh.Checker) *Core {
+	c := &Core{}
+	config.Effects = uplinkEffects{effects, c}
+	c.Uplink = uplink.New(config)
+	c.Mesh = mesh.New(mesh.Config{
+		Self: config.Self, ListenPort: config.ListenPort, Effects: effects, Uplink: c.Uplink, Checker: checker, Rand: config.Rand,
+	})
+	c.Outbox = outbox.New(effects, c.Uplink)
+	return c
+}
+
+// SetMap takes a verified map, and reports whether it was newer than the one held.
+func (c *Core) SetMap(now time.Duration, m *netmap.Map) bool {
+	if c.Map != nil && c.Map.CheckSuccessor(m) != nil {
+		return false
+	}
+	c.Map = m
+	c.Mesh.SetMap(now, m)
+	c.Uplink.SetMap(now, m)
+	c.Outbox.SetHomes(now, func(channel string) outbox.Home {
+		shard := m.Home(channel)
+		return outbox.Home{Shard: shard, Epoch: m.Shards[shard].Epoch}
+	})
+	c.Outbox.CheckLinks(now)
+	return true
+}
+
+// Receive handles a frame from any link, apart from maps and answers to reads.
+func (c *Core) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) {
+	if !c.Uplink.Receive(now, link, frame) {
+		c.Mesh.FromNeighbour(now, link, frame)
+		return
+	}
+	primary, standby := c.Uplink.Links()
+	switch {
+	case link != primary && link != standby:
+	case frame.GetAck() != nil:
+		c.Outbox.Ack(now, frame.GetAck())
+	case link == primary:
+		c.Mesh.FromBridge(now, frame)
+	}
+	if frame.GetRun() == nil {
+		c.Outbox.CheckLinks(now)
+	}
+}
+
+// LinkDown handles a link that failed or that the other end closed.
+func (c *Core) LinkDown(now time.Duration, link wire.LinkID) {
+	c.Uplink.LinkDown(now, link)
+	c.Mesh.LinkDown(now, link)
+	c.Outbox.CheckLinks(now)
+}
+
+// Tick acts on the deadlines that have passed.
+func (c *Core) Tick(now time.Duration) {
+	c.Uplink.Tick(now)
+	c.Mesh.Tick(now)
+	c.Outbox.CheckLinks(now)
+	c.Outbox.Tick(now)
+}
+
+// Deadline returns when Tick is next due. Any call may change it.
+func (c *Core) Deadline() time.Duration {
+	return min(c.Uplink.Deadline(), c.Mesh.Deadline(), c.Outbox.Deadline())
+}

@@ -1,0 +1,147 @@
+package renewal
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A bridge can say only that the grants it was shown do not allow a channel. Whether the user has
+// lost the channel is for the backend to say. So a denial starts an appeal: the backend is asked at
+// once, and the channel is held until it has had its say. Nothing is delivered meanwhile.
+const (
+	// appealTime is how long the backend may fail while bridges are in reach.
+	appealTime = 30 * time.Second
+	// sayTime outlasts a dial and the uplink's wait for a denial to stand.
+	sayTime = 10 * time.Second
+)
+
+type denial struct {
+	channel string
+	problem *wire.Problem
+}
+
+func (r *Renewal) appealing() bool { return r.appealedAt != wire.Never }
+
+// Appeal notes that bridges deny the peer, and has the backend asked until that is over.
+func (r *Renewal) Appeal(now time.Duration) {
+	if !r.appealing() {
+		r.appealedAt = now
+		r.startAfresh(now)
+	}
+}
+
+// Denied takes a channel that a bridge has denied, and that the peer has left. Call Review next.
+func (r *Renewal) Denied(channel string, problem *wire.Problem) {
+	r.unseen = append(r.unseen, denial{channel, problem})
+}
+
+// Review settles the denials on which the backend has had its say, and appeals against the rest.
+func (r *Renewal) Review(now time.Duration) {
+	for _, d := range r.unseen {
+		// Only a peer that has a bridge knows the time well enough to call its grant current.
+		leftOut := r.peer.Answering() && now < r.endAt() && !r.peer.MayRead(now, d.channel)
+		if leftOut || d.problem.GetCode() != wire.Code_CODE_DENIED || r.retriedWithin(now, d.channel, sayTime) {
+			r.end(d)
+		} else if r.held.Put(d.channel, d); !r.checked[d.channel] || !r.peer.Answering() {
+			r.unchecked = append(r.unchecked, d.channel)
+		}
+	}
+	r.unseen = nil
+	switch {
+	case r.held.Len() > 0 && r.backendHasSpoken(now):
+		r.settle(now)
+	case r.held.Len() > 0:
+		if r.Appeal(now); r.peer.Answering() {
+			r.check(now)
+		}
+	case r.appealing() && r.peer.Answering() && now < r.renewAt() && r.callIsOver(now):
+		// The appeal's next call may have been put off beyond a short grant's end.
+		r.appealedAt, r.retry, r.retryAt = wire.Never, firstRetry, min(r.retryAt, now+firstRetry)
+	}
+}
+
+// callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
+// ended sooner, each denial would begin a new one, and cancel the last one's call.
+func (r *Renewal) callIsOver(now time.Duration) bool {
+	return now < r.saidUntil || !r.calling && r.retry > firstRetry && now >= r.retryAt
+}
+
+// check tries a channel without waiting for the backend, if a grant names it. The denial may have
+// waited in a link while that grant came.
+func (r *Renewal) check(now time.Duration) {
+	var channels []string
+	for _, channel := range r.unchecked {
+		if r.Holds(channel) && r.peer.MayRead(now, channel) {
+			r.held.Delete(channel)
+			r.checked[channel], channels = true, append(channels, channel)
+		}
+	}
+	if r.unchecked = nil; len(channels) > 0 {
+		r.peer.Join(channels)
+	}
+}
+
+func (r *Renewal) retriedWithin(now time.Duration, channel string, span time.Duration) bool {
+	at, retried := r.retriedAt[channel]
+	return retried && now < at+span
+}
+
+// ReadDenied takes a bridge's denial of a read, and reports whether that is final.
+func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
+	if now >= r.endAt() && !r.backendHasSpoken(now) {
+		r.Appeal(now)
+		return false
+	}
+	return now >= r.saidUntil || !r.peer.MayRead(now, channel)
+}
+
+// backendHasSpoken reports whether the backend has just answered, or has not although it could have.
+func (r *Renewal) backendHasSpoken(now time.Duration) bool {
+	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
+	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
+	return now < r.saidUntil || sawItEnd || r.heardAt-r.appealedAt >= appealTime
+}
+
+// settle tries a channel once more if a grant names it, since the denial may be older than that grant.
+func (r *Renewal) settle(now time.Duration) {
+	for d := range r.held.All {
+		if r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
+			r.end(d)
+		} else {
+			r.retriedAt[d.channel] = now
+		}
+	}
+	r.unchecked = nil
+	r.Rejoin(now)
+}
+
+// Rejoin follows the held channels that a grant names. Call it when one is added by hand.
+func (r *Renewal) Rejoin(now time.Duration) {
+	var channels []string
+	for d := range r.held.All {
+		if r.peer.MayRead(now, d.channel) {
+			r.held.Delete(d.channel)
+			channels = append(channels, d.channel)
+		}
+	}
+	r.peer.Join(channels)
+}
+
+func (r *Renewal) end(d denial) {
+	r.Forget(d.channel)
+	r.peer.End(d.channel, d.problem)
+}
+
+// Holds reports whether a channel waits for the backend.
+func (r *Renewal) Holds(channel string) bool { return r.held.Get(channel) != denial{} }
+
+// HoldsAny reports whether any channel does.
+func (r *Renewal) HoldsAny() bool { return r.held.Len() > 0 }
+
+// Forget drops a channel that nobody watches any more.
+func (r *Renewal) Forget(channel string) {
+	r.held.Delete(channel)
+	delete(r.retriedAt, channel)
+	delete(r.checked, channel)
+}

@@ -1,0 +1,166 @@
+// Package renewal keeps a peer's grant current. It decides when to ask the app's backend, and when
+// a bridge's denial of a channel is final. It does no IO.
+package renewal
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	firstRetry = time.Second
+	maxRetry   = 30 * time.Second
+	callTime   = 30 * time.Second
+	// An appeal retries sooner. It also gives up its first call sooner, since a device that has slept
+	// is likely to make that over a dead connection.
+	maxAppealRetry      = 4 * time.Second
+	firstAppealCallTime = 10 * time.Second
+	// awayTime is more silence than one bridge's fault causes.
+	awayTime = 5 * time.Second
+	// deniedAwayTime is the same for a peer that is denied, which hears a bridge only when it dials.
+	deniedAwayTime = 10 * time.Second
+)
+
+// Peer is the rest of the peer, as a renewal sees it.
+type Peer interface {
+	NetworkMs(now time.Duration) int64
+	// Answering reports whether a bridge has welcomed the peer, and is not in doubt.
+	Answering() bool
+	// MayRead reports whether an unexpired grant names the channel, genuine or not.
+	MayRead(now time.Duration, channel string) bool
+	// Ask begins a call of the backend, which ends in Granted or Failed.
+	Ask(limit time.Duration)
+	// Abandon cancels the call, whose end is then not reported.
+	Abandon()
+	HasMap() bool
+	// Probe begins handshakes with a run of the map's bridges, taken as a ring, and ends in Probed.
+	Probe(first, count int)
+	// Join follows channels again, and End ends a channel's subscriptions.
+	Join(channels []string)
+	End(channel string, problem *wire.Problem)
+}
+
+// Renewal is a peer's dealings with its backend.
+type Renewal struct {
+	peer Peer
+	rand *rand.Rand
+
+	// expiresMs is the end of the backend's latest grant, and grantedAt when that came.
+	expiresMs int64
+	grantedAt time.Duration
+	// lead is the share of that grant's life that is left when it is renewed.
+	lead float64
+	// saidUntil is how long that answer stands for the denials that follow it.
+	saidUntil time.Duration
+	calling   bool
+	// retryAt is the earliest next call, and retry the wait after that one.
+	retryAt, retry time.Duration
+	probing        probing
+
+	// heardAt and heardWall are when a bridge was last heard, and backAt when the last absence ended.
+	heardAt, backAt time.Duration
+	heardWall       time.Time
+
+	// appealedAt is when the appeal began, or Never.
+	appealedAt time.Duration
+	unseen     []denial
+	held       ordered.Map[string, denial]
+	// unchecked are the held channels to try once a bridge answers, and checked those that have been.
+	unchecked []string
+	checked   map[string]bool
+	// retriedAt is when a channel was last tried after the backend's say.
+	retriedAt map[string]time.Duration
+}
+
+// New returns a renewal that asks on its first Tick.
+func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
+	return &Renewal{
+		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
+		probing: probing{at: firstProbe}, checked: map[string]bool{}, retriedAt: map[string]time.Duration{},
+	}
+}
+
+func (r *Renewal) endAt() time.Duration {
+	return time.Duration(r.expiresMs-r.peer.NetworkMs(0)) * time.Millisecond
+}
+
+// renewAt is worked out afresh, because the first grant comes before any bridge has told the time.
+func (r *Renewal) renewAt() time.Duration {
+	end := r.endAt()
+	return end - time.Duration(r.lead*float64(max(end-r.grantedAt, time.Second)))
+}
+
+// Deadline returns when Tick is next due.
+func (r *Renewal) Deadline() time.Duration { return min(r.callAt(), r.probeAt()) }
+
+func (r *Renewal) callAt() time.Duration {
+	switch {
+	case r.calling:
+		return wire.Never
+	case r.appealing() || r.expiresMs == 0:
+		return r.retryAt
+	}
+	return max(r.retryAt, r.renewAt())
+}
+
+// Tick asks the backend and probes bridges, if those are due.
+func (r *Renewal) Tick(now time.Duration) {
+	if r.tickProbe(now); now < r.callAt() {
+		return
+	}
+	r.calling = true
+	if r.appealing() && r.retry == firstRetry {
+		r.peer.Ask(firstAppealCallTime)
+	} else {
+		r.peer.Ask(callTime)
+	}
+}
+
+// Granted ends a call that brought a grant, which is fresh unless the last call brought it too.
+func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
+	// A Duration holds less than a grant that never ends might say.
+	r.expiresMs = min(max(expires.UnixMilli(), 1), r.peer.NetworkMs(now)+(wire.Never/4).Milliseconds())
+	r.grantedAt, r.saidUntil, r.lead = now, now+sayTime, (2+r.rand.Float64())/8
+	if fresh && !r.appealing() {
+		r.retry = firstRetry
+	}
+	clear(r.checked)
+	r.endCall(now)
+}
+
+// Failed ends a call that brought no grant.
+func (r *Renewal) Failed(now time.Duration) { r.endCall(now) }
+
+func (r *Renewal) endCall(now time.Duration) {
+	if r.appealing() && now-r.appealedAt < appealTime {
+		r.retry = min(r.retry, maxAppealRetry)
+	}
+	r.calling, r.retryAt, r.retry = false, now+r.retry, min(2*r.retry, maxRetry)
+}
+
+// Heard notes a frame from a bridge. It needs the wall clock, as the driver's stops while a device sleeps.
+func (r *Renewal) Heard(now time.Duration, wall time.Time) {
+	silence := max(now-r.heardAt, wall.Sub(r.heardWall))
+	r.heardAt, r.heardWall = now, wall
+	r.noteOnline(now)
+	if silence <= awayTime || r.appealing() && silence <= deniedAwayTime {
+		return
+	}
+	clear(r.retriedAt)
+	clear(r.checked)
+	if r.backAt, r.saidUntil = now, 0; r.appealing() {
+		r.appealedAt = now
+	}
+	r.startAfresh(now)
+}
+
+// startAfresh forgets the failures so far, and a call that may be hanging on a path that is gone.
+func (r *Renewal) startAfresh(now time.Duration) {
+	if r.calling {
+		r.peer.Abandon()
+	}
+	r.calling, r.retryAt, r.retry = false, now, firstRetry
+}

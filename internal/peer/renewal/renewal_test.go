@@ -1,0 +1,155 @@
+package renewal
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const day = 24 * time.Hour
+
+// device has a driver's clock, which stops while it sleeps, and an hour's grant for every channel.
+type device struct {
+	*Renewal
+	now, slept time.Duration
+	// known is network time less the driver's, as the device last learned it.
+	known, expires time.Duration
+	denied         bool
+
+	asked, abandoned, joined, ended int
+}
+
+func (d *device) NetworkMs(now time.Duration) int64        { return (now + d.known).Milliseconds() }
+func (d *device) Answering() bool                          { return !d.denied }
+func (d *device) MayRead(now time.Duration, _ string) bool { return now+d.known < d.expires }
+func (d *device) Ask(time.Duration)                        { d.asked++ }
+func (d *device) Abandon()                                 { d.abandoned++ }
+func (d *device) HasMap() bool                             { return false }
+func (d *device) Probe(int, int)                           {}
+func (d *device) Join(channels []string)                   { d.joined += len(channels) }
+func (d *device) End(string, *wire.Problem)                { d.ended++ }
+
+func (d *device) trueTime() time.Time { return time.Unix(0, 0).Add(d.now + d.slept) }
+
+func newDevice(clockError time.Duration) *device {
+	d := &device{known: clockError}
+	d.Renewal = New(d, rand.New(rand.NewPCG(1, 0)), d.trueTime())
+	d.Tick(0)
+	d.grant()
+	return d
+}
+
+func (d *device) grant() {
+	d.expires = d.now + d.slept + time.Hour
+	d.Granted(d.now, d.trueTime().Add(time.Hour), true)
+	d.Review(d.now)
+}
+
+// stayInTouch hears a bridge every second. One that denies the device does not tell it the time.
+func (d *device) stayInTouch(lasts time.Duration) {
+	for end := d.now + lasts; d.now < end; d.now += time.Second {
+		if d.Heard(d.now, d.trueTime()); d.denied {
+			d.Appeal(d.now)
+		} else {
+			d.known = d.slept
+		}
+		d.Review(d.now)
+		d.Tick(d.now)
+	}
+}
+
+func (d *device) deny() {
+	d.Denied("club", wire.Problemf(wire.Code_CODE_DENIED, "the grant has expired"))
+	d.Review(d.now)
+}
+
+func TestASleepIsAnAbsenceThoughTheDriversClockStops(t *testing.T) {
+	d := newDevice(0)
+	d.stayInTouch(time.Hour - time.Second)
+	d.slept, d.denied = 2*day, true
+	d.stayInTouch(3 * time.Second)
+	if d.deny(); d.abandoned == 0 || d.asked < 3 || d.ended != 0 {
+		t.Fatalf("after the sleep: %d calls, %d abandoned, %d channels ended", d.asked, d.abandoned, d.ended)
+	}
+	if d.grant(); d.joined != 1 {
+		t.Error("the new grant did not bring the channel back")
+	}
+}
+
+func TestAnAppealCountsOnlyTheTimeSinceTheLastReturn(t *testing.T) {
+	d := newDevice(0)
+	d.denied = true
+	for range 5 {
+		d.slept += day
+		d.stayInTouch(time.Second)
+		d.deny()
+		if d.stayInTouch(appealTime - 2*time.Second); d.ended+d.joined != 0 {
+			t.Fatal("the appeal ended early")
+		}
+	}
+}
+
+func TestAGrantIsTriedOnceAfterEachReturn(t *testing.T) {
+	d := newDevice(0)
+	d.denied = true
+	for returns := 1; returns <= 2; returns++ {
+		d.slept += day
+		d.stayInTouch(time.Second)
+		d.deny()
+		if d.grant(); d.joined != returns || d.ended != 0 {
+			t.Fatalf("return %d: joined %d times, ended %d", returns, d.joined, d.ended)
+		}
+	}
+	if d.deny(); d.ended != 1 {
+		t.Error("a second denial of the new grant was not final")
+	}
+}
+
+func TestTheDevicesOwnClockDoesNotMoveTheRenewal(t *testing.T) {
+	for _, clockError := range []time.Duration{0, day, -day} {
+		d := newDevice(clockError)
+		if d.stayInTouch(37 * time.Minute); d.asked != 1 {
+			t.Errorf("with a clock off by %v, it renewed early", clockError)
+		}
+		if d.stayInTouch(9 * time.Minute); d.asked != 2 {
+			t.Errorf("with a clock off by %v, it renewed late", clockError)
+		}
+	}
+}
+
+func TestADeviceThatSleptDoesNotTakeItsStaleClockForTheGrantsEnd(t *testing.T) {
+	d := newDevice(0)
+	d.Granted(0, d.trueTime().Add(20*time.Second), true)
+	d.stayInTouch(10 * time.Second)
+	d.slept, d.denied, d.expires = day, true, 20*time.Second
+	d.stayInTouch(time.Second)
+	d.deny()
+	if d.stayInTouch(appealTime - 2*time.Second); d.ended+d.joined != 0 {
+		t.Error("the appeal ended early")
+	}
+}
+
+// Bridges welcome the device for an added grant, and reject the other, whose issuer has been dropped.
+func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
+	d := newDevice(0)
+	d.stayInTouch(time.Minute)
+	began := d.now
+	for denials := 0; d.ended == 0; d.stayInTouch(time.Second) {
+		if d.calling {
+			d.Failed(d.now - time.Second)
+		}
+		if denials == d.joined {
+			d.Review(d.now)
+			d.deny()
+			denials++
+		}
+		if d.now-began > appealTime+sayTime {
+			t.Fatal("the channel is still held")
+		}
+	}
+	if d.now-began < appealTime {
+		t.Errorf("the backend had only %v", d.now-began)
+	}
+}

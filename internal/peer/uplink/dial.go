@@ -1,0 +1,252 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	firstBackoff = 50 * time.Millisecond
+	// maxBackoff is short because a sender must be back within 5 s of a partition's end.
+	maxBackoff = 1500 * time.Millisecond
+	// A peer with nothing to send waits this much longer after dials that time out. When a partition
+	// heals, senders then come back first, and the crowd within 3 s.
+	minLeisure = time.Second
+	maxLeisure = 2 * time.Second
+	// catchUpRoundTrips are taken off that wait, so that a distant peer has what it missed as early.
+	catchUpRoundTrips = 6
+	// Such a peer's standby waits for the crowd to have caught up, and is then spread more widely.
+	crowdWait   = 5 * time.Second
+	crowdSpread = 10 * time.Second
+	// standbySpread keeps the standbys of a whole shard from being dialled at once.
+	standbySpread = 2 * time.Second
+	// Two moves within restlessTime suggest that all the bridges are overloaded. The next standby
+	// then waits, so that the handshakes of peers that keep moving don't deepen the overload.
+	restlessTime = 5 * time.Second
+	// hedgeTime is how long a first bridge may take before a second is dialled beside it.
+	hedgeTime = time.Second
+	// welcomeTime bounds a dial with its handshake and Welcome.
+	welcomeTime = 15 * time.Second
+	// refusedTime is the wait after a refusal that only a new grant or map can change.
+	refusedTime = 3 * time.Second
+	// lostFailures is how many failures in a row suggest that the map is out of date.
+	lostFailures = 2 * netmap.Seats
+	seedEvery    = 10 * time.Second
+)
+
+// dialAt returns when a role is to be dialled, or its dial given up.
+func (u *Uplink) dialAt(c *conn) time.Duration {
+	switch {
+	case c.welcomed:
+		return wire.Never
+	case c.link != 0 && c == &u.guest && c.failures < len(u.Seeds)-1:
+		// Another seed is still untried, so a frozen one gets less time. That time doubles, or else
+		// a crowd at the doors would give up every place in the queue just before its turn.
+		return c.opened + min(2*hedgeTime<<min(c.failures, 3), welcomeTime)
+	case c.link != 0:
+		return c.opened + welcomeTime
+	case c == &u.guest && (u.netmap == nil || u.primary.failures >= lostFailures):
+		return c.dialAt
+	case c == &u.guest || u.netmap == nil || len(u.grants) == 0:
+		return wire.Never
+	case u.leisure > 0 && !u.Effects.Sending():
+		if c == &u.primary {
+			return c.dialAt + u.leisure
+		}
+	case c == &u.primary:
+		return c.dialAt
+	case u.primary.welcomed:
+		return u.standbyDueAt()
+	case u.primary.link != 0:
+		return max(u.standbyDueAt(), u.primary.opened+hedgeTime+3*u.rtt)
+	}
+	return wire.Never
+}
+
+func (u *Uplink) dialDue(now time.Duration) {
+	for _, c := range []*conn{&u.guest, &u.primary, &u.standby} {
+		switch {
+		case now < u.dialAt(c):
+		case c.link != 0:
+			u.drop(now, c, 0)
+		case c == &u.guest:
+			u.dialGuest(now)
+		default:
+			u.dialSeat(now, c)
+		}
+	}
+}
+
+func (u *Uplink) hello(role wire.Role) *wire.Hello {
+	hello := &wire.Hello{Version: wire.Version, Network: u.Network[:], Role: role}
+	if u.netmap != nil {
+		hello.MapVersion = u.netmap.Version
+	}
+	return hello
+}
+
+// dialGuest asks the seeds and the bridges of the old map, in turn, for the current one.
+func (u *Uplink) dialGuest(now time.Duration) {
+	var address string
+	switch first, tries := u.Self.Spread(), u.guest.failures; {
+	case u.netmap == nil:
+		address = u.Seeds[(first+tries)%len(u.Seeds)]
+	case len(u.Seeds) > 0 && tries%2 == 0:
+		address = u.Seeds[(first+tries/2)%len(u.Seeds)]
+	default:
+		address = u.netmap.Bridges[(first+tries/2)%len(u.netmap.Bridges)].Address
+	}
+	u.guest.link, u.guest.opened = u.Effects.Dial(address, identity.Key{}), now
+	u.Effects.Send(u.guest.link, u.hello(wire.Role_ROLE_GUEST))
+}
+
+// dialSeat dials the free seat that failed longest ago, or a random one of those that never did.
+func (u *Uplink) dialSeat(now time.Duration, c *conn) {
+	shard := u.Membership.Shard
+	if int(shard) >= len(u.netmap.Shards) {
+		u.Refusal = wire.Problemf(wire.Code_CODE_INVALID, "there is no shard %d: the network has %d", shard, len(u.netmap.Shards))
+		c.dialAt = wire.Never
+		return
+	}
+	var best *netmap.Bridge
+	seats := u.netmap.Seated(shard)
+	for _, seat := range u.Rand.Perm(netmap.Seats) {
+		name := seats[seat].Name
+		if name != u.primary.bridge.Name && name != u.standby.bridge.Name && (best == nil || u.failedAt[name] < u.failedAt[best.Name]) {
+			best = seats[seat]
+		}
+	}
+	*c = conn{link: u.Effects.Dial(best.Address, best.Key), bridge: *best, opened: now, failures: c.failures, hadPass: u.Membership.Pass != nil}
+	hello := u.hello(wire.Role_ROLE_STANDBY)
+	if c == &u.primary {
+		hello.Role = wire.Role_ROLE_PRIMARY
+	} else {
+		c.urgent, u.crowding.turnedAway = now >= u.urgentAt(), false
+	}
+	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
+	u.Effects.Send(c.link, hello)
+	if c == &u.primary {
+		u.Effects.PrimaryChanged(now, c.link, shard)
+	}
+}
+
+func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
+	if c == &u.guest {
+		// A newer map would have come first, and ended this link.
+		u.drop(now, c, seedEvery)
+		return
+	}
+	if !c.welcomed {
+		// TCP, TLS and Hello took a round trip each.
+		u.measure(c, (now-c.opened)/3)
+		c.welcomed, c.pinged, c.failures = true, now, 0
+	}
+	standbyWait := u.jitter(standbySpread)
+	if u.leisure > 0 {
+		standbyWait = crowdWait + u.jitter(crowdSpread)
+	}
+	u.User, u.Refusal, u.denial, u.leisure = welcome.User, nil, denial{}, 0
+	u.setClock(now, c, welcome.TimeMs)
+	switch {
+	case c == &u.primary:
+		u.Membership.Pass = welcome.Pass
+		if !u.standby.hadPass {
+			// It was dialled as a hedge, and a full shard would refuse it just when it is needed.
+			u.hangUp(&u.standby)
+		}
+		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
+	case !u.primary.welcomed || now >= u.doubtAt():
+		u.drop(now, &u.primary, 0)
+	case c.urgent:
+		u.ping(now, &u.primary)
+		u.ping(now, c)
+	default:
+		u.fetchStandby(now)
+	}
+}
+
+func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
+	if !u.primary.welcomed || c == &u.primary {
+		u.Refusal = problem
+	}
+	u.noteDenial(now, c, problem)
+	if c == &u.standby && problem.Code == wire.Code_CODE_OVERLOADED {
+		u.noteCrowding(now)
+	}
+	wait := problem.Retry()
+	if problem.Permanent() && !c.grantFollowed {
+		wait = refusedTime
+	}
+	full := problem.Code == wire.Code_CODE_SHARD_FULL && c == &u.primary && (c.hadPass || u.Membership.Pass == nil)
+	if !full {
+		if problem.Code == wire.Code_CODE_SHARD_FULL && u.Membership.Pass != nil {
+			// The next Hello will show the pass.
+			wait = 0
+		}
+		u.drop(now, c, wait)
+		return
+	}
+	u.hangUp(&u.standby)
+	u.Membership.Pass = nil
+	if u.placement = u.placement[1:]; len(u.placement) > 0 {
+		u.moveTo(u.placement[0])
+		c.failures, wait = 0, 0
+	} else {
+		u.place()
+	}
+	u.drop(now, c, wait)
+}
+
+func (u *Uplink) hangUp(c *conn) {
+	if c.link != 0 {
+		u.Effects.Close(c.link, nil)
+	}
+	*c = conn{failures: c.failures, dialAt: c.dialAt}
+}
+
+// drop ends a link and plans its replacement, no sooner than wait. A standby takes over at once.
+func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
+	wasUp, tried := c.welcomed, now-c.opened
+	u.failedAt[c.bridge.Name] = now
+	u.hangUp(c)
+	if c.failures++; c.failures >= netmap.Seats {
+		// A dial that timed out has waited already.
+		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)
+	}
+	if c == &u.primary {
+		if u.leisure = 0; c.failures > 1 && !wasUp && tried >= hedgeTime && !u.standby.welcomed {
+			u.leisure = max(minLeisure+u.jitter(maxLeisure-minLeisure)-catchUpRoundTrips*u.rtt, firstBackoff)
+		}
+	}
+	if c == &u.guest && u.netmap != nil && tried > hedgeTime {
+		// Silence is more likely a partition than an old map, and the seats will need the handshakes.
+		wait = max(wait, seedEvery)
+	}
+	c.dialAt = now + wait
+	switch {
+	case c == &u.standby && wasUp && now < u.doubtAt():
+		c.dialAt += u.jitter(standbySpread)
+	case c == &u.standby && u.primary.welcomed && now < u.doubtAt():
+		c.dialAt += firstBackoff << min(c.failures, 7)
+	case c == &u.primary && u.standby.welcomed:
+		u.primary, u.standby = u.standby, conn{dialAt: c.dialAt + u.jitter(standbySpread)}
+		u.primary.heard, u.primary.awaited = now, false
+		if u.movedAt != 0 && now-u.movedAt < restlessTime {
+			u.restUntil = now + standbySpread + u.jitter(standbySpread)
+			u.standby.dialAt = max(u.standby.dialAt, u.restUntil)
+		}
+		u.movedAt = now
+		u.Effects.Send(u.primary.link, &wire.Promote{})
+		fallthrough
+	case c == &u.primary:
+		u.doubting = false
+		u.Effects.PrimaryChanged(now, u.primary.link, u.Membership.Shard)
+	}
+}
+
+func (u *Uplink) jitter(limit time.Duration) time.Duration {
+	return time.Duration(u.Rand.Int64N(int64(limit)))
+}

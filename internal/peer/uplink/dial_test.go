@@ -1,0 +1,55 @@
+package uplink
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// dialler numbers its links, so the last one is the count of dials.
+type dialler struct {
+	Effects
+	last        wire.LinkID
+	silentUntil time.Duration
+}
+
+func (d *dialler) Dial(string, identity.Key) wire.LinkID             { d.last++; return d.last }
+func (d *dialler) Send(wire.LinkID, wire.Message)                    {}
+func (d *dialler) Close(wire.LinkID, *wire.Problem)                  {}
+func (d *dialler) PrimaryChanged(time.Duration, wire.LinkID, uint32) {}
+func (d *dialler) StandbySilentUntil() time.Duration                 { return d.silentUntil }
+
+func onThreeBridges(effects Effects) *Uplink {
+	u := New(Config{Effects: effects, Rand: rand.New(rand.NewPCG(1, 0))})
+	u.SetMap(0, &netmap.Map{
+		Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
+	})
+	return u
+}
+
+func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after []string
+		dials         wire.LinkID
+	}{
+		"none comes":                  {[]string{"old"}, []string{"old"}, 1},
+		"it comes after the denial":   {[]string{"old"}, []string{"new"}, 2},
+		"it comes just after a Hello": {[]string{"new"}, []string{"new"}, 2},
+	} {
+		d := &dialler{}
+		u := onThreeBridges(d)
+		u.SetGrants([]string{"old"})
+		u.Tick(0)
+		u.SetGrants(c.before)
+		u.Receive(time.Millisecond, d.last, wire.Wrap(wire.Problemf(wire.Code_CODE_DENIED, "bad grant")))
+		u.SetGrants(c.after)
+		if u.Tick(100 * time.Millisecond); d.last != c.dials {
+			t.Errorf("%s: %d dials", name, d.last)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A read that waits has its bridge tested, and follows the peer to the standby if that is better.
+// It is never sent to both, which would double a storm just when the bridges are slowest.
+const (
+	// slowRead is when a read has the primary pinged, in case that is heard but deaf.
+	slowRead = 500 * time.Millisecond
+	// lateRead is longer than an election. From then on a read's homes count as a joined channel's do.
+	lateRead = 1500 * time.Millisecond
+	// stalledRead is when both bridges are likely to be as stale, and beats alone go on watching.
+	stalledRead = 3 * time.Second
+)
+
+// ReadWait is a read's wait for progress, over all its attempts. The zero value has not begun.
+type ReadWait struct {
+	since, checkAt time.Duration
+	checks         int
+}
+
+// Await notes that a read is waiting, and returns when to say so again.
+func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) time.Duration {
+	if w.checkAt == 0 {
+		// A read is late a round trip sooner than it is slow, as the standby is asked after the primary.
+		w.since = now + 2*u.rtt
+		w.checkAt = w.since + u.rtt + slowRead
+	}
+	if now < w.checkAt {
+		return w.checkAt
+	}
+	waited := now - w.since
+	if waited >= lateRead {
+		for _, query := range queries {
+			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
+		}
+	}
+	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd(now) {
+		suspect := u.primary.staleForReads || u.primary.awaited && waited >= lateRead
+		if u.ping(now, &u.primary); suspect {
+			u.ping(now, &u.standby)
+		}
+	}
+	w.checkAt = max(now+probeEvery, w.since+lateRead)
+	return w.checkAt
+}
+
+// comparing reports whether the standby's answer is due. It counts only against an earlier ping of the
+// primary, so a new one would void it.
+func (u *Uplink) comparing() bool { return u.primary.stale > 0 && u.standby.awaited }
+
+// inCrowd reports whether the standby has been put off to spare the bridges.
+func (u *Uplink) inCrowd(now time.Duration) bool {
+	return !u.standby.welcomed && u.standby.failures == 0 && u.standby.dialAt > now+standbySpread
+}
+
+// fetchStandby asks the standby, or hurries one that is still to come, if the primary has lost a late read's home.
+func (u *Uplink) fetchStandby(now time.Duration) {
+	switch {
+	case !u.primary.staleForReads || u.standby.answeredAt != 0 && u.standby.pinged >= u.primary.pinged:
+	case u.standby.welcomed:
+		u.ping(now, &u.standby)
+	case u.standby.failures == 0 && !u.inCrowd(now):
+		u.hastenStandby(now)
+	}
+}
+
+// ReadLink returns the link for a read. It passes over a standby that is known to be no better.
+func (u *Uplink) ReadLink(preferStandby bool) wire.LinkID {
+	if preferStandby && u.standby.welcomed && !u.standby.awaited && !u.standby.staleForReads {
+		return u.standby.link
+	}
+	return u.primary.link
+}

@@ -1,0 +1,271 @@
+// Package uplink keeps a peer attached to its shard: a primary link to one bridge and a standby
+// to a second. It chooses the shard, notices a bridge that is silent or stale, and does no IO.
+package uplink
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// State is how well a peer is connected.
+type State string
+
+// The states of a peer.
+const (
+	Connecting State = "connecting"
+	Connected  State = "connected"
+	// Stale is connected to a bridge that has no news from the home of a joined channel.
+	Stale State = "stale"
+)
+
+// Effects is what an uplink asks of its driver.
+type Effects interface {
+	wire.Links
+	// Dial starts a link. The zero key accepts whoever answers. A failure comes back as LinkDown.
+	Dial(address string, key identity.Key) wire.LinkID
+	// PrimaryChanged gives the new primary link, or zero. It takes frames before its Welcome.
+	PrimaryChanged(now time.Duration, link wire.LinkID, shard uint32)
+	// Follows reports whether a joined channel has its home in a shard.
+	Follows(home uint32) bool
+	// Sending reports whether a send is unsettled.
+	Sending() bool
+	// StandbySilentUntil returns until when many sends are known to wait in vain on the standby too.
+	StandbySilentUntil() time.Duration
+	// ShutOut says that the bridges accept none of the peer's grants.
+	ShutOut(now time.Duration, problem *wire.Problem)
+}
+
+// Membership is a peer's place in a shard, with the pass that lets it back in.
+type Membership struct {
+	Shard uint32       `json:"shard"`
+	Pass  *wire.Ticket `json:"pass"`
+}
+
+// Config is an uplink's fixed surroundings.
+type Config struct {
+	Self, Network identity.Key
+	// Seeds are bridge addresses from which to get a map.
+	Seeds []string
+	// Channels are the peer's channels, smallest first, as a hint for its shard.
+	Channels []string
+	// Shard, if set, is the only shard that the peer tries.
+	Shard      *uint32
+	ListenPort uint32
+	// Membership is from an earlier run, if it has a pass.
+	Membership Membership
+	Effects    Effects
+	Rand       *rand.Rand
+}
+
+// Uplink is a peer's links to bridges.
+type Uplink struct {
+	Config
+	// User is whom the grants name, once a bridge has accepted one.
+	User string
+	// Refusal is the last goodbye, until a bridge welcomes the peer.
+	Refusal *wire.Problem
+	denial  denial
+
+	netmap                  *netmap.Map
+	grants                  []string
+	primary, standby, guest conn
+	// shown are the grants that have been shown lately, ended ones included.
+	shown []string
+	// placement is the shards still to try, the present one first.
+	placement []uint32
+	// failedAt orders the bridges for the next dial, by name.
+	failedAt map[string]time.Duration
+	// readUntil is how long each home of a late read counts as followed.
+	readUntil map[uint32]time.Duration
+	// judgedAt is the primary's last beat. The standby is judged by the reads of that moment too.
+	judgedAt time.Duration
+	// leisure is set while the primary's dials time out.
+	leisure time.Duration
+	// doubting is whether the primary was silent at the last Tick.
+	doubting bool
+	crowding crowding
+	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
+	movedAt, restUntil time.Duration
+	rtt, lag           time.Duration
+	// clock is network time less the driver's.
+	clock time.Duration
+}
+
+// conn is one role's link, or the wait to dial it.
+type conn struct {
+	link     wire.LinkID
+	bridge   netmap.Bridge
+	welcomed bool
+	// hadPass is whether its Hello showed a pass, and grantFollowed whether a grant came too late for it.
+	hadPass, grantFollowed bool
+	// urgent is whether its Hello asked a full bridge to make room.
+	urgent        bool
+	opened, heard time.Duration
+	// pinged is when the last Ping left, and awaited whether its answer is still to come.
+	pinged  time.Duration
+	awaited bool
+	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
+	answeredAt time.Duration
+	// paged is when its last page came. A Ping's answer may be queued behind more.
+	paged  time.Duration
+	rhythm rhythm
+	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.
+	rtt time.Duration
+	// stale is how many of the peer's home shards its last beat called stale: those of joined
+	// channels, and those of late reads.
+	stale                           int
+	staleForChannels, staleForReads bool
+	dialAt                          time.Duration
+	failures                        int
+}
+
+// New returns an uplink that dials on its first Tick.
+func New(config Config) *Uplink {
+	return &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}}
+}
+
+// SetMap takes a newer map, and leaves bridges that have lost their seats.
+func (u *Uplink) SetMap(now time.Duration, m *netmap.Map) {
+	if u.netmap == nil {
+		u.netmap = m
+		u.place()
+	}
+	u.netmap = m
+	u.hangUp(&u.guest)
+	for _, c := range []*conn{&u.standby, &u.primary} {
+		if current := m.Named(c.bridge.Name); c.link != 0 &&
+			(!m.HasSeat(c.bridge.Name, u.Membership.Shard) || current.Key != c.bridge.Key) {
+			u.drop(now, c, 0)
+		}
+	}
+}
+
+func (u *Uplink) place() {
+	switch {
+	case u.Shard != nil:
+		u.placement = []uint32{*u.Shard}
+	case u.Membership.Pass != nil && int(u.Membership.Shard) < len(u.netmap.Shards):
+		u.placement = []uint32{u.Membership.Shard}
+	default:
+		u.placement = u.netmap.Placement(u.Self, u.Channels)
+	}
+	u.moveTo(u.placement[0])
+}
+
+func (u *Uplink) moveTo(shard uint32) {
+	if shard != u.Membership.Shard {
+		u.Membership = Membership{Shard: shard}
+	}
+}
+
+// SetGrants replaces the grants that a Hello shows, and presents the new ones on the open links.
+func (u *Uplink) SetGrants(grants []string) {
+	for _, grant := range grants {
+		if slices.Contains(u.grants, grant) {
+			continue
+		}
+		u.denial = denial{}
+		u.shown = append(u.shown[max(len(u.shown)+1-2*access.MaxGrants, 0):], grant)
+		for _, c := range []*conn{&u.primary, &u.standby} {
+			if c.link != 0 {
+				u.Effects.Send(c.link, wire.Grant(grant))
+				c.grantFollowed = !c.welcomed
+			} else if u.Refusal.Permanent() {
+				// Its failures were the old grant's.
+				c.dialAt, c.failures, u.leisure = 0, 0, 0
+			}
+		}
+	}
+	u.grants = grants[max(len(grants)-access.MaxGrants, 0):]
+}
+
+// Links returns the links that take requests: the primary, then the standby once it is welcomed.
+func (u *Uplink) Links() (primary, standby wire.LinkID) {
+	if u.standby.welcomed {
+		standby = u.standby.link
+	}
+	return u.primary.link, standby
+}
+
+// Bridges returns the names of the bridges that have welcomed the peer.
+func (u *Uplink) Bridges() (primary, standby string) {
+	name := func(c *conn) string {
+		if c.welcomed {
+			return c.bridge.Name
+		}
+		return ""
+	}
+	return name(&u.primary), name(&u.standby)
+}
+
+// State returns how well the peer is connected.
+func (u *Uplink) State(now time.Duration) State {
+	switch {
+	case !u.primary.welcomed || now >= u.doubtAt():
+		return Connecting
+	case u.primary.staleForChannels:
+		return Stale
+	}
+	return Connected
+}
+
+// NetworkMs returns the bridges' time in Unix milliseconds. The peer's own clock plays no part.
+func (u *Uplink) NetworkMs(now time.Duration) int64 { return (now + u.clock).Milliseconds() }
+
+// KnowsTime reports whether a bridge has ever told the time.
+func (u *Uplink) KnowsTime() bool { return u.clock != 0 }
+
+// Answering reports whether the primary has welcomed the peer, and is not in doubt.
+func (u *Uplink) Answering() bool { return u.primary.welcomed && !u.doubting }
+
+// MayHavePosted reports whether any grant that a bridge might hold names the channel for posting.
+func (u *Uplink) MayHavePosted(channel string) bool {
+	return slices.ContainsFunc(u.shown, func(token string) bool { return access.NamesForPosting(token, channel) })
+}
+
+// RTT returns the round trip to a bridge. It stands in for that to a neighbour too.
+func (u *Uplink) RTT() time.Duration { return u.rtt }
+
+func (u *Uplink) find(link wire.LinkID) *conn {
+	for _, c := range []*conn{&u.primary, &u.standby, &u.guest} {
+		if c.link == link {
+			return c
+		}
+	}
+	return nil
+}
+
+// Receive notes a frame, and reports whether its link leads to a bridge.
+func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) bool {
+	c := u.find(link)
+	if c == nil {
+		return false
+	}
+	c.heard = now
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Goodbye:
+		u.refused(now, c, kind.Goodbye)
+	case *wire.Frame_Welcome:
+		u.welcomed(now, c, kind.Welcome)
+	case *wire.Frame_Page:
+		c.paged = now
+	case *wire.Frame_Beat:
+		if c != &u.guest {
+			u.beat(now, c, kind.Beat)
+		}
+	}
+	return true
+}
+
+// LinkDown handles the loss of a link, which may be none of this uplink's.
+func (u *Uplink) LinkDown(now time.Duration, link wire.LinkID) {
+	if c := u.find(link); c != nil {
+		u.drop(now, c, 0)
+	}
+}

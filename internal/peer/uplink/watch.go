@@ -1,0 +1,188 @@
+package uplink
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A peer leaves its primary only for a standby that has just shown itself better. So a pause of
+// the peer itself, or an election that every bridge feels, moves nobody.
+const (
+	// silenceTime is a missed beat, with slack.
+	silenceTime = wire.BeatEvery + 300*time.Millisecond
+	pingTime    = time.Second
+	// probeEvery paces the questions to the standby while the primary is in doubt.
+	probeEvery = 500 * time.Millisecond
+	// graceTime is how much longer than the standby a stale primary may take to answer.
+	graceTime = 200 * time.Millisecond
+	// overloadGrace is how much longer a primary may be silent while the standby saves nothing
+	// either. Both are then overloaded, and a move would put every open attempt in doubt.
+	overloadGrace = 2 * time.Second
+	// deadTime is when a doubted primary is closed although no standby has answered.
+	deadTime = 10 * time.Second
+	maxRTT   = 600 * time.Millisecond
+)
+
+// doubtAt returns when the primary counts as silent, unless it is heard first.
+func (u *Uplink) doubtAt() time.Duration {
+	if !u.primary.welcomed {
+		return wire.Never
+	}
+	silent := min(u.primary.heard+silenceTime+u.rtt, u.overdueAt(&u.primary))
+	if u.doubting {
+		return silent
+	}
+	return min(max(silent, u.Effects.StandbySilentUntil()), silent+overloadGrace)
+}
+
+func (u *Uplink) overdueAt(c *conn) time.Duration {
+	if !c.awaited {
+		return wire.Never
+	}
+	return max(c.pinged, c.paged) + pingTime + 2*min(u.rtt+u.Lag(), maxRTT)
+}
+
+// watchAt returns when the standby is to be asked or given up, and when the primary is.
+func (u *Uplink) watchAt() (standby, primary time.Duration) {
+	doubt := u.doubtAt()
+	switch {
+	case doubt == wire.Never:
+		return wire.Never, wire.Never
+	case !u.standby.welcomed:
+		standby = wire.Never
+	case u.standby.awaited:
+		standby = min(max(doubt, u.overdueAt(&u.standby)), u.standby.pinged+deadTime)
+	default:
+		standby = max(doubt, u.standby.pinged+probeEvery)
+	}
+	return standby, doubt + deadTime
+}
+
+// outdoneAt returns when a stale primary is left for a standby that was asked no earlier, and is
+// fresher or the only one to answer.
+func (u *Uplink) outdoneAt() time.Duration {
+	primary, standby := &u.primary, &u.standby
+	switch {
+	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
+	case primary.awaited && standby.stale <= primary.stale:
+		return standby.answeredAt + graceTime
+	case standby.stale < primary.stale:
+		return standby.answeredAt
+	}
+	return wire.Never
+}
+
+// Tick acts on the deadlines that have passed.
+func (u *Uplink) Tick(now time.Duration) {
+	if now >= u.outdoneAt() {
+		// The new primary may be the one that has failed, and not have noticed yet.
+		u.drop(now, &u.primary, 0)
+		u.hastenStandby(now)
+	}
+	if now >= u.doubtAt() && !u.doubting {
+		u.hastenStandby(now)
+	}
+	u.doubting = now >= u.doubtAt()
+	standby, primary := u.watchAt()
+	switch {
+	case now >= primary:
+		if u.standby.welcomed {
+			u.hangUp(&u.standby)
+		}
+		u.drop(now, &u.primary, 0)
+	case now < standby:
+	case u.standby.awaited:
+		u.drop(now, &u.standby, 0)
+	default:
+		u.ping(now, &u.standby)
+	}
+	u.tickDenial(now)
+	u.dialDue(now)
+}
+
+func (u *Uplink) hastenStandby(now time.Duration) {
+	u.standby.dialAt = min(u.standby.dialAt, max(now, u.restUntil))
+}
+
+// Deadline returns when Tick is next due.
+func (u *Uplink) Deadline() time.Duration {
+	standby, primary := u.watchAt()
+	deadline := min(standby, primary, u.outdoneAt(), u.denial.deadline(), u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
+	if !u.doubting {
+		deadline = min(deadline, u.doubtAt())
+	}
+	return deadline
+}
+
+// Suspect checks that the primary still answers.
+func (u *Uplink) Suspect(now time.Duration) { u.ping(now, &u.primary) }
+
+func (u *Uplink) ping(now time.Duration, c *conn) {
+	if c.welcomed && !c.awaited {
+		c.pinged, c.awaited = now, true
+		u.Effects.Send(c.link, &wire.Ping{Stamp: uint64(now) + 1})
+	}
+}
+
+func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
+	u.setClock(now, c, beat.TimeMs)
+	u.noteStale(now, c, beat.Stale)
+	if c == &u.primary && beat.Echo == 0 {
+		u.timeBeat(now)
+	}
+	switch {
+	case beat.Echo != 0:
+		c.awaited, c.answeredAt = false, now
+		u.measure(c, now-c.pinged)
+		if c == &u.standby && now >= u.doubtAt() {
+			u.drop(now, &u.primary, 0)
+		} else if c == &u.primary {
+			u.fetchStandby(now)
+		}
+	case c.stale > 0 && u.standby.welcomed && !u.comparing() || now-c.pinged >= wire.PingEvery:
+		u.ping(now, &u.primary)
+		u.ping(now, &u.standby)
+	case c.stale > 0 && u.standby.failures == 0:
+		u.hastenStandby(now)
+	}
+	u.doubting = u.doubting && now >= u.doubtAt()
+}
+
+func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
+	if c == &u.primary {
+		u.judgedAt = now
+	}
+	c.stale, c.staleForChannels, c.staleForReads = 0, false, false
+	for _, home := range homes {
+		joined, read := u.Effects.Follows(home), u.judgedAt < u.readUntil[home]
+		if joined || read {
+			c.stale++
+		}
+		c.staleForChannels, c.staleForReads = c.staleForChannels || joined, c.staleForReads || read
+	}
+}
+
+// measure judges a sample by its own link's round trip, since the standby may be much nearer.
+func (u *Uplink) measure(c *conn, sample time.Duration) {
+	if usual := cmp.Or(c.rtt, u.rtt); c == &u.primary && usual != 0 {
+		u.noteLag((sample - usual) / 2)
+	}
+	c.rtt, u.rtt = nextRTT(c.rtt, sample), nextRTT(u.rtt, min(sample, maxRTT))
+}
+
+// nextRTT follows a falling round trip at once and a rising one slowly, since a queue or a pause
+// only ever lengthens a sample.
+func nextRTT(rtt, sample time.Duration) time.Duration {
+	if rtt == 0 || sample < rtt {
+		return sample
+	}
+	return rtt + (sample-rtt)/8
+}
+
+func (u *Uplink) setClock(now time.Duration, from *conn, timeMs int64) {
+	if from == &u.primary || !u.KnowsTime() {
+		u.clock = time.Duration(timeMs)*time.Millisecond + u.rtt/2 - now
+	}
+}

@@ -1,0 +1,38 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func TestASilentPrimaryIsKeptAWhileIfTheStandbySavesNothingEither(t *testing.T) {
+	const lastBeat = 3 * time.Second
+	for name, c := range map[string]struct{ standbySilent, want time.Duration }{
+		"the standby is not tried": {0, silenceTime},
+		"it saves after a while":   {2 * time.Second, 2 * time.Second},
+		"it never does":            {time.Minute, silenceTime + overloadGrace},
+	} {
+		p := &pinger{}
+		p.silentUntil = lastBeat + c.standbySilent
+		u := onThreeBridges(p)
+		u.SetGrants([]string{"grant"})
+		for primary := wire.LinkID(1); primary == 1; primary, _ = u.Links() {
+			p.now += step
+			dialled := p.last
+			if u.Tick(p.now); p.last > dialled {
+				u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+			}
+			if p.now <= lastBeat {
+				u.Receive(p.now, 1, wire.Wrap(&wire.Beat{}))
+			}
+			for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+				u.Receive(p.now, p.waiting[0].link, wire.Wrap(&wire.Beat{Echo: 1}))
+			}
+		}
+		if moved := p.now - lastBeat; moved != c.want {
+			t.Errorf("%s: the peer moved after %v, want %v", name, moved, c.want)
+		}
+	}
+}

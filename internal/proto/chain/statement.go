@@ -1,0 +1,40 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// The statements below are what keys sign. Each begins with its own label and the network's key,
+// so that a signature never serves another purpose or network.
+
+func statement(label string, network identity.Key, channel string) []byte {
+	text := append(make([]byte, 0, 256), label...)
+	text = append(append(text, 0), network[:]...)
+	return append(append(text, byte(len(channel))), channel...)
+}
+
+// SealStatement is what a bridge signs to vouch for a channel up to a run's end.
+func SealStatement(network identity.Key, channel string, epoch uint32, run Run) []byte {
+	text := binary.BigEndian.AppendUint32(statement("shardline seal", network, channel), epoch)
+	hash := run.Hash()
+	return append(binary.BigEndian.AppendUint64(text, run.Through()), hash[:]...)
+}
+
+// TicketStatement is what a bridge signs to let a peer read a channel from relays.
+func TicketStatement(network identity.Key, channel string, shard uint32, holder identity.Key, expiresMs int64) []byte {
+	text := binary.BigEndian.AppendUint32(statement("shardline ticket", network, channel), shard)
+	return binary.BigEndian.AppendUint64(append(text, holder[:]...), uint64(expiresMs))
+}
+
+// SendStatement is what a sender signs. It is the same for every attempt of a send.
+func SendStatement(network identity.Key, send *wire.Send) []byte {
+	text := append(statement("shardline send", network, send.Channel), byte(len(send.Key)))
+	salted := sha256.New()
+	salted.Write(send.Salt)
+	salted.Write(send.Payload)
+	return salted.Sum(append(text, send.Key...))
+}

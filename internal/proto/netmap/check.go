@@ -1,0 +1,114 @@
+package netmap
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+func (m *Map) check() error {
+	switch {
+	case m.Format != Format:
+		return fmt.Errorf("it has format %d, and this release reads format %d", m.Format, Format)
+	case m.Version == 0:
+		return errors.New("its version must be at least 1")
+	case len(m.Shards) == 0 || len(m.Shards) > chain.MaxShards:
+		return fmt.Errorf("it has %d shards, and needs 1 to %d", len(m.Shards), chain.MaxShards)
+	case len(m.Issuers) == 0:
+		return errors.New("it names no grant issuer")
+	}
+	if err := errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check()); err != nil {
+		return err
+	}
+	return m.checkCapacity()
+}
+
+func (m *Map) checkBridges() error {
+	for i := range m.Bridges {
+		bridge := &m.Bridges[i]
+		if err := chain.CheckName("bridge name", bridge.Name); err != nil {
+			return err
+		}
+		if _, _, err := net.SplitHostPort(bridge.Address); err != nil {
+			return fmt.Errorf("bridge %q: %w", bridge.Name, err)
+		}
+		if m.Named(bridge.Name) != bridge {
+			return fmt.Errorf("two bridges are named %q", bridge.Name)
+		}
+		if twin := m.WithSigner(bridge.Key.Signer()); twin != bridge {
+			return fmt.Errorf("the keys of %q and %q begin alike: give one a new key", twin.Name, bridge.Name)
+		}
+	}
+	return nil
+}
+
+func (m *Map) checkShards() error {
+	for i, shard := range m.Shards {
+		for seat, name := range shard.Seats {
+			if m.Named(name) == nil {
+				return fmt.Errorf("shard %d seats %q, which is not a bridge", i, name)
+			}
+			if slices.Index(shard.Seats[:], name) != seat {
+				return fmt.Errorf("shard %d seats %q twice", i, name)
+			}
+		}
+		if shard.Epoch > chain.MaxEpoch {
+			return fmt.Errorf("shard %d has epoch %d, over the limit of %d", i, shard.Epoch, chain.MaxEpoch)
+		}
+	}
+	return nil
+}
+
+func (l Limits) check() error {
+	lowest := min(l.ShardPeers, l.BridgeLinks, l.UserMessageRate, l.UserMessageBurst,
+		l.ChannelMessageRate, l.ChannelMessageBurst, l.ChannelByteRate)
+	if lowest <= 0 || l.RetentionSeconds < 0 {
+		return errors.New("every limit must be positive")
+	}
+	if l.ChannelByteBurst < chain.MaxPayloadBytes {
+		return fmt.Errorf("--channel-byte-burst must hold the largest payload, %d bytes", chain.MaxPayloadBytes)
+	}
+	return nil
+}
+
+// checkCapacity makes sure that no bridge runs out of links when any other one is down. It then
+// takes half of each full shard that the two share, and a third of its other shards.
+func (m *Map) checkCapacity() error {
+	for _, bridge := range m.Bridges {
+		shards := m.ShardsOf(bridge.Name)
+		shared, mostShared := map[string]int{}, 0
+		for _, shard := range shards {
+			for _, other := range m.Shards[shard].Seats {
+				if other != bridge.Name {
+					shared[other]++
+					mostShared = max(mostShared, shared[other])
+				}
+			}
+		}
+		peers := m.Limits.ShardPeers * (2*len(shards) + mostShared) / 6
+		if peers > m.Limits.BridgeLinks {
+			return fmt.Errorf("with one bridge down, %q would hold %d peers, over its limit of %d links: "+
+				"add bridges or lower --shard-peers", bridge.Name, peers, m.Limits.BridgeLinks)
+		}
+	}
+	return nil
+}
+
+// CheckSuccessor reports why next cannot replace m on a node that holds m.
+func (m *Map) CheckSuccessor(next *Map) error {
+	if next.Version <= m.Version {
+		return fmt.Errorf("map version %d is not newer than version %d", next.Version, m.Version)
+	}
+	if len(next.Shards) != len(m.Shards) {
+		return fmt.Errorf("the number of shards is fixed at %d, and the new map has %d", len(m.Shards), len(next.Shards))
+	}
+	for i, shard := range next.Shards {
+		if shard.Epoch < m.Shards[i].Epoch {
+			return fmt.Errorf("the new map lowers the epoch of shard %d", i)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+// Package netmap defines the signed document that lays a network out: shards, seats, bridges and limits.
+package netmap
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+// Format is the version of the map's layout.
+const Format = 1
+
+// Seats is the number of bridges in each shard.
+const Seats = 3
+
+// Map is one version of a network's layout. It is not changed once it is signed.
+type Map struct {
+	Format  int      `json:"format"`
+	Name    string   `json:"name"`
+	Version uint64   `json:"version"`
+	Bridges []Bridge `json:"bridges"`
+	// Retired are the keys of bridges that have left the map, which an old list of hosts must not bring back.
+	Retired []identity.Key `json:"retired,omitempty"`
+	// Shards never change in number, since that would move channels.
+	Shards []Shard `json:"shards"`
+	// Issuers are the keys that may sign grants.
+	Issuers []identity.Key `json:"issuers"`
+	// DialRanges hold every address at which a node may dial a peer.
+	DialRanges []netip.Prefix `json:"dial_ranges"`
+	Limits     Limits         `json:"limits"`
+
+	// Network is the key that signed the map, and Signed the document. Sign and Parse set them.
+	Network identity.Key `json:"-"`
+	Signed  string       `json:"-"`
+}
+
+// Bridge says who a bridge is and where.
+type Bridge struct {
+	Name string       `json:"name"`
+	Key  identity.Key `json:"key"`
+	// Address is the host and port for TLS links.
+	Address string `json:"address"`
+	// Web is the ws:// or wss:// URL for browsers, if the bridge has one.
+	Web  string `json:"web,omitempty"`
+	Zone string `json:"zone,omitempty"`
+}
+
+// Shard names the bridge in each seat. A seat's index is its Raft identity.
+type Shard struct {
+	Seats [Seats]string `json:"seats"`
+	// Epoch rises when the group is forced back or restored, which can reuse seqs.
+	Epoch uint32 `json:"epoch"`
+	// Survivor is the bridge from whose disk this epoch starts. It is empty in epoch 0.
+	Survivor string `json:"survivor,omitempty"`
+	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
+	// seat back would look like the one before the move.
+	Since [Seats]uint64 `json:"since,omitzero"`
+	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
+	Seen uint64 `json:"seen,omitempty"`
+}
+
+// Begun reports whether the epoch is known to have begun, so that empty disks must not begin it again.
+func (s Shard) Begun() bool { return s.Seen > 0 }
+
+// Settled reports whether all three of the present holders are known to have recovered the shard.
+func (s Shard) Settled() bool { return s.Begun() && s.Seen >= slices.Max(s.Since[:]) }
+
+// Limits are the network's budgets. A rate is per second, and a burst is what may come at once.
+type Limits struct {
+	ShardPeers  int `json:"shard_peers"`
+	BridgeLinks int `json:"bridge_links"`
+
+	UserMessageRate     int `json:"user_message_rate"`
+	UserMessageBurst    int `json:"user_message_burst"`
+	ChannelMessageRate  int `json:"channel_message_rate"`
+	ChannelMessageBurst int `json:"channel_message_burst"`
+	ChannelByteRate     int `json:"channel_byte_rate"`
+	ChannelByteBurst    int `json:"channel_byte_burst"`
+
+	// RetentionSeconds is how long messages are kept. Zero keeps them for ever.
+	RetentionSeconds int64 `json:"retention_seconds,omitempty"`
+}
+
+// SpareLinks is how many links a bridge may have and still take a standby that is not urgent. The rest
+// are for failovers, which then seldom have to shed any.
+func (l Limits) SpareLinks() int { return l.BridgeLinks - l.BridgeLinks/8 }
+
+// RoomyShardPeers returns the highest cap on shards at which every peer can keep a standby.
+func (m *Map) RoomyShardPeers() int {
+	const linksEach = 2
+	seats := 1
+	for _, bridge := range m.Bridges {
+		seats = max(seats, len(m.ShardsOf(bridge.Name)))
+	}
+	return m.Limits.SpareLinks() * Seats / (linksEach * seats)
+}
+
+// DefaultLimits returns the limits of a new network.
+func DefaultLimits() Limits {
+	return Limits{
+		ShardPeers:          10_000,
+		BridgeLinks:         17_000,
+		UserMessageRate:     200,
+		UserMessageBurst:    2_000,
+		ChannelMessageRate:  1_000,
+		ChannelMessageBurst: 4_000,
+		ChannelByteRate:     1 << 20,
+		ChannelByteBurst:    8 << 20,
+	}
+}
+
+// Home returns the shard that orders and stores a channel: the range that its name's hash falls in.
+func (m *Map) Home(channel string) uint32 {
+	sum := sha256.Sum256([]byte(channel))
+	return uint32(uint64(binary.BigEndian.Uint32(sum[:])) * uint64(len(m.Shards)) >> 32)
+}
+
+// EpochOf returns the epoch of a channel's home.
+func (m *Map) EpochOf(channel string) uint32 { return m.Shards[m.Home(channel)].Epoch }
+
+func (m *Map) find(match func(*Bridge) bool) *Bridge {
+	for i := range m.Bridges {
+		if match(&m.Bridges[i]) {
+			return &m.Bridges[i]
+		}
+	}
+	return nil
+}
+
+// Named returns the bridge with a name, or nil.
+func (m *Map) Named(name string) *Bridge {
+	return m.find(func(b *Bridge) bool { return b.Name == name })
+}
+
+// WithKey returns the bridge with a key, or nil.
+func (m *Map) WithKey(key identity.Key) *Bridge {
+	return m.find(func(b *Bridge) bool { return b.Key == key })
+}
+
+// WithSigner returns the bridge that a seal or ticket names, or nil.
+func (m *Map) WithSigner(signer uint32) *Bridge {
+	return m.find(func(b *Bridge) bool { return b.Key.Signer() == signer })
+}
+
+// Seated returns a shard's bridges in seat order.
+func (m *Map) Seated(shard uint32) (bridges [Seats]*Bridge) {
+	for seat, name := range m.Shards[shard].Seats {
+		bridges[seat] = m.Named(name)
+	}
+	return bridges
+}
+
+// HasSeat reports whether the named bridge is seated in a shard, which need not exist.
+func (m *Map) HasSeat(name string, shard uint32) bool {
+	return int(shard) < len(m.Shards) && slices.Contains(m.Shards[shard].Seats[:], name)
+}
+
+// ShardsOf returns the shards in which the named bridge is seated.
+func (m *Map) ShardsOf(name string) (shards []uint32) {
+	for shard := range uint32(len(m.Shards)) {
+		if m.HasSeat(name, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// MayDial reports whether a peer's address lies in the dial ranges.
+func (m *Map) MayDial(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && slices.ContainsFunc(m.DialRanges, func(allowed netip.Prefix) bool {
+		return allowed.Contains(parsed.Addr().Unmap())
+	})
+}
+
+// Placement returns every shard in the order that a peer tries them: the homes of its channels,
+// which come smallest first, then the rest in the peer's rendezvous order.
+func (m *Map) Placement(peer identity.Key, channels []string) []uint32 {
+	rank := make([]uint64, len(m.Shards))
+	order := make([]uint32, len(m.Shards))
+	for shard := range order {
+		sum := sha256.Sum256(binary.BigEndian.AppendUint32(peer[:], uint32(shard)))
+		order[shard], rank[shard] = uint32(shard), binary.BigEndian.Uint64(sum[:])|1<<63
+	}
+	for preference, channel := range slices.Backward(channels) {
+		rank[m.Home(channel)] = uint64(preference)
+	}
+	slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(rank[a], rank[b]) })
+	return order
+}

@@ -1,0 +1,74 @@
+// Package wire defines the frames that nodes exchange. The messages are generated from wire.proto.
+package wire
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+//go:generate sh -c "cd ../../.. && go tool -modfile=tools/go.mod buf generate"
+
+const (
+	// Version is the protocol version that Hello carries.
+	Version = 1
+	// MaxFrameBytes bounds an encoded frame.
+	MaxFrameBytes = 2 << 20
+	// MaxChannels bounds the channels that a peer joins, and those that one request names.
+	MaxChannels = 2000
+	// MaxReads bounds the Reads in progress on one link.
+	MaxReads = 32
+)
+
+// Problemf builds a Problem without a retry hint.
+func Problemf(code Code, format string, args ...any) *Problem {
+	return &Problem{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+// WithRetry sets the retry hint and returns p.
+func (p *Problem) WithRetry(wait time.Duration) *Problem {
+	p.RetryMs = uint32(max(wait.Milliseconds(), 1))
+	return p
+}
+
+// WithPause extends a refusal to all channels of the home, for half of the hint, and returns p.
+// The home still has a queue to work on until then.
+func (p *Problem) WithPause() *Problem {
+	p.PauseMs = p.RetryMs / 2
+	return p
+}
+
+// Retry returns the retry hint.
+func (p *Problem) Retry() time.Duration {
+	return time.Duration(p.GetRetryMs()) * time.Millisecond
+}
+
+// Permanent reports whether repeating the same request cannot help.
+func (p *Problem) Permanent() bool {
+	code := p.GetCode()
+	return code == Code_CODE_INVALID || code == Code_CODE_DENIED || code == Code_CODE_KEY_REUSED ||
+		code == Code_CODE_INCOMPATIBLE
+}
+
+func (p *Problem) Error() string { return p.GetDetail() }
+
+// Label is the code as a metric label or an error code, such as "disk_full".
+func (c Code) Label() string {
+	return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_"))
+}
+
+// AnswerTo returns the id of the Read, Locate or Fetch that a frame answers, or 0.
+func (f *Frame) AnswerTo() uint64 {
+	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId()
+}
+
+// Channels returns how many channels a Join, Leave, Pull or Have names. Each is worked on under a lock.
+func (f *Frame) Channels() int {
+	return len(f.GetJoin().GetWants()) + len(f.GetLeave().GetChannels()) + len(f.GetPull().GetAfter()) + len(f.GetHave().GetHeads())
+}
+
+// HeldBytes is roughly the memory that a waiting send takes. Every queue of sends counts by it.
+func (s *Send) HeldBytes() int {
+	const besidePayload = 512
+	return len(s.Payload) + besidePayload
+}

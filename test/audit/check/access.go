@@ -1,0 +1,46 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/test/audit/record"
+)
+
+// lapsed reports whether a peer had no grant, by any clock, all the way between two times.
+func (c *checker) lapsed(peer string, from, to record.Time) bool {
+	return slices.ContainsFunc(c.windows(record.Lapse, peer), func(w *record.Window) bool {
+		return w.From.Add(clockError+c.slack) < from && to < w.To
+	})
+}
+
+// mayDeny reports whether a subscription may be told at a time that it has ended with its peer's grant.
+func (c *checker) mayDeny(peer string, at record.Time) bool {
+	return c.touches(record.Call{Began: at, Ended: at}, slices.DeleteFunc(c.lapses(peer), silent))
+}
+
+// checkDenials wants a lapse to end a live subscription with its event, unless the status tells of it.
+func (c *checker) checkDenials(r *reader, events []*record.Event) {
+	for _, w := range c.windows(record.Lapse, r.Peer) {
+		due := record.Call{Began: w.From.Add(-clockError - c.slack), Ended: w.From.Add(deliveryTime)}
+		outages := slices.Concat(c.windows(record.Stall), c.windows(record.Away, r.Peer))
+		if w.Silent || due.Ended > w.To || c.touches(due, outages) {
+			continue
+		}
+		if !slices.ContainsFunc(events, func(e *record.Event) bool {
+			return e.Kind == record.EventDenied && due.Began <= e.At && e.At <= due.Ended
+		}) {
+			c.breach(Access, "%s on %s was not told that its grant had expired at %v", r.Name, r.Peer, w.From)
+		}
+	}
+}
+
+func (c *checker) checkForbidden(stream *record.Stream) {
+	for _, e := range c.Events[stream.Name] {
+		switch e.Kind {
+		case record.EventReady, record.EventMessage:
+			c.breach(Access, "%s has no grant, and got %s at %v", stream.Name, e.Kind, e.At)
+		case record.EventClosed:
+			c.checkRead("the stream "+stream.Name, *e.Call, record.Denied, stream.Channels...)
+		}
+	}
+}

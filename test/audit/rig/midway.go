@@ -1,0 +1,91 @@
+package rig
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/test/audit/fault"
+	"github.com/shardline/shardline/test/audit/record"
+)
+
+// In these scenarios a fault falls in the middle of an operator's work.
+
+// strays has posts saved and undone while copies of their attempts wait, unread, at a bridge. It reads them
+// in the new epoch, before they expire and after their senders' next posts.
+func strays(r *rig) {
+	for range 6 {
+		bridges := r.shuffled()
+		r.forceWithStrays(bridges[0], bridges[1])
+		r.rest(outage)
+		r.load.Touch()
+	}
+}
+
+// forceTo returns the command that forces all of a bridge's shards back to its disk.
+func (r *rig) forceTo(survivor *node) []string {
+	return append(r.forceShardsOf(survivor), "--survivor", survivor.Name)
+}
+
+func (r *rig) forceWithStrays(survivor, holder *node) {
+	defer r.label("forced back to %s, while %s holds attempts", survivor.Name, holder.Name)()
+	defer r.note(record.Window{Kind: record.Forced, Channels: r.sharedBy(survivor), From: record.Now().Add(-time.Second)})()
+	defer r.note(record.Window{Kind: record.Stall})()
+	m, command := r.netmap(), r.forceTo(survivor)
+	var far []string
+	behind := []string{survivor.Address}
+	for _, other := range r.others(survivor) {
+		other.set(fault.Conditions{Mute: behind, Deaf: behind})
+		far = append(far, other.Address)
+	}
+	survivor.set(fault.Conditions{Mute: far, Deaf: far})
+	r.rest(2 * time.Second)
+
+	since := time.Now()
+	holder.set(fault.Conditions{Mute: behind, Deaf: behind, DeafBefore: since})
+	r.rest(700 * time.Millisecond)
+	finish := r.begin(command...)
+	survivor.awaitMapAfter(m.Version)
+	for _, b := range r.others(holder) {
+		b.set(fault.Conditions{})
+	}
+	holder.set(fault.Conditions{DeafBefore: since})
+	r.rest(time.Second)
+	holder.set(fault.Conditions{})
+	finish()
+	r.awaitHealth()
+}
+
+// interrupted cuts the power while an operator is half way.
+func interrupted(r *rig) {
+	r.stock()
+	dead := r.busiest()
+	end := r.label("%s replaced, and its heir killed as it refills", dead.Name)
+	dead.kill()
+	heir := r.add()
+	r.bridges = slices.DeleteFunc(r.bridges, func(b *node) bool { return b == dead })
+	version := r.netmap().Version
+	finish := r.begin("network", "replace", dead.Name, heir.Name)
+	heir.awaitMapAfter(version)
+	for range 3 {
+		time.Sleep(time.Duration(r.random.Int64N(int64(400 * time.Millisecond))))
+		heir.kill()
+		heir.launch()
+	}
+	end()
+	r.blackout(func() {})
+	finish()
+	r.awaitHealth()
+	r.rest(outage)
+
+	r.backUpThen(func() {
+		for range 3 {
+			for _, b := range r.shuffled() {
+				b.launch()
+				time.Sleep(time.Duration(r.random.Int64N(int64(300 * time.Millisecond))))
+			}
+			for _, b := range r.bridges {
+				b.kill()
+			}
+		}
+	})()
+}

@@ -1,0 +1,239 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// dialRecord is a dialler that remembers where it was sent.
+type dialRecord struct {
+	net.Dialer
+	mu      sync.Mutex
+	dialled []string
+}
+
+func (d *dialRecord) dial(ctx context.Context, address string) (net.Conn, error) {
+	d.mu.Lock()
+	d.dialled = append(d.dialled, address)
+	d.mu.Unlock()
+	return d.DialContext(ctx, "tcp", address)
+}
+
+func (d *dialRecord) addresses() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.dialled)
+}
+
+// cable is an in-process peer's way to the network. Once it is pulled, nothing more leaves the peer
+// and no connection closes, as when a machine vanishes.
+type cable struct {
+	net.Listener
+	pulled   atomic.Bool
+	accepted atomic.Int64
+}
+
+type cabledConn struct {
+	net.Conn
+	cable *cable
+}
+
+func (c *cable) Accept() (net.Conn, error) {
+	conn, err := c.Listener.Accept()
+	if err == nil {
+		c.accepted.Add(1)
+	}
+	return cabledConn{conn, c}, err
+}
+
+func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return cabledConn{conn, c}, err
+}
+
+func (c cabledConn) Write(p []byte) (int, error) {
+	if c.cable.pulled.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+// member is a peer in the test's process that checks each message of one channel as it comes.
+type member struct {
+	*shardline.Peer
+	seq atomic.Uint64
+}
+
+// join expects each payload to be the message's seq.
+func join(t *testing.T, c *cluster.Cluster, options shardline.Options, channel string) *member {
+	t.Helper()
+	m := &member{Peer: c.Open(options)}
+	subscription, err := m.Subscribe(patient(t), map[string]shardline.Position{channel: shardline.Now()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.seq.Store(subscription.Cursors()[channel].Seq)
+	var reading sync.WaitGroup
+	t.Cleanup(reading.Wait)
+	reading.Go(func() {
+		for event, err := range subscription.Events(t.Context()) {
+			if err != nil || event.Kind != shardline.EventMessage {
+				continue
+			}
+			if want := m.seq.Add(1); event.Message.Seq != want || string(event.Message.Payload) != fmt.Sprint(want) {
+				t.Errorf("a member got #%d (%q) where #%d belongs", event.Message.Seq, event.Message.Payload, want)
+				return
+			}
+		}
+	})
+	return m
+}
+
+// speaker posts numbered messages, as members expect them.
+type speaker struct {
+	*shardline.Peer
+	channel string
+	seq     uint64
+}
+
+func (s *speaker) post(t *testing.T, count int) {
+	t.Helper()
+	for range count {
+		s.seq++
+		if _, err := s.Send(patient(t), s.channel, fmt.Append(nil, s.seq)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(5 * pace)
+	}
+}
+
+func (s *speaker) awaitHeard(t *testing.T, members []*member) {
+	t.Helper()
+	cluster.Eventually(t, func() error {
+		for i, m := range members {
+			if got := m.seq.Load(); got != s.seq {
+				return fmt.Errorf("member %d is at #%d of %d: %+v", i, got, s.seq, m.Status())
+			}
+		}
+		return nil
+	})
+}
+
+type totals struct{ received, fromPeers, repairs, deepest, mostChildren, mostLinks, roots int }
+
+func totalsOf(members []*member) (sum totals) {
+	for _, m := range members {
+		status := m.Status()
+		sum.received += int(status.Counters.Received)
+		sum.fromPeers += int(status.Counters.FromPeers)
+		sum.repairs += int(status.Counters.RepairsFromPeers)
+		sum.deepest = max(sum.deepest, status.Channels[0].Depth)
+		sum.mostChildren = max(sum.mostChildren, status.Channels[0].Children)
+		sum.mostLinks = max(sum.mostLinks, status.Links)
+		if status.Channels[0].Parent == "" {
+			sum.roots++
+		}
+	}
+	return sum
+}
+
+// killRelays ends a third of the relays. Half of those crash, and half vanish, so that their
+// children lose messages without a sign.
+func killRelays(members []*member, cables []cable) (survivors []*member) {
+	relays := 0
+	for i, m := range members {
+		relay := m.Status().Channels[0].Children > 0
+		if relay {
+			relays++
+		}
+		switch {
+		case relay && relays%6 == 0:
+			_ = m.Close()
+		case relay && relays%6 == 3:
+			cables[i].pulled.Store(true)
+		default:
+			survivors = append(survivors, m)
+		}
+	}
+	return survivors
+}
+
+func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
+	const size, posts, maxChildren, maxLinks = 300, 30, 16, 64
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	crier := &speaker{Peer: c.Open(c.Options("crier")), channel: "square"}
+	var members []*member
+	cables := make([]cable, size)
+	for i := range size {
+		options := c.Options(fmt.Sprint("user-", i))
+		if i%5 < 2 {
+			cables[i].Listener = cluster.Listen()
+			options.Listener, options.Dial = &cables[i], cables[i].dial
+		}
+		members = append(members, join(t, c, options, crier.channel))
+	}
+	crier.post(t, posts)
+	crier.awaitHeard(t, members)
+
+	before := totalsOf(members)
+	crier.post(t, posts)
+	crier.awaitHeard(t, members)
+	steady := totalsOf(members)
+	copies := float64(steady.received-before.received) / (size * posts)
+	share := float64(steady.fromPeers-before.fromPeers) / (size * posts)
+	t.Logf("steady: %.3f copies a delivery, %.0f%% from peers, %+v", copies, 100*share, steady)
+	if copies > 1.1 || share < 0.8 || steady.deepest < 3 || steady.roots > size/10 ||
+		steady.mostChildren > maxChildren || steady.mostLinks > maxLinks {
+		t.Error("want at most 1.1 copies, 80% from peers, a depth of 3, few roots and a bounded fan-out")
+	}
+
+	survivors := killRelays(members, cables)
+	before = totalsOf(survivors)
+	crier.post(t, posts)
+	crier.awaitHeard(t, survivors)
+	healed := totalsOf(survivors)
+	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
+	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
+	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
+		t.Error("neighbours, and not the bridges, must take over from dead relays")
+	}
+}
+
+func TestAFullShardRefersNewcomersOn(t *testing.T) {
+	t.Parallel()
+	const room, comers = 4, 7
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3})
+	c.Operate("network", "set", "--shard-peers", fmt.Sprint(room))
+	channel := c.Channels("club")[0]
+	var members []*member
+	inHome := 0
+	for i := range comers {
+		if i == room {
+			// The seats need a moment to exchange their counts.
+			time.Sleep(3 * time.Second)
+		}
+		options := c.Options(fmt.Sprint("user-", i))
+		options.Channels = []string{channel}
+		if members = append(members, join(t, c, options, channel)); members[i].Status().Shard == 0 {
+			inHome++
+		} else if i < room {
+			t.Errorf("peer %d was turned away from a shard with room", i)
+		}
+	}
+	// The cap has 5% slack, which rounds to one peer at most.
+	if inHome > room+1 {
+		t.Errorf("%d peers are in a shard for %d", inHome, room)
+	}
+	crier := &speaker{Peer: members[comers-1].Peer, channel: channel}
+	crier.post(t, 3)
+	crier.awaitHeard(t, members)
+}

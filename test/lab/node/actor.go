@@ -1,0 +1,265 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/lab/netem"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// screenChannels is how many channels a returning peer shows at once.
+const screenChannels = 20
+
+// actor plays one peer's script through the public package, as an app would.
+type actor struct {
+	Script
+	cast        *cast
+	node        site.Node
+	withholding atomic.Bool
+	// busy counts the script and the queries that are still running.
+	busy atomic.Int64
+
+	mu sync.Mutex
+	// session is nil while the peer is offline.
+	session *session
+	shard   int
+	// progress rises with every answer and delivery.
+	progress int64
+	// settled freezes what is known of the posts.
+	settled  bool
+	streams  []*stream
+	lanes    map[string]*lane
+	posts    []*post
+	reads    []*record.Read
+	returns  []comeback
+	figures  record.Figures
+	failures []string
+}
+
+// session is one life of the peer, from Open to Close.
+type session struct {
+	client *shardline.Peer
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// resumed is set from an online line until the peer is subscribed again.
+	resumed atomic.Bool
+}
+
+func newActor(c *cast, script Script) *actor {
+	a := &actor{Script: script, cast: c, node: site.PeerNode(script.Number), lanes: map[string]*lane{},
+		returns: make([]comeback, len(script.Absences))}
+	a.figures.StepMS = record.StepMS(c.DurationMS)
+	for _, channel := range script.Channels {
+		s := newStream(channel, record.Always)
+		s.placed = script.Offline || c.Backlog[channel] == 0
+		a.streams = append(a.streams, s)
+	}
+	return a
+}
+
+func (a *actor) clock() *Stopwatch { return a.cast.clock.Load() }
+
+// fail notes something that the product must never do. The caller holds the lock.
+func (a *actor) fail(format string, args ...any) {
+	a.failures = append(a.failures, a.node.String()+": "+fmt.Sprintf(format, args...))
+}
+
+func (a *actor) open(noWait bool) *session {
+	options := Options(&a.cast.Site, a.node.String())
+	options.Channels, options.NoWait = a.Channels, noWait
+	options.Dial, options.Logger = a.cast.Network.Dialer(a.node), a.cast.Logger.With("node", a.node.String())
+	if a.Offline || slices.ContainsFunc(a.Lines, func(line Line) bool { return line.Op == trace.OpOffline }) {
+		options.Dir = filepath.Join(a.cast.Dir, a.node.String())
+	}
+	if a.Reachable {
+		listener, err := site.Listen(a.cast.Site.Address(a.node))
+		if err != nil {
+			Fatal(err)
+		}
+		if options.Listener = listener; a.WithholdFrom != record.Never {
+			options.Listener = netem.Withhold(listener, &a.withholding)
+		}
+	}
+	s := new(session)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	var err error
+	if s.client, err = shardline.Open(s.ctx, options); err != nil {
+		Fatal(fmt.Errorf("%s: %w", a.node, err))
+	}
+	return s
+}
+
+// enter brings the peer to where it stands when the clock starts.
+func (a *actor) enter() {
+	s := a.open(false)
+	a.shard = s.client.Status().Shard
+	subscription := a.subscribe(s, a.streams)
+	a.session = s
+	a.mu.Lock()
+	for _, st := range a.streams {
+		if backlog := a.cast.Backlog[st.Channel]; !a.Offline && st.After != backlog {
+			a.fail("began %q after #%d, and its backlog ends at #%d", st.Channel, st.After, backlog)
+		}
+	}
+	a.mu.Unlock()
+	if a.Offline {
+		a.goOffline()
+	} else if subscription != nil {
+		s.tasks.Go(func() { a.consume(s, subscription, a.streams) })
+	}
+}
+
+func (a *actor) play() {
+	defer a.busy.Add(-1)
+	if a.WithholdFrom != record.Never {
+		time.AfterFunc(a.clock().Until(a.WithholdFrom), func() { a.withholding.Store(true) })
+	}
+	for _, line := range a.Lines {
+		time.Sleep(a.clock().Until(line.At))
+		switch line.Op {
+		case trace.OpSend:
+			a.send(line)
+		case trace.OpJoin:
+			a.join(line)
+		case trace.OpLeave:
+			a.leave(line)
+		case trace.OpHistory:
+			a.ask(line)
+		case trace.OpOffline:
+			a.goOffline()
+		case trace.OpOnline:
+			a.goOnline(line.At)
+		}
+	}
+}
+
+// Only the script's goroutine changes the session, so it may read that without the lock.
+
+func (a *actor) goOffline() {
+	s := a.session
+	if s == nil {
+		return
+	}
+	a.mu.Lock()
+	a.session = nil
+	a.mu.Unlock()
+	s.cancel()
+	err := s.client.Close()
+	s.tasks.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.countCopies(s)
+	if err != nil {
+		a.fail("closing: %v", err)
+	}
+}
+
+func (a *actor) goOnline(at int64) {
+	if a.session != nil {
+		return
+	}
+	s := a.open(true)
+	s.resumed.Store(true)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.session = s
+	open := slices.DeleteFunc(slices.Clone(a.streams), func(st *stream) bool { return st.Until != record.Never })
+	a.follow(s, open)
+	for _, l := range a.lanes {
+		l.resume()
+	}
+	for _, read := range a.reads {
+		if !read.Answered && read.Newest == 0 {
+			a.startQuery(s, read, at)
+		}
+	}
+	if a.cast.Screenful > 0 {
+		a.busy.Add(1)
+		s.tasks.Go(func() { a.fillScreen(s, open[:min(len(open), screenChannels)], at) })
+	}
+}
+
+func (a *actor) countCopies(s *session) {
+	counters, copies := s.client.Status().Counters, &a.figures.Copies
+	copies.Received += counters.Received + counters.FromHistory
+	copies.FromPeers += counters.FromPeers
+	copies.FromBridge += counters.FromBridge
+}
+
+// waitUntil polls a condition under the lock, for as long as the peer makes progress.
+func (a *actor) waitUntil(done func() bool) {
+	seen, since := int64(-1), time.Now()
+	for {
+		a.mu.Lock()
+		finished, progress := done(), a.progress
+		a.mu.Unlock()
+		if progress != seen {
+			seen, since = progress, time.Now()
+		}
+		if finished || time.Since(since) > a.cast.Patience {
+			return
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+func (a *actor) settle() {
+	a.waitUntil(func() bool {
+		for _, l := range a.lanes {
+			if len(l.queue) > 0 && a.session != nil {
+				return false
+			}
+		}
+		return a.busy.Load() == 0
+	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.settled = true
+}
+
+func (a *actor) reached(heads map[string]uint64) bool {
+	return a.session == nil || !slices.ContainsFunc(a.streams, func(s *stream) bool {
+		return s.Until == record.Never && (!s.placed || s.cursor.Seq < heads[s.Channel])
+	})
+}
+
+// report adds all that the peer sent and got to its process's reply.
+func (a *actor) report(reply *Reply) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	peer := record.Peer{Peer: a.Number, Shard: a.shard}
+	if a.session != nil {
+		a.countCopies(a.session)
+	}
+	for _, s := range a.streams {
+		peer.Streams = append(peer.Streams, a.reportStream(s))
+	}
+	a.reportReturns()
+	for _, p := range a.posts {
+		if p.Outcome == record.Unanswered && a.session == nil {
+			p.Outcome = record.Abandoned
+		}
+		peer.Posts = append(peer.Posts, p.Post)
+		if p.Outcome != record.Saved || p.Refusals+p.Unknowns > 0 {
+			reply.Doubts = append(reply.Doubts, Doubt{p.line.Post, p.Channel, p.key, p.Outcome, p.Seq})
+		}
+	}
+	for _, read := range a.reads {
+		if read.Answered || a.session != nil {
+			peer.Reads = append(peer.Reads, *read)
+		}
+	}
+	reply.Peers = append(reply.Peers, peer)
+	reply.Figures.Merge(a.figures)
+	reply.Failures = append(reply.Failures, a.failures...)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/site"
+)
+
+const (
+	grantLifetime = 24 * time.Hour
+	// retryPause is the wait after a failure that came without a hint.
+	retryPause = 200 * time.Millisecond
+	// knownBridges is how many addresses a peer is given to fetch the map from.
+	knownBridges = 3
+)
+
+// Options returns the options of a leaf with the given name, which is also its user. The lab
+// stands in for the app's backend, and grants every channel.
+func Options(layout *site.Site, name string) shardline.Options {
+	key := layout.Key(name)
+	options := shardline.Options{
+		Network:  identity.Of(layout.NetworkKey()).String(),
+		Identity: key,
+		Grant: func(context.Context, string) (string, error) {
+			grant := access.Grant{Identity: identity.Of(key), Read: access.Everything(), Post: access.Everything()}
+			return access.Issue(layout.IssuerKey(), name, grant, time.Now(), grantLifetime)
+		},
+	}
+	for i := range min(knownBridges, layout.Bridges) {
+		bridge := (int(identity.Of(key).Signer()) + i) % layout.Bridges
+		options.Bridges = append(options.Bridges, layout.Address(site.BridgeNode(bridge)).String())
+	}
+	return options
+}
+
+// Hint reports whether an error invites another attempt, and after how long.
+func Hint(err error) (wait time.Duration, again bool) {
+	if refused, ok := errors.AsType[*shardline.RefusedError](err); ok {
+		return refused.RetryAfter, true
+	}
+	if unknown, ok := errors.AsType[*shardline.UnknownError](err); ok {
+		return unknown.RetryAfter, true
+	}
+	return retryPause, errors.Is(err, shardline.ErrUnavailable)
+}
+
+// Persist repeats a request for as long as the network asks for that.
+func Persist(ctx context.Context, request func() error) error {
+	for {
+		err := request()
+		wait, again := Hint(err)
+		if !again || Sleep(ctx, wait) != nil {
+			return err
+		}
+	}
+}
+
+// Query runs the history query that read describes, and fills in the answer. It shows each message
+// to see, if that is not nil.
+func Query(ctx context.Context, client *shardline.Peer, clock *Stopwatch, read *record.Read, see func(*shardline.Message, Key)) error {
+	query := shardline.Query{Channel: read.Channel, Limit: read.Newest, Descending: read.Newest > 0}
+	if read.From != record.Always {
+		query.Since = clock.Wall(read.From)
+	}
+	if read.To != record.Never {
+		query.Until = clock.Wall(read.To)
+	}
+	read.Asked, read.Tape = clock.Now(), record.Tape{}
+	tape := recorder{tape: &read.Tape}
+	history := client.History(ctx, query)
+	var newestFirst []shardline.Message
+	for message, err := range history.Messages() {
+		if err != nil {
+			return err
+		}
+		if saved := clock.Of(message.Time); saved < read.From || saved >= read.To {
+			read.Garbled++
+		}
+		if query.Descending {
+			newestFirst = append(newestFirst, message)
+		} else if key := tape.add(&message); see != nil {
+			see(&message, key)
+		}
+	}
+	for _, message := range slices.Backward(newestFirst) {
+		tape.add(&message)
+	}
+	read.Answered, read.CutShort = true, history.End().More && query.Limit == 0
+	read.CompleteUntil = max(clock.Of(history.End().CompleteUntil), record.Always)
+	return nil
+}

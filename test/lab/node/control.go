@@ -1,0 +1,201 @@
+// Package node is what runs inside the lab's child processes: one bridge, or some peers. A process
+// takes orders from the lab command that started it, over an inherited socket, and ends with it.
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/netem"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// controlFD is the first descriptor after standard error.
+const controlFD = 3
+
+// Setup is the first thing that a process is told.
+type Setup struct {
+	Site       site.Site
+	Conditions netem.Conditions
+	Cuts       []netem.Cut
+	Clock      Clock
+	DurationMS int64
+	// Dir is a bridge's data folder, or the parent of the peers' folders.
+	Dir string
+	// Log and Profile are files to write, if set.
+	Log, Profile string
+
+	// Map is set for a bridge.
+	Map    string
+	Bridge int
+
+	Seed    int64
+	Scripts []Script
+	// Members is the size of each channel that the scripts name, and Backlog its backlog.
+	Members map[string]int
+	Backlog map[string]uint64
+	// Screenful is how many of each channel's newest messages a returning peer asks for first.
+	Screenful int
+	// Patience is how long the end of a run waits without progress.
+	Patience time.Duration
+}
+
+// Script is one peer's part of the trace.
+type Script struct {
+	Number int
+	// Channels come smallest first.
+	Channels           []string
+	Reachable, Offline bool
+	// WithholdFrom is when it stops serving its children, or record.Never.
+	WithholdFrom int64
+	Lines        []Line
+	// Absences are in order and do not overlap.
+	Absences []Absence
+}
+
+// Line is a timed line that the peer carries out itself.
+type Line struct {
+	At      int64
+	Op      trace.Op
+	Channel string `json:",omitempty"`
+	// Post numbers a send within the trace.
+	Post, Bytes int  `json:",omitempty"`
+	NoRetry     bool `json:",omitempty"`
+	// From and To bound a history query.
+	From, To int64 `json:",omitempty"`
+}
+
+// Absence is a time during which the trace has a peer offline, frozen or cut off.
+type Absence struct{ Start, End int64 }
+
+// Step is a stage of a run. Peer processes reply to those that take time.
+type Step string
+
+// The steps, in the order that they are given.
+const (
+	// StepJoinOffline subscribes the peers that will miss the backlog, and StepJoin the others.
+	StepJoinOffline Step = "join-offline"
+	StepJoin        Step = "join"
+	// StepPlay and StepCut get no reply.
+	StepPlay Step = "play"
+	StepCut  Step = "cut"
+	// StepSettle waits for the answers to sends and queries.
+	StepSettle Step = "settle"
+	// StepFinish waits for subscriptions to reach the heads, and is answered with the results.
+	StepFinish Step = "finish"
+)
+
+// Order starts a step.
+type Order struct {
+	Step  Step
+	Clock Clock             `json:",omitzero"`
+	Cuts  []netem.Cut       `json:",omitempty"`
+	Heads map[string]uint64 `json:",omitempty"`
+}
+
+// Reply ends a step, or carries a bridge's running counts.
+type Reply struct {
+	Peers    []record.Peer  `json:",omitempty"`
+	Figures  record.Figures `json:",omitzero"`
+	Doubts   []Doubt        `json:",omitempty"`
+	Failures []string       `json:",omitempty"`
+	Counts   *BridgeCounts  `json:",omitempty"`
+}
+
+// BridgeCounts are a bridge's totals since its process started.
+type BridgeCounts struct {
+	FeedReceived, FeedDuplicates uint64
+	WireBytes                    int64
+}
+
+// Doubt is a post with an attempt that was not acknowledged, for the audit to look for.
+type Doubt struct {
+	Post    int
+	Channel string
+	// Key is the only key under which the post may appear. It is empty if all were refused.
+	Key     string
+	Outcome record.Outcome
+	Seq     uint64
+}
+
+// Main runs the process until the lab closes its socket. A program of peers has no runBridge.
+func Main(runBridge func(*Process) error) error {
+	file := os.NewFile(controlFD, "control")
+	control, err := net.FileConn(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	p := &Process{orders: json.NewDecoder(control), Replies: json.NewEncoder(control), Logger: slog.New(slog.DiscardHandler)}
+	if err := p.orders.Decode(&p.Setup); err != nil {
+		return err
+	}
+	if p.Log != "" {
+		log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		p.Logger = slog.New(slog.NewTextHandler(log, nil))
+	}
+	p.Network = netem.New(&p.Site, p.Conditions)
+	p.Network.SetCuts(p.Cuts)
+	if p.Map != "" {
+		return runBridge(p)
+	}
+	return p.runPeers()
+}
+
+// Process is a child process, and what it has been told.
+type Process struct {
+	Setup
+	orders  *json.Decoder
+	Replies *json.Encoder
+	Logger  *slog.Logger
+	Network *netem.Network
+}
+
+// Serve carries out the orders that all processes share, and passes every order on to handle.
+func (p *Process) Serve(handle func(Order)) error {
+	for {
+		var order Order
+		if err := p.orders.Decode(&order); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if order.Step == StepCut {
+			p.Network.SetCuts(order.Cuts)
+		}
+		if order.Step == StepPlay && p.Profile != "" {
+			go p.profile(order.Clock.Start())
+		}
+		handle(order)
+	}
+}
+
+func (p *Process) profile(clock *Stopwatch) {
+	file, err := os.Create(p.Profile)
+	if err != nil {
+		Fatal(err)
+	}
+	defer file.Close()
+	time.Sleep(clock.Until(0))
+	if err := pprof.StartCPUProfile(file); err != nil {
+		Fatal(err)
+	}
+	time.Sleep(clock.Until(p.DurationMS))
+	pprof.StopCPUProfile()
+}
+
+// Fatal ends the process, which the lab reports as a failed node.
+func Fatal(err error) {
+	_, _ = os.Stderr.WriteString("shardline-lab node: " + err.Error() + "\n")
+	os.Exit(1)
+}

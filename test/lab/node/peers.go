@@ -1,0 +1,69 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/record"
+)
+
+// pollInterval is how often the end of a run looks for progress.
+const pollInterval = 100 * time.Millisecond
+
+// cast is the peers of one process.
+type cast struct {
+	*Process
+	clock  atomic.Pointer[Stopwatch]
+	actors []*actor
+}
+
+func (p *Process) runPeers() error {
+	c := &cast{Process: p}
+	c.clock.Store(p.Clock.Start())
+	for _, script := range p.Scripts {
+		c.actors = append(c.actors, newActor(c, script))
+	}
+	return p.Serve(func(order Order) {
+		switch order.Step {
+		case StepJoinOffline, StepJoin:
+			go c.replyAfter(func(a *actor) {
+				if a.Offline == (order.Step == StepJoinOffline) {
+					a.enter()
+				}
+			})
+		case StepPlay:
+			c.clock.Store(order.Clock.Start())
+			for _, a := range c.actors {
+				a.busy.Add(1)
+				go a.play()
+			}
+		case StepSettle:
+			go c.replyAfter((*actor).settle)
+		case StepFinish:
+			go c.finish(order.Heads)
+		}
+	})
+}
+
+func (c *cast) each(act func(*actor)) {
+	var all sync.WaitGroup
+	for _, a := range c.actors {
+		all.Go(func() { act(a) })
+	}
+	all.Wait()
+}
+
+func (c *cast) replyAfter(act func(*actor)) {
+	c.each(act)
+	_ = c.Replies.Encode(Reply{})
+}
+
+func (c *cast) finish(heads map[string]uint64) {
+	c.each(func(a *actor) { a.waitUntil(func() bool { return a.reached(heads) }) })
+	reply := Reply{Figures: record.Figures{StepMS: record.StepMS(c.DurationMS)}}
+	for _, a := range c.actors {
+		a.report(&reply)
+	}
+	_ = c.Replies.Encode(reply)
+}

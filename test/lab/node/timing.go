@@ -1,0 +1,148 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/lab/record"
+)
+
+const (
+	// catchUpAllowanceMS is how long after an absence a peer may still be missing messages, where its
+	// stream ends too early to show more.
+	catchUpAllowanceMS = 60_000
+	// A peer is promised to be connected again after reconnectTime and as many round trips.
+	reconnectTime       = 3 * time.Second
+	reconnectRoundTrips = 3
+)
+
+// sample is one delivery. Samples are judged after the run, so a delivery costs only an append.
+type sample struct {
+	arrivedUS int64
+	seq       uint32
+	clock     int32
+	// channelCurrent is set if the channel had caught up by the time that the clock started.
+	channelCurrent bool
+}
+
+// comeback is what followed an absence. Its times are in microseconds.
+type comeback struct {
+	ready, firstArrival, lastMissed int64
+	messages, bytes                 int64
+}
+
+// latestReturn returns the last absence that was over by a time.
+func (a *actor) latestReturn(nowUS int64) (*comeback, Absence) {
+	for i, absence := range slices.Backward(a.Absences) {
+		if absence.End*1000 <= nowUS {
+			return &a.returns[i], absence
+		}
+	}
+	return nil, Absence{}
+}
+
+func (a *actor) noteDelivery(s *stream, message *shardline.Message, key Key) {
+	clock := a.clock()
+	now := clock.NowUS()
+	a.progress++
+	if a.figures.Deliveries++; now <= a.cast.DurationMS*1000 {
+		a.figures.InWindow++
+	}
+	if back, absence := a.latestReturn(now); back != nil {
+		if back.firstArrival == 0 {
+			back.firstArrival = now
+		}
+		if key.IsBacklog() || clock.Of(message.Time) < absence.End {
+			back.lastMissed, s.lastMissed = now, now/1000
+			back.messages++
+			back.bytes += int64(len(message.Payload))
+		}
+	}
+	if !key.IsBacklog() {
+		s.samples = append(s.samples, sample{now, uint32(message.Seq), int32(key.Clock), s.lastMissed < key.Clock})
+	}
+}
+
+// excuse reports whether an absence accounts for a delivery's time, and if so whether the peer was
+// already back. An absence lasts until the peer is connected and has all that it missed, and the 5 s start again then.
+func (a *actor) excuse(delivery sample) (excused, back bool) {
+	const promiseUS = record.PromiseMS * 1000
+	clockUS := int64(delivery.clock) * 1000
+	dueUS := clockUS + promiseUS
+	reconnectUS := (reconnectTime + reconnectRoundTrips*a.cast.Conditions.RoundTrip).Microseconds()
+	for i, absence := range a.Absences {
+		returned, endUS := a.returns[i], absence.End*1000
+		caughtUp := max(endUS, returned.ready, min(returned.firstArrival, endUS+reconnectUS), returned.lastMissed)
+		if absence.Start*1000 <= min(delivery.arrivedUS, dueUS) && clockUS < caughtUp {
+			excused, back, dueUS = true, clockUS >= endUS, max(dueUS, caughtUp+promiseUS)
+		}
+	}
+	return excused && delivery.arrivedUS <= dueUS, back
+}
+
+// reportStream times a stream's deliveries, and says until when it was owed any.
+func (a *actor) reportStream(s *stream) record.Stream {
+	members := a.cast.Members[s.Channel]
+	for _, delivery := range s.samples {
+		clock := int64(delivery.clock)
+		tookUS := delivery.arrivedUS - clock*1000
+		switch excused, back := a.excuse(delivery); {
+		case tookUS < -clockErrorUS:
+			// Its sender was cut off, and it came before the heal that would start its clock.
+		case excused && back && delivery.channelCurrent:
+			a.figures.WhileCatchingUp.Add(tookUS, 1)
+		case excused:
+		case tookUS > record.PromiseMS*1000:
+			a.figures.AddSlow(record.Slow{Channel: s.Channel, Seq: uint64(delivery.seq), Members: members,
+				Clock: clock, Arrived: (delivery.arrivedUS + 999) / 1000, Count: 1})
+		default:
+			a.figures.AddDelivery(members, clock, tookUS, 1)
+		}
+	}
+	reported := s.Stream
+	reported.Spans = slices.Clone(s.Spans)
+	if reported.Until != record.Never || a.session == nil {
+		for _, absence := range slices.Backward(a.Absences) {
+			if absence.Start <= reported.Until && reported.Until < absence.End+catchUpAllowanceMS {
+				reported.Until = absence.Start
+			}
+		}
+	}
+	return reported
+}
+
+// clockErrorUS is how far before its clock a delivery may seem to arrive, between machines.
+const clockErrorUS = 50_000
+
+func (a *actor) reportReturns() {
+	for i, back := range a.returns {
+		if done := max(back.ready, back.lastMissed); done > 0 {
+			end := a.Absences[i].End
+			a.figures.CatchUp.Add(done-end*1000, 1)
+			a.figures.AddReturn(end, record.Return{Peers: 1, Messages: back.messages, Bytes: back.bytes, SlowestUS: done - end*1000})
+		}
+	}
+}
+
+// joinDeadline returns the time after which posts are owed to a join, even if it has had no answer.
+func (a *actor) joinDeadline(at int64) int64 {
+	deadline := at + record.PromiseMS
+	for _, absence := range a.Absences {
+		if absence.Start <= deadline && at < absence.End+catchUpAllowanceMS {
+			deadline = absence.End + catchUpAllowanceMS
+		}
+	}
+	return min(deadline, record.Never)
+}
+
+// clockAfterAbsence moves a post's clock to the end of any absence that began while the post was
+// unsettled and not yet late.
+func (a *actor) clockAfterAbsence(clock, settled int64) int64 {
+	for _, absence := range a.Absences {
+		if absence.Start <= min(settled, clock+record.PromiseMS) && clock < absence.End {
+			clock = absence.End
+		}
+	}
+	return clock
+}

@@ -1,0 +1,108 @@
+package play
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+const (
+	// maxFailures keeps the record of a broken run small.
+	maxFailures = 50
+	// lingerTime lets the other machines hear the last announcement before the bridges stop.
+	lingerTime = 2 * time.Second
+)
+
+// finish waits for sends and catch-ups, audits the histories, and hands over the record. Machines
+// learn through the network itself when no more posts can come and when the bridges may stop.
+func (m *machine) finish(ctx context.Context, keep func(*record.Record) error) error {
+	m.say("waiting for answers and catch-ups")
+	// No line may have named a frozen bridge, if bridge_of found another at its resume.
+	if !m.isExternal(trace.OpPause) {
+		for _, local := range m.bridges {
+			local.child.signal(syscall.SIGCONT)
+		}
+	}
+	m.gather(ctx, func([]node.Script) node.Order { return node.Order{Step: node.StepSettle} })
+	if m.site.Machines() > 1 {
+		// Relays here must outlast the last post's 5 s, for the sake of their children elsewhere.
+		_ = node.Sleep(ctx, m.stopwatch.Until(m.plan.endMS+record.PromiseMS))
+	}
+	watcher, err := m.observe(ctx)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	m.meetOthers(ctx, watcher, "settled", true)
+	doubts := m.collect(ctx, watcher)
+	m.say("auditing the histories")
+	m.record.Audits, m.record.Sightings = watcher.audit(ctx, doubts)
+	for _, process := range m.children() {
+		m.noteExit(process)
+	}
+	m.record.Failures = m.record.Failures[:min(len(m.record.Failures), maxFailures)]
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err := keep(&m.record); err != nil {
+		return err
+	}
+	if m.meetOthers(ctx, watcher, "finished", len(m.bridges) > 0); m.site.Machines() > 1 && len(m.bridges) > 0 {
+		_ = node.Sleep(ctx, lingerTime)
+	}
+	return nil
+}
+
+// meetOthers announces a stage, and may wait for the other machines. It goes on without them if it must.
+func (m *machine) meetOthers(ctx context.Context, watcher *observer, stage string, wait bool) {
+	if m.site.Machines() == 1 {
+		return
+	}
+	err := watcher.announce(ctx, stage)
+	if err == nil && wait {
+		m.say("%s; waiting for the other machines", stage)
+		err = watcher.awaitOthers(ctx, stage)
+	}
+	if err != nil {
+		m.say("going on before all have %s: %v", stage, err)
+		m.record.Notes = append(m.record.Notes, "went on before all had "+stage+": "+err.Error())
+	}
+}
+
+// gather gives each peer process an order, and returns the replies of those that still run.
+func (m *machine) gather(ctx context.Context, order func([]node.Script) node.Order) (replies []node.Reply) {
+	if ctx.Err() != nil {
+		return nil
+	}
+	for i, process := range m.peers {
+		process.tell(order(m.plan.casts[i]))
+	}
+	for _, process := range m.peers {
+		if reply, err := process.reply(ctx); err == nil {
+			replies = append(replies, reply)
+		}
+	}
+	return replies
+}
+
+// collect has the peers reach their channels' heads, and adds their results to the record.
+func (m *machine) collect(ctx context.Context, watcher *observer) (doubts []node.Doubt) {
+	heads, err := watcher.heads(ctx, channelsOf(slices.Concat(m.plan.casts...)))
+	if err != nil {
+		m.record.Failures = append(m.record.Failures, err.Error())
+	}
+	for _, reply := range m.gather(ctx, func(scripts []node.Script) node.Order {
+		return node.Order{Step: node.StepFinish, Heads: only(heads, channelsOf(scripts))}
+	}) {
+		m.record.Peers = append(m.record.Peers, reply.Peers...)
+		m.record.Figures.Merge(reply.Figures)
+		m.record.Failures = append(m.record.Failures, reply.Failures...)
+		doubts = append(doubts, reply.Doubts...)
+	}
+	return doubts
+}

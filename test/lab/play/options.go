@@ -1,0 +1,126 @@
+// Package play plays one machine's share of a trace on real nodes, and returns the record of it.
+package play
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// A run on one machine takes the first free port of these. They lie below the ephemeral ones, any of
+// which an earlier run's closed connection may still hold on a node's address.
+const firstLocalPort, lastLocalPort = 15_000, 15_999
+
+// Options are what the lab adds to a trace. docs/lab.md describes each as a flag.
+type Options struct {
+	// NodeCommand starts a process that calls node.Main. PeerProgram, if set, does so for peers.
+	NodeCommand []string
+	PeerProgram string
+	Progress    io.Writer
+
+	PeersPerProcess int
+	// Dir holds the nodes' data. If it is empty, a temporary folder does.
+	Dir, Log, ProfileDir string
+
+	RoundTrip time.Duration
+	PeerMbits float64
+	// Withhold is the share of relays that stop serving their children a third into the run.
+	Withhold  float64
+	Unlimited bool
+	Screenful int
+
+	WarmUp, Idle, Patience time.Duration
+
+	// Hosts is empty for a run on one machine, and the rest are then unused.
+	Hosts              []string
+	Index, BridgeHosts int
+	Start              time.Time
+	Port               uint16
+	Secret             string
+	// External names the kinds of fault that something else carries out: kill, pause or partition.
+	External []string
+}
+
+// faultKinds maps each op that may be external to the name of its kind.
+var faultKinds = map[trace.Op]string{
+	trace.OpKill: "kill", trace.OpStart: "kill", trace.OpSnapshot: "kill",
+	trace.OpPause: "pause", trace.OpResume: "pause",
+	trace.OpPartition: "partition", trace.OpHeal: "partition",
+}
+
+func (o *Options) isExternal(op trace.Op) bool { return slices.Contains(o.External, faultKinds[op]) }
+
+func (o *Options) check() error {
+	for _, kind := range o.External {
+		if faultKinds[trace.Op(kind)] != kind || kind == "" {
+			return fmt.Errorf("--external takes kill, pause and partition, not %q", kind)
+		}
+	}
+	switch {
+	case o.PeersPerProcess < 1:
+		return errors.New("--peers-per-process must be at least 1")
+	case o.Withhold < 0 || o.Withhold > 1:
+		return errors.New("--withhold is a share from 0 to 1")
+	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
+		return errors.New("a time, rate or count cannot be negative")
+	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
+		return fmt.Errorf("--index %d is not the place of one of the %d --hosts", o.Index, len(o.Hosts))
+	case len(o.Hosts) > 0 && o.Start.IsZero():
+		return errors.New("--hosts needs --start, the same on every machine")
+	case len(o.Hosts) == 0 && (!o.Start.IsZero() || o.BridgeHosts != 0):
+		return errors.New("--start and --bridge-hosts need --hosts")
+	}
+	return nil
+}
+
+// layOut places the nodes. On one machine it holds their port until release is called, so that
+// another run picks a different one.
+func (o *Options) layOut(ctx context.Context, network trace.Network) (layout *site.Site, release func() error, err error) {
+	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, BridgeHosts: o.BridgeHosts, Port: o.Port,
+		Secret: fmt.Sprint(o.Secret, " ", network.Seed, " ", o.Start.UnixMilli())}
+	if len(o.Hosts) == 0 {
+		layout.Secret = rand.Text()
+		for layout.Port = firstLocalPort; layout.Port <= lastLocalPort; layout.Port++ {
+			var holder net.Listener
+			if holder, err = net.Listen("tcp4", fmt.Sprint("127.0.0.1:", layout.Port)); err == nil {
+				return layout, holder.Close, nil
+			}
+		}
+		return nil, nil, err
+	}
+	for _, host := range o.Hosts {
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", strings.TrimSpace(host))
+		if err != nil {
+			return nil, nil, err
+		}
+		layout.Hosts = append(layout.Hosts, addresses[0].Unmap())
+	}
+	return layout, func() error { return nil }, layout.Check()
+}
+
+// describe says in words what makes this run differ from the bare trace on default settings.
+func (o *Options) describe(unlimited bool) string {
+	var parts []string
+	add := func(applies bool, format string, args ...any) {
+		if applies {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	add(o.PeersPerProcess > 1, "up to %d peers a process", o.PeersPerProcess)
+	add(o.RoundTrip > 0, "%v added to every round trip", o.RoundTrip)
+	add(o.PeerMbits > 0, "peers' links capped at %g Mbit/s", o.PeerMbits)
+	add(o.Withhold > 0, "%g%% of relays withhold", 100*o.Withhold)
+	add(unlimited, "no rate limit for users or channels")
+	add(o.Screenful > 0, "returning peers also ask for the newest %d messages", o.Screenful)
+	add(len(o.External) > 0, "faults made from outside: %s", strings.Join(o.External, ", "))
+	return strings.Join(parts, "; ")
+}

@@ -1,0 +1,279 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/lab/netem"
+	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+const (
+	// maxProcesses keeps a run within the 32,768 thread ids of a common Linux machine.
+	maxProcesses = 5_000
+	// profiledProcesses is how many peer processes are profiled. One alone gives too few samples.
+	profiledProcesses = 100
+)
+
+// machine is one lab command's share of a run.
+type machine struct {
+	Options
+	site       *site.Site
+	plan       *plan
+	netmap     *netmap.Map
+	conditions netem.Conditions
+	dataDir    string
+	began      time.Time
+	stopwatch  *node.Stopwatch
+	// rejoined is set if the command started after the clock did. It then runs only its bridges.
+	rejoined bool
+	record   record.Record
+
+	// peers holds the process of each of the plan's casts.
+	peers     []*child
+	processOf map[int]*child
+
+	mu      sync.Mutex
+	bridges map[int]*localBridge
+	cuts    []netem.Cut
+}
+
+// Run plays this machine's share of a trace. It hands over the record as soon as that is whole,
+// and may then keep its bridges up for the other machines. It leaves no process behind.
+func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record.Record) error) (err error) {
+	if err := options.check(); err != nil {
+		return err
+	}
+	layout, release, err := options.layOut(ctx, t.Network)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	m, err := newMachine(t, layout, options)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		m.stopAll()
+		// A machine of a larger run that was stopped may be started again, on the same disks.
+		if err == nil || len(m.Hosts) == 0 || m.Dir == "" {
+			err = errors.Join(err, os.RemoveAll(m.dataDir))
+		}
+	}()
+	if err := m.setUp(ctx); err != nil {
+		return err
+	}
+	if err := m.play(ctx); err != nil {
+		return err
+	}
+	return m.finish(ctx, keep)
+}
+
+func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine, err error) {
+	m = &machine{Options: options, site: layout, plan: newPlan(t, layout, &options), began: time.Now(),
+		processOf: map[int]*child{}, bridges: map[int]*localBridge{}}
+	if len(m.plan.casts) > maxProcesses {
+		return nil, fmt.Errorf("%d processes are too many for one machine: pack the peers with --peers-per-process", len(m.plan.casts))
+	}
+	// Two days of posts cannot be replayed at a channel's default budget.
+	unlimited := m.Unlimited || len(t.Backlog) > 0
+	if m.netmap, err = layout.Map(t.Network.Shards, unlimited); err != nil {
+		return nil, err
+	}
+	m.conditions = netem.Conditions{RoundTrip: m.RoundTrip, PeerBytesPerS: m.PeerMbits * 1e6 / 8,
+		Partitions: m.plan.has(trace.OpPartition) && !m.isExternal(trace.OpPartition)}
+	m.record = record.Record{Machine: m.Index, Run: record.Run{Name: t.Network.Name, Seed: t.Network.Seed, DurationMS: m.plan.endMS,
+		Peers: t.Network.Peers, Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
+		Sends: m.plan.sends, Conditions: m.describe(unlimited)}}
+	m.record.Figures.StepMS = record.StepMS(m.plan.endMS)
+	m.rejoined = len(m.Hosts) > 0 && time.Now().After(m.Start)
+	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli()}.Start()
+	if m.ProfileDir != "" {
+		if err := os.MkdirAll(m.ProfileDir, 0o755); err != nil {
+			return nil, err
+		}
+	}
+	if m.Dir == "" || len(m.Hosts) == 0 {
+		m.dataDir, err = os.MkdirTemp(m.Dir, "shardline-lab-")
+		return m, err
+	}
+	m.dataDir = filepath.Join(m.Dir, fmt.Sprintf("shardline-lab-%d-%d", m.Start.UnixMilli(), m.Index))
+	return m, os.MkdirAll(m.dataDir, 0o755)
+}
+
+func (m *machine) say(format string, args ...any) {
+	fmt.Fprintf(m.Progress, "%6.1fs  %s\n", time.Since(m.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// setUpTime is how long a stage before the run may take.
+func (m *machine) setUpTime() time.Duration { return max(time.Until(m.Start), 0) + 2*m.Patience }
+
+// setup returns what every process is told first.
+func (m *machine) setup(name string, profiled bool) node.Setup {
+	setup := node.Setup{Site: *m.site, Conditions: m.conditions, Cuts: m.cuts, Clock: m.stopwatch.Clock,
+		DurationMS: m.plan.endMS, Dir: m.dataDir, Log: m.Log}
+	if profiled && m.ProfileDir != "" {
+		setup.Profile = filepath.Join(m.ProfileDir, name+".prof")
+	}
+	return setup
+}
+
+func (m *machine) setUp(ctx context.Context) error {
+	for number := range m.site.Bridges {
+		if bridge := site.BridgeNode(number); m.site.MachineOf(bridge) == m.Index {
+			local := &localBridge{number: number, dir: filepath.Join(m.dataDir, bridge.String())}
+			if err := m.startBridge(local, trace.DiskKept); err != nil {
+				return err
+			}
+			m.bridges[number] = local
+		}
+	}
+	if m.rejoined {
+		if len(m.bridges) == 0 {
+			return fmt.Errorf("the start time passed %v ago", time.Since(m.Start).Round(time.Second))
+		}
+		if m.Index == 0 {
+			m.record.Backlog = m.plan.backlog
+		}
+		m.record.Notes = append(m.record.Notes, fmt.Sprintf("rejoined at %d ms, and its costs count from then", m.stopwatch.Now()))
+		return nil
+	}
+	if err := m.awaitReady(ctx); err != nil {
+		return err
+	}
+	m.say("the bridges are ready")
+	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli(), Behind: m.measureClock(ctx)}.Start()
+	return m.joinPeers(ctx)
+}
+
+// joinPeers starts the peers, with the backlog posted between those that miss it and the rest.
+func (m *machine) joinPeers(ctx context.Context) (err error) {
+	began := time.Now()
+	if err := m.spawnPeers(ctx); err != nil {
+		return err
+	}
+	if err := m.joinStep(ctx, node.StepJoinOffline); err != nil {
+		return err
+	}
+	took := time.Since(began)
+	if len(m.plan.backlog) > 0 {
+		m.say("waiting for the backlog to be saved")
+		if m.Index == 0 {
+			err = m.postBacklog(ctx)
+		} else {
+			err = m.awaitBacklog(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	began = time.Now()
+	if err := m.joinStep(ctx, node.StepJoin); err != nil {
+		return err
+	}
+	m.record.JoinMS = (took + time.Since(began)).Milliseconds()
+	m.say("%d peers in %d processes joined in %d ms", len(m.processOf), len(m.peers), m.record.JoinMS)
+	return nil
+}
+
+func (m *machine) spawnPeers(ctx context.Context) error {
+	threads := max(runtime.GOMAXPROCS(0)/max(len(m.plan.casts), 1), 1)
+	command := m.NodeCommand
+	if m.PeerProgram != "" {
+		command = []string{m.PeerProgram}
+	}
+	for i, scripts := range m.plan.casts {
+		name := site.PeerNode(scripts[0].Number).String()
+		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
+		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Network.Seed, scripts, m.Screenful, m.Patience
+		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, channels)
+		process, err := spawn(command, name, threads, setup)
+		if err != nil {
+			return err
+		}
+		m.peers = append(m.peers, process)
+		for _, script := range scripts {
+			m.processOf[script.Number] = process
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *machine) joinStep(ctx context.Context, step node.Step) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, m.setUpTime(), errors.New("it did not join in time"))
+	defer cancel()
+	for _, process := range m.peers {
+		process.tell(node.Order{Step: step})
+	}
+	for _, process := range m.peers {
+		if _, err := process.reply(ctx); err != nil {
+			return fmt.Errorf("%s: %w", process.name, err)
+		}
+	}
+	return nil
+}
+
+func (m *machine) children() []*child {
+	all := slices.Clone(m.peers)
+	for _, local := range m.bridges {
+		all = append(all, local.child)
+	}
+	return all
+}
+
+func (m *machine) tellAll(order node.Order) {
+	for _, process := range slices.Backward(m.children()) {
+		process.tell(order)
+	}
+}
+
+func (m *machine) play(ctx context.Context) error {
+	if len(m.Hosts) == 0 {
+		m.stopwatch = node.Clock{ZeroUnixMS: time.Now().Add(m.WarmUp+m.Idle).UnixMilli() + meterLeadMS}.Start()
+	} else if late := m.stopwatch.Now(); late > 0 && !m.rejoined {
+		m.record.Notes = append(m.record.Notes, fmt.Sprintf("was ready only %d ms after the start", late))
+	}
+	m.record.Run.StartUnixMS, m.record.ClockOffsetUS = m.stopwatch.ZeroUnixMS, m.stopwatch.Behind.Microseconds()
+	m.record.Processes = len(m.children())
+	m.tellAll(node.Order{Step: node.StepPlay, Clock: m.stopwatch.Clock})
+	m.say("the clock starts in %v, and runs for %d ms", m.stopwatch.Until(0).Round(time.Millisecond), m.plan.endMS)
+	if m.Withhold > 0 {
+		m.record.Faults = append(m.record.Faults, record.Fault{At: m.plan.withholdFrom(), Op: "withhold"})
+	}
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return m.directFaults(running) })
+	m.record.Usage, m.record.Bridges = m.meter(running)
+	return errors.Join(tasks.Wait(), ctx.Err())
+}
+
+func (m *machine) noteExit(process *child) {
+	if !process.running() && process.failure != nil {
+		m.record.Failures = append(m.record.Failures, process.failure.Error())
+	}
+}
+
+func (m *machine) stopAll() {
+	all := m.children()
+	for _, process := range all {
+		process.kill()
+	}
+	for _, process := range all {
+		<-process.exited
+	}
+}

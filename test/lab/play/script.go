@@ -1,0 +1,231 @@
+package play
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// plan is one machine's reading of a trace.
+type plan struct {
+	*trace.Trace
+	// endMS is when the clock stops: the trace's duration, or its last line if that is later.
+	endMS   int64
+	sends   int
+	members map[string]int
+	backlog map[string]uint64
+	// faults are the lines that act on processes or on the network, and then those that lift
+	// whatever the trace leaves in force.
+	faults []trace.Event
+	// casts holds the scripts of this machine's peers, grouped by process.
+	casts [][]node.Script
+}
+
+// part is a script in the making.
+type part struct {
+	node.Script
+	// away holds the ops that keep the peer absent just now.
+	away []trace.Op
+	// freezes lists the peer's pause and resume lines. Only peers with equal lists can share a process.
+	freezes string
+}
+
+// undoes maps each op that ends an absence to the one that began it.
+var undoes = map[trace.Op]trace.Op{trace.OpOnline: trace.OpOffline, trace.OpResume: trace.OpPause, trace.OpHeal: trace.OpPartition}
+
+func newPlan(t *trace.Trace, layout *site.Site, options *Options) *plan {
+	p := &plan{Trace: t, endMS: t.Network.DurationMS, members: map[string]int{}, backlog: map[string]uint64{}}
+	if len(t.Events) > 0 {
+		p.endMS = max(p.endMS, t.Events[len(t.Events)-1].AtMS)
+	}
+	for _, peer := range t.Peers {
+		for _, channel := range peer.Channels {
+			p.members[channel]++
+		}
+	}
+	for _, backlog := range t.Backlog {
+		p.backlog[backlog.Channel] += uint64(backlog.Messages)
+	}
+	parts := make([]*part, len(t.Peers))
+	withholders := rand.New(rand.NewPCG(uint64(t.Network.Seed), 0))
+	for number, peer := range t.Peers {
+		withholds := withholders.Float64() < options.Withhold
+		if layout.MachineOf(site.PeerNode(number)) == options.Index {
+			parts[number] = p.newPart(number, peer, withholds)
+		}
+	}
+	for index, event := range slices.Concat(t.Events, p.epilogue()) {
+		p.deal(parts, index, event)
+	}
+	p.pack(parts, options.PeersPerProcess)
+	return p
+}
+
+func (p *plan) withholdFrom() int64 { return p.endMS / 3 }
+
+func (p *plan) newPart(number int, peer trace.Peer, withholds bool) *part {
+	script := node.Script{Number: number, Reachable: peer.Reachable, Offline: peer.Offline, WithholdFrom: record.Never,
+		Channels: slices.SortedStableFunc(slices.Values(peer.Channels), func(a, b string) int { return p.members[a] - p.members[b] })}
+	if withholds && peer.Reachable {
+		script.WithholdFrom = p.withholdFrom()
+	}
+	made := &part{Script: script}
+	if peer.Offline {
+		made.depart(trace.OpOffline, record.Always)
+	}
+	return made
+}
+
+// epilogue lifts freezes and cuts that the trace never lifts, once the last post's 5 s are over.
+func (p *plan) epilogue() (events []trace.Event) {
+	frozen, cut, bridgeFrozen := map[int]bool{}, false, false
+	for _, event := range p.Events {
+		switch event.Op {
+		case trace.OpPartition, trace.OpHeal:
+			cut = event.Op == trace.OpPartition
+		case trace.OpPause, trace.OpResume:
+			for _, peer := range event.Peers {
+				frozen[peer] = event.Op == trace.OpPause
+			}
+			if event.NamesBridges() {
+				bridgeFrozen = event.Op == trace.OpPause
+			}
+		}
+	}
+	resume := trace.Event{AtMS: p.endMS + record.PromiseMS, Op: trace.OpResume}
+	for peer := range p.Peers {
+		if frozen[peer] {
+			resume.Peers = append(resume.Peers, peer)
+		}
+	}
+	if bridgeFrozen {
+		resume.Bridges = numbers(p.Network.Bridges)
+	}
+	if bridgeFrozen || len(resume.Peers) > 0 {
+		events = append(events, resume)
+	}
+	if cut {
+		events = append(events, trace.Event{AtMS: resume.AtMS, Op: trace.OpHeal})
+	}
+	return events
+}
+
+// deal hands an event to the local peers that it concerns.
+func (p *plan) deal(parts []*part, index int, event trace.Event) {
+	line := node.Line{At: event.AtMS, Op: event.Op, Channel: event.Channel}
+	switch event.Op {
+	case trace.OpSend:
+		line.Post, line.Bytes, line.NoRetry = index, event.Bytes, event.NoRetry
+		p.sends++
+	case trace.OpHistory:
+		line.From, line.To = bound(event.FromMS, record.Always), bound(event.ToMS, record.Never)
+	case trace.OpJoin, trace.OpLeave:
+	default:
+		p.dealFault(parts, line, event)
+		return
+	}
+	if local := parts[event.Peer]; local != nil {
+		local.Lines = append(local.Lines, line)
+	}
+}
+
+func (p *plan) dealFault(parts []*part, line node.Line, event trace.Event) {
+	p.faults = append(p.faults, event)
+	peers := event.Peers
+	if event.Op == trace.OpHeal {
+		peers = numbers(len(parts))
+	}
+	for _, peer := range peers {
+		local := parts[peer]
+		if local == nil {
+			continue
+		}
+		switch event.Op {
+		case trace.OpOffline, trace.OpOnline:
+			local.Lines = append(local.Lines, line)
+		case trace.OpPause, trace.OpResume:
+			local.freezes += fmt.Sprint(len(p.faults), " ")
+		}
+		if cause, ends := undoes[event.Op]; ends {
+			local.arrive(cause, event.AtMS)
+		} else {
+			local.depart(event.Op, event.AtMS)
+		}
+	}
+}
+
+func (p *part) depart(cause trace.Op, at int64) {
+	if len(p.away) == 0 {
+		p.Absences = append(p.Absences, node.Absence{Start: at, End: record.Never})
+	}
+	p.away = append(p.away, cause)
+}
+
+func (p *part) arrive(cause trace.Op, at int64) {
+	wasAway := len(p.away) > 0
+	if p.away = slices.DeleteFunc(p.away, func(op trace.Op) bool { return op == cause }); wasAway && len(p.away) == 0 {
+		p.Absences[len(p.Absences)-1].End = at
+	}
+}
+
+// pack groups peers into processes. A pause freezes a whole process, so it must be meant for all in it.
+func (p *plan) pack(parts []*part, perProcess int) {
+	parts = slices.DeleteFunc(parts, func(local *part) bool { return local == nil })
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(a.freezes, b.freezes) })
+	for i, local := range parts {
+		if i == 0 || local.freezes != parts[i-1].freezes || len(p.casts[len(p.casts)-1]) == perProcess {
+			p.casts = append(p.casts, nil)
+		}
+		p.casts[len(p.casts)-1] = append(p.casts[len(p.casts)-1], local.Script)
+	}
+}
+
+// has reports whether the trace has a fault line with an op.
+func (p *plan) has(op trace.Op) bool {
+	return slices.ContainsFunc(p.faults, func(event trace.Event) bool { return event.Op == op })
+}
+
+// channelsOf returns the channels to which some scripts ever subscribe, with repeats.
+func channelsOf(scripts []node.Script) (channels []string) {
+	for _, script := range scripts {
+		channels = append(channels, script.Channels...)
+		for _, line := range script.Lines {
+			if line.Op == trace.OpJoin {
+				channels = append(channels, line.Channel)
+			}
+		}
+	}
+	return channels
+}
+
+// only returns the entries of some channels.
+func only[V any](all map[string]V, channels []string) map[string]V {
+	some := map[string]V{}
+	for _, channel := range channels {
+		if value, ok := all[channel]; ok {
+			some[channel] = value
+		}
+	}
+	return some
+}
+
+func bound(ms *int64, open int64) int64 {
+	if ms == nil {
+		return open
+	}
+	return min(max(*ms, record.Always), record.Never)
+}
+
+func numbers(count int) []int {
+	all := make([]int, count)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}

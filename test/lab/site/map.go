@@ -1,0 +1,41 @@
+package site
+
+import (
+	"net/netip"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// outOfReach is a rate or burst that no run can use up.
+const outOfReach = 1 << 30
+
+// Map signs the run's map. It caps a shard at 1.25 times the mean, so that large channels span
+// shards at every size. With unlimited, no budget for users or channels binds.
+func (s *Site) Map(shards int, unlimited bool) (*netmap.Map, error) {
+	limits := netmap.DefaultLimits()
+	// The lab's own peers, an observer a machine and the backlog's senders, must fit even a full network.
+	needed := (min(s.Peers, shards*limits.ShardPeers)+s.Machines()+Loaders)/shards + 1
+	limits.ShardPeers = max(min((5*s.Peers+4*shards-1)/(4*shards), limits.ShardPeers), needed)
+	if unlimited {
+		limits.UserMessageRate, limits.UserMessageBurst = outOfReach, outOfReach
+		limits.ChannelMessageRate, limits.ChannelMessageBurst = outOfReach, outOfReach
+		limits.ChannelByteRate, limits.ChannelByteBurst = outOfReach, outOfReach
+	}
+	bridges := make([]netmap.Bridge, s.Bridges)
+	for i := range bridges {
+		node := BridgeNode(i)
+		bridges[i] = netmap.Bridge{Name: node.String(), Key: identity.Of(s.Key(node.String())), Address: s.Address(node).String()}
+	}
+	layout, err := netmap.Layout(bridges, shards)
+	if err != nil {
+		return nil, err
+	}
+	return netmap.Sign(netmap.Map{
+		Name: "lab", Version: 1, Bridges: bridges, Shards: layout, Limits: limits,
+		Issuers: []identity.Key{identity.Of(s.IssuerKey())}, DialRanges: []netip.Prefix{s.Range()},
+	}, s.NetworkKey())
+}
+
+// Loaders is how many peers post a trace's backlog.
+const Loaders = 8

@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/bridge/roster"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// bridgeHandshakes is what the product lets in each second on four cores.
+	bridgeHandshakes = 1200
+	startingWait     = 200 * time.Millisecond
+)
+
+// bridge drives the real roster and feeds as package bridge does, over seats that are models.
+type bridge struct {
+	host
+	netmap *netmap.Map
+	// diskLag is how long after the others its seats apply an entry.
+	diskLag time.Duration
+
+	roster  *roster.Roster
+	feeds   *feed.Reader
+	seats   ordered.Map[uint32, *seat]
+	trunks  trunks
+	history library
+}
+
+func (b *bridge) start() {
+	if b.process != nil || b.netmap.Named(b.name) == nil {
+		return
+	}
+	b.boot(b)
+	b.seats, b.trunks, b.history = ordered.Map[uint32, *seat]{}, trunks{}, library{}
+	b.feeds = feed.NewReader(b.name, b.netmap, b)
+	b.roster = roster.New(roster.Config{Name: b.name, Effects: b, Feeds: b.feeds, Notary: notary(b.key.Signer()), Rand: b.newRandom()}, b.netmap)
+	b.arm()
+}
+
+func (b *bridge) seat(shard uint32) *seat {
+	s := b.seats.Get(shard)
+	if s == nil {
+		s = &seat{group: b.world.groups[shard]}
+		s.Source = feed.NewSource(s)
+		b.seats.Put(shard, s)
+	}
+	return s
+}
+
+func (b *bridge) settle() time.Duration { return min(b.roster.Deadline(), b.feeds.Deadline()) }
+
+func (b *bridge) tick() {
+	if b.clock() >= b.feeds.Deadline() {
+		b.watchTrunks()
+	}
+	b.feeds.Tick(b.clock())
+	b.roster.Tick(b.clock())
+}
+
+func (b *bridge) linkDown(e *end) {
+	b.roster.LinkDown(e.id)
+	if !e.inbound {
+		b.endTrunk(b.trunks.byName.Get(e.far.host.name))
+	} else if e.role == wire.Role_ROLE_FEED {
+		b.roster.BridgeDown(e.far.host.name)
+		for s := range b.seats.All {
+			s.Unfollow(e, nil)
+		}
+	}
+}
+
+func (b *bridge) receive(from *end, message wire.Message) {
+	if !from.inbound {
+		t := b.trunks.byName.Get(from.far.host.name)
+		t.heard, t.up = b.clock(), true
+	}
+	switch m := message.(type) {
+	case *wire.Hello:
+		b.greet(from, m)
+	case wire.SignedMap:
+		if b.adopt(b.world.parseMap(m)); string(m) != b.netmap.Signed {
+			from.Send(wire.SignedMap(b.netmap.Signed))
+		}
+	default:
+		switch {
+		case !from.inbound:
+			b.hearTrunk(from, message)
+		case from.role == wire.Role_ROLE_FEED:
+			b.serveAsker(from, message)
+		default:
+			b.servePeer(from, message)
+		}
+	}
+}
+
+func (b *bridge) greet(from *end, hello *wire.Hello) {
+	if hello.MapVersion != b.netmap.Version {
+		from.Send(wire.SignedMap(b.netmap.Signed))
+	}
+	remote := from.far.host
+	switch from.role = hello.Role; {
+	case hello.Role == wire.Role_ROLE_GUEST:
+		from.Send(&wire.Welcome{TimeMs: zeroMs + b.region.now.Milliseconds()})
+	case hello.Role == wire.Role_ROLE_FEED:
+		if b.netmap.Named(remote.name) == nil {
+			b.after(b.world.RoundTrip+step, func() { b.Close(from.id, nil) })
+			from.role = wire.Role_ROLE_GUEST
+		}
+	case !b.feeds.KnowsTime():
+		b.Close(from.id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "no quorum yet").WithRetry(startingWait))
+	default:
+		b.roster.Admit(b.clock(), from.id, roster.Arrival{
+			Key: remote.key, Shard: hello.Shard, Rights: b.world.rights,
+			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
+			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
+			Urgent:    hello.Urgent,
+		}, hello.Role == wire.Role_ROLE_PRIMARY)
+	}
+}
+
+func (b *bridge) adopt(m *netmap.Map) {
+	if m.Version <= b.netmap.Version {
+		return
+	}
+	b.netmap = m
+	for e := range b.ends.All {
+		if remote := e.far.host; remote.isBridge {
+			if e.Send(wire.SignedMap(m.Signed)); m.Named(remote.name) == nil {
+				e.reset()
+			}
+		}
+	}
+	b.feeds.SetMap(m)
+	b.roster.SetMap(m)
+	if m.Named(b.name) == nil {
+		b.region.request(0, b.kill)
+	}
+}
+
+func (b *bridge) servePeer(from *end, message wire.Message) {
+	if _, attached := b.roster.Rights(from.id); !attached {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Send:
+		b.takeSend(from, m)
+	case *wire.Read:
+		b.startRead(from, m)
+	case *wire.ReadEnd:
+		b.history.cancel(from, m.Id)
+	case *wire.Promote:
+		from.role = wire.Role_ROLE_PRIMARY
+		b.roster.Receive(b.clock(), from.id, wire.Wrap(message))
+	default:
+		b.roster.Receive(b.clock(), from.id, wire.Wrap(message))
+	}
+}
+
+func (b *bridge) takeSend(from *end, send *wire.Send) {
+	g := b.world.channels[send.Channel].home
+	leader := b.leaderOf(g.shard)
+	seat := b.feeds.Route(g.shard, leader, from.role == wire.Role_ROLE_STANDBY, b.hears)
+	if b.trunkTo(seat) == nil {
+		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
+		return
+	}
+	b.passAttempt(seat, feed.Destination{Shard: g.shard, Leader: leader}, &wire.Send{
+		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: b.world.rights.User, Sender: from.far.host.key[:], Route: uint64(from.id),
+	})
+}
+
+func (b *bridge) serveAsker(from *end, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Send:
+		b.save(from, m)
+	case *wire.Probe:
+		b.confirm(from, m, b.clock()+confirmTime)
+	case *wire.Follow:
+		for _, want := range m.Wants {
+			b.seat(m.Shard).Follow(from, m.Epoch, want)
+		}
+	case *wire.Unfollow:
+		b.seat(m.Shard).Unfollow(from, m.Channels)
+	case *wire.Census:
+		b.roster.Census(b.clock(), from.far.host.name, m)
+	case *wire.Ping:
+		from.Send(&wire.Beat{})
+	}
+}
+
+func (b *bridge) save(from *end, send *wire.Send) {
+	g := b.world.channels[send.Channel].home
+	answer := func(ack *wire.Ack) {
+		ack.Attempt, ack.Route, ack.Via, ack.Shard, ack.Leader = send.Attempt, send.Route, send.Via, g.shard, g.leaderKnownTo(b)
+		from.Send(ack)
+	}
+	switch leader := g.leaderKnownTo(b); {
+	case leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil:
+		send.Via = uint64(from.id)
+		b.passAttempt(leader, feed.Destination{Shard: g.shard, Leader: leader}, send)
+	case g.leader != b:
+		answer(&wire.Ack{Problem: errUnavailable})
+	case g.records[send.Key] == nil && b.region.random.Float64() < g.refusing:
+		answer(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "over budget").WithRetry(startingWait)})
+	default:
+		b.region.request(b.world.RoundTrip+fsyncTime, func() {
+			g.propose(b, proposal{send, func(ack *wire.Ack) { b.run(b.life, func() { answer(ack) }) }})
+		})
+	}
+}
+
+// confirmTime is how long a probe waits for its seat to have a leader.
+const confirmTime = time.Second
+
+// confirm answers a probe after the leader has heard from its quorum and the seat has caught up.
+func (b *bridge) confirm(from *end, probe *wire.Probe, deadline time.Duration) {
+	g := b.world.groups[probe.Shard]
+	if !slices.Contains(g.served, b) {
+		if b.clock() < deadline {
+			b.after(5*tendEvery, func() { b.confirm(from, probe, deadline) })
+		}
+		return
+	}
+	epoch, log, leader := g.Epoch, g.log, g.leader.name
+	b.after(b.world.RoundTrip+g.distance(b)+b.diskLag, func() {
+		s := b.seat(g.shard)
+		s.advance(epoch, log)
+		s.Confirmed(from, &wire.Fresh{Shard: g.shard, Echo: probe.Stamp, TimeMs: zeroMs + b.region.now.Milliseconds(), Leader: leader, Epoch: epoch})
+	})
+}
+
+// Deliver, Undo and Backlog complete feed.Effects.
+func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run) {
+	b.roster.Deliver(now, channel, run)
+}
+
+func (b *bridge) Undo(channel string) {
+	b.region.violate("%s took %s for rolled back, which no scenario does", b.name, channel)
+}
+
+func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
+
+// CallBack completes roster.Effects.
+func (b *bridge) CallBack(link wire.LinkID, address string, _ identity.Key) {
+	w, wait := b.world, connectTries*synRetry
+	to := w.hosts[address]
+	reachable := !to.hidden && to.running() && !w.blocked(&b.host, to) && !w.blocked(to, &b.host)
+	if reachable {
+		wait = 2 * w.RoundTrip
+	}
+	b.after(wait, func() { b.roster.CalledBack(b.clock(), link, reachable) })
+}

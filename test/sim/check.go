@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	maxCalmCopies     = 1.1
+	maxCalmFeedCopies = 1.01
+	// maxIdleFrames is a peer's frames a second in a quiet network: a beat, and now and then a ping.
+	maxIdleFrames = 1.5
+	// maxIdleOthers is a peer's other frames between two pings, so that an average hides no burst.
+	maxIdleOthers = 1.5
+	// shareKept is how much of its peer share a mesh must have won back by the end.
+	shareKept = 0.9
+)
+
+// checkSends compares what senders were told with what was saved.
+func (w *world) checkSends(r *Report) {
+	type author struct {
+		sender *peer
+		life   int
+	}
+	savedAs := map[*post]chain.ID{}
+	for _, name := range slices.Sorted(maps.Keys(w.channels)) {
+		c := w.channels[name]
+		latest := map[author]int{}
+		for _, m := range c.epochs[c.home.Epoch] {
+			by := author{m.sender, m.life}
+			if m.number < latest[by] {
+				r.violate("post %d of %s was saved in %s after its post %d", m.number, m.sender.name, name, latest[by]-1)
+			}
+			latest[by], savedAs[m.post] = m.number+1, m.run.Record(m.run.Through()).ID()
+		}
+	}
+	for _, p := range w.posts {
+		id, isSaved := savedAs[p]
+		switch told := chain.IDFromBytes(p.ack.GetId()); {
+		case p.ack == nil && p.sender.life == p.life && p.sender.process != nil:
+			r.violate("post %d never got an outcome", p.number)
+		case p.ack == nil || p.ack.Problem.GetCode() == wire.Code_CODE_UNKNOWN:
+			r.Unknown++
+		case p.ack.Problem != nil:
+			if r.Refused++; isSaved {
+				r.violate("post %d was refused (%v) and saved", p.number, p.ack.Problem)
+			}
+		default:
+			// Forcing a group is the one thing that may lose a saved message.
+			if r.Saved++; told != id && told.Epoch() == p.channel.home.Epoch {
+				r.violate("post %d was acknowledged as %v and saved as %v", p.number, told, id)
+			}
+		}
+	}
+}
+
+// checkReaders makes sure that everything arrived. Each delivery was checked as it happened.
+func (w *world) checkReaders(r *Report) {
+	for _, p := range w.peers {
+		for _, l := range p.lanes {
+			if epoch := l.home.Epoch; p.process != nil && (l.cursor != l.head(epoch) || l.epoch != epoch) {
+				r.violate("%s ends at %d of %s in epoch %d, not %d in epoch %d", p.name, l.cursor, l.name, l.epoch, l.head(epoch), epoch)
+			}
+		}
+	}
+}
+
+func (w *world) checkWaits(r *Report) {
+	all, limit := r.Between(0, w.now), w.scenario.target
+	if limit == 0 {
+		return
+	}
+	if w.RoundTrip > fastRoundTrip {
+		limit = promise
+	}
+	if slowest := micros(all.Live.Max); slowest > limit {
+		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
+	}
+	// A peer that starts again has no promise of its own, so only a fault's end is timed.
+	if slowest := micros(all.Held.Max); slowest > promise && w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil {
+		r.violate("a cut-off sender's post was delivered %v after the heal", slowest)
+	}
+}
+
+func (w *world) checkCosts(r *Report) {
+	end := w.Warmup + w.Duration
+	idle := r.Between(w.now-wire.PingEvery, w.now)
+	payloads := idle.Copies + idle.FeedIntake + idle.FromHistory
+	frames, others := float64(idle.Frames)/float64(w.Peers), float64(idle.Frames-idle.Beats)/float64(w.Peers)
+	if payloads > 0 || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
+		r.violate("traffic does not die away: %d payloads and %d frames in the last %v", payloads, idle.Frames, wire.PingEvery)
+	}
+	before, after := r.Between(w.Warmup, w.Warmup+w.Duration/10), r.Between(end-w.Duration/10, end)
+	if was, is := before.PerDelivery(before.FromPeers), after.PerDelivery(after.FromPeers); w.scenario.fault != nil && is < shareKept*was {
+		r.violate("peers carried %.0f%% before the fault, and only %.0f%% at the end", 100*was, 100*is)
+	}
+	if !w.scenario.calm {
+		return
+	}
+	calm := r.Between(w.Warmup, w.now)
+	if copies := calm.PerDelivery(calm.Copies); copies > maxCalmCopies {
+		r.violate("a delivery took %.3f copies", copies)
+	}
+	if float64(calm.FeedIntake) > maxCalmFeedCopies*float64(calm.FeedIntake-calm.FeedDuplicates) {
+		r.violate("%d of the bridges' %d copies were duplicates", calm.FeedDuplicates, calm.FeedIntake)
+	}
+	if calm.Failovers+calm.FeedMoves > 0 {
+		r.violate("%d peers and %d feeds failed over although nothing failed", calm.Failovers, calm.FeedMoves)
+	}
+}

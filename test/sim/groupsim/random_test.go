@@ -1,0 +1,302 @@
+package groupsim
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+)
+
+var (
+	runs    = flag.Uint64("runs", 300, "how many seeds to run")
+	oneSeed = flag.Uint64("seed", 0, "replay this seed alone")
+)
+
+// play runs a script, and returns what it broke, if anything.
+func (w *world) play(script func()) (failure string) {
+	defer func() {
+		if reason := recover(); reason != nil {
+			failure = fmt.Sprint(reason)
+		}
+	}()
+	script()
+	return ""
+}
+
+func TestRandomFaults(t *testing.T) {
+	if *oneSeed != 0 {
+		w, failure := randomRun(*oneSeed)
+		if t.Log("\n" + strings.Join(w.story, "\n")); failure != "" {
+			t.Fatal(failure)
+		}
+		return
+	}
+	var next, failures, entries, snapshots atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := next.Add(1); seed <= *runs; seed = next.Add(1) {
+				w, failure := randomRun(seed)
+				if failure != "" && failures.Add(1) <= 10 {
+					t.Errorf("-seed %d: %s", seed, failure)
+				}
+				entries.Add(uint64(len(w.terms)))
+				snapshots.Add(uint64(len(w.snapshots)))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d of %d runs failed; %d entries committed, %d snapshots", failures.Load(), *runs, entries.Load(), snapshots.Load())
+}
+
+// A seed's story changes with the code. TestASeatGivenBackAndThenALostDiskNeedNoOperator keeps the one that stalled.
+func TestTheSeedThatOnceStalledNeedsNoOperator(t *testing.T) {
+	if w, failure := randomRun(4835); failure != "" {
+		t.Errorf("%s\n%s", failure, strings.Join(w.story, "\n"))
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	first, _ := randomRun(7)
+	second, _ := randomRun(7)
+	if first.events != second.events || !slices.Equal(first.story, second.story) {
+		t.Errorf("two runs of one seed had %d and %d events", first.events, second.events)
+	}
+}
+
+func pick[T any](w *world, options ...T) T { return options[w.rand.IntN(len(options))] }
+
+// storm is a run's faults. Each run draws its own weather and mix, since a rare fault gets its
+// chance only when the common ones are absent.
+type storm struct {
+	*world
+	over bool
+	// undo gives a seat back after a replacement that came too early.
+	undo func()
+}
+
+// randomRun plays a seed. Each of extras adds to its storm.
+func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
+	w := newWorld(seed, fair)
+	w.weather = weather{
+		delay: pick(w, ms, ms, 20*ms, 150*ms), jitter: pick(w, ms, 10*ms, 100*ms), sync: pick(w, ms, 20*ms, 200*ms),
+		loss: pick(w, 0, 0.02, 0.2), echo: pick(w, 0, 0.05), straggle: pick(w, 0, 0.01, 0.1),
+		keepBytes: pick(w, 300, 3000, 1<<20),
+	}
+	w.tell("%+v", w.weather)
+	s := &storm{world: w}
+	return w, w.play(func() {
+		faults := slices.DeleteFunc([]func(){
+			s.partition, s.partition, s.cutLeader, s.restart, s.powerLoss, s.freeze, s.drain, s.skewClock,
+			s.rollBack, s.rollBack, s.replace, s.replaceTooEarly, s.force,
+		}, func(func()) bool { return w.chance(0.4) })
+		faults = append(faults, s.reconnect)
+		if w.chance(0.5) {
+			w.afterWrite = s.forgetWrite
+		}
+		s.every(pick(w, 30*ms, 300*ms), s.post)
+		s.every(100*ms, func() { pick(w, w.bridges[:]...).read(func() {}); pick(w, w.seated()...).read(func() {}) })
+		s.every(pick(w, 500*ms, 2*time.Second), func() { pick(w, faults...)() })
+		for _, extra := range extras {
+			extra(s)
+		}
+		w.run(40 * time.Second)
+		if s.over = true; s.undo != nil {
+			s.undo()
+		}
+		w.run(5 * time.Second)
+		w.heal()
+	})
+}
+
+func (s *storm) every(mean time.Duration, run func()) {
+	s.after(s.upTo(2*mean), func() {
+		if !s.over {
+			run()
+			s.every(mean, run)
+		}
+	})
+}
+
+// post offers a new send or a repeat to every bridge that thinks it leads, retired ones too.
+func (s *storm) post() {
+	var next *send
+	recent := s.sends[max(len(s.sends)-8, 0):]
+	switch {
+	case len(recent) > 0 && s.chance(0.3):
+		next = pick(s.world, recent...)
+	case len(recent) > 0 && s.chance(0.3):
+		behind := pick(s.world, recent...)
+		next = s.newSend(behind.channel, behind)
+	default:
+		next = s.newSend(s.rand.IntN(len(channels)), nil)
+		next.resalted = len(s.sends)%4 == 0
+	}
+	for _, b := range s.bridges {
+		if b.process != nil && b.process.core.Leads() || s.chance(0.05) {
+			s.attempt(b, next)
+		}
+	}
+}
+
+func (s *storm) victim() *bridge { return pick(s.world, s.seated()...) }
+
+func (s *storm) outage() time.Duration { return s.upTo(pick(s.world, 10*ms, 500*ms, 4*time.Second)) }
+
+func (s *storm) partition() {
+	from, to := s.victim(), s.victim()
+	s.tell("%v cannot reach %v", from, to)
+	s.block(from, to, true)
+	s.block(to, from, s.chance(0.7))
+	s.after(3*s.outage(), s.reconnect)
+}
+
+func (s *storm) cutLeader() {
+	if leader := s.leader(); leader != nil {
+		s.tell("%v is cut off", leader)
+		s.isolate(leader)
+		s.after(time.Second+s.outage(), s.reconnect)
+	}
+}
+
+func (s *storm) restart() {
+	b := s.victim()
+	s.tell("%v crashes", b)
+	pick(s.world, b.crash, b.kill)()
+	s.after(s.outage(), b.start)
+}
+
+func (s *storm) powerLoss() {
+	s.tell("all lose power")
+	for _, b := range s.bridges {
+		b.crash()
+		s.after(s.outage(), b.start)
+	}
+}
+
+func (s *storm) freeze() {
+	if b := s.victim(); b.process != nil {
+		s.tell("%v freezes", b)
+		b.process.frozen = true
+		s.after(s.outage(), b.thaw)
+	}
+}
+
+func (s *storm) drain() {
+	if b := s.victim(); b.process != nil {
+		s.tell("%v drains", b)
+		b.do(b.process, b.process.core.Drain)
+	}
+}
+
+func (s *storm) skewClock() {
+	s.bridges[0].skew = pick(s.world, 0, 30*time.Second, -30*time.Second, 24*time.Hour, -24*time.Hour)
+	s.tell("b0's clock is off by %v", s.bridges[0].skew)
+}
+
+// mayDamage keeps to the promise's terms: one seat at a time.
+func (s *storm) mayDamage(b *bridge) bool {
+	return !s.over && s.undo == nil && slices.Contains(s.seated(), b) &&
+		!slices.ContainsFunc(s.seated(), func(other *bridge) bool { return other != b && other.suspect })
+}
+
+func (s *storm) rollBack() {
+	if b := s.victim(); s.mayDamage(b) {
+		last := len(b.disk.images) - 1
+		b.rollBack(pick(s.world, 0, s.rand.IntN(last+1), max(last-s.rand.IntN(8), 0)))
+		s.after(s.outage(), b.start)
+	}
+}
+
+// forgetWrite strikes at the worst moment: a bridge loses the vote or entry that it has just promised.
+func (s *storm) forgetWrite(b *bridge, before, after image) {
+	voted := before.hard.Term != after.hard.Term || before.hard.Vote != after.hard.Vote
+	if !b.suspect && s.mayDamage(b) && (voted && s.chance(0.3) || s.chance(0.01)) {
+		b.rollBack(max(len(b.disk.images)-2-s.rand.IntN(4), 0))
+		s.after(s.upTo(20*ms), b.start)
+	}
+}
+
+// spread lets each bridge learn the map in its own time. One that is down may skip versions.
+func (s *storm) spread() {
+	for _, b := range s.bridges {
+		layout := s.layout
+		s.after(s.outage(), func() {
+			if b.process != nil && s.chance(0.1) {
+				s.after(5*time.Second, func() { b.learn(s.layout) })
+			} else {
+				b.learn(layout)
+			}
+		})
+	}
+}
+
+// spare returns an unseated bridge, which may have an old disk, or still run under an old map.
+func (s *storm) spare(layout *replica.Layout) *bridge {
+	for {
+		if b := pick(s.world, s.bridges[:]...); !slices.Contains(layout.Keys[:], b.key) {
+			return b
+		}
+	}
+}
+
+func (s *storm) replace() {
+	if seat := s.rand.IntN(3); s.mayDamage(s.seated()[seat]) {
+		s.publish(func(l *replica.Layout) { l.Keys[seat] = s.spare(l).key })
+		s.spread()
+	}
+}
+
+// replaceTooEarly replaces a second seat while the first newcomer may still be empty. The operator
+// gives the seat back if the group then waits.
+func (s *storm) replaceTooEarly() {
+	if !s.sound() || s.undo != nil || s.layout.Epoch > 0 {
+		return
+	}
+	first := s.rand.IntN(3)
+	second := (first + 1) % 3
+	retired, before := s.seated()[second], s.layout
+	s.publish(func(l *replica.Layout) { l.Keys[first] = s.spare(l).key })
+	s.spread()
+	s.undo = func() {}
+	s.after(s.outage(), func() {
+		fresh := s.spare(&s.layout)
+		if s.over || slices.Contains(before.Keys[:], fresh.key) {
+			return
+		}
+		s.publish(func(l *replica.Layout) { l.Keys[second] = fresh.key })
+		s.spread()
+		s.undo = func() {
+			s.run(10 * time.Second)
+			s.calm()
+			if !s.runUntil(20*time.Second, func() bool { return s.leader() != nil && fresh.status().Cleared }) {
+				s.publish(func(l *replica.Layout) { l.Keys[second] = retired.key })
+			}
+		}
+	})
+}
+
+// force begins a new epoch from one seat, perhaps with new bridges in the other two.
+func (s *storm) force() {
+	if !s.sound() || s.undo != nil {
+		return
+	}
+	survivor := s.rand.IntN(3)
+	s.carryOver(s.seated()[survivor])
+	s.publish(func(l *replica.Layout) {
+		l.Epoch, l.Survivor = l.Epoch+1, survivor
+		for seat := range l.Keys {
+			if seat != survivor && s.chance(0.5) {
+				l.Keys[seat] = s.spare(l).key
+			}
+		}
+	})
+	s.spread()
+}

@@ -1,0 +1,267 @@
+package groupsim
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+const (
+	ms = time.Millisecond
+	// bridges is the three that are seated at first, and spares.
+	bridges = 6
+)
+
+var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+type event struct {
+	at    time.Duration
+	order int
+	run   func()
+}
+
+type agenda []event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
+
+// weather is how links and disks behave.
+type weather struct {
+	delay, jitter, sync time.Duration
+	// loss, echo and straggle are the chances that a message is lost, doubled, or seconds late.
+	loss, echo, straggle float64
+	keepBytes            int
+}
+
+var fair = weather{delay: ms, jitter: ms / 2, sync: ms, keepBytes: 1 << 20}
+
+type world struct {
+	weather
+	rand    *rand.Rand
+	now     time.Duration
+	agenda  agenda
+	events  int
+	bridges [bridges]*bridge
+	// layout is the newest that has been published.
+	layout  replica.Layout
+	blocked [bridges][bridges]bool
+	// intercept, if set, sees each message as it is sent, and returns true to take it off the link.
+	intercept func(from, to *bridge, e *savepb.Envelope) bool
+	// afterWrite, if set, runs when a bridge has acted on a finished write.
+	afterWrite func(b *bridge, before, after image)
+	snapshots  []image
+	story      []string
+	checker
+}
+
+func newWorld(seed uint64, conditions weather) *world {
+	w := &world{weather: conditions, rand: rand.New(rand.NewPCG(seed, 0)), checker: newChecker()}
+	w.layout = replica.Layout{Version: 1, Survivor: replica.Nobody}
+	for i := range w.bridges {
+		w.bridges[i] = &bridge{world: w, number: i, key: identity.Key{byte(i + 1)}, disk: &disk{images: []image{emptyImage()}}}
+	}
+	for seat := range w.layout.Keys {
+		w.layout.Keys[seat], w.bridges[seat].suspect = w.bridges[seat].key, true
+	}
+	for _, b := range w.bridges {
+		b.layout = w.layout
+		b.start()
+	}
+	return w
+}
+
+func (w *world) after(delay time.Duration, run func()) {
+	w.events++
+	heap.Push(&w.agenda, event{w.now + delay, w.events, run})
+}
+
+// runUntil reports whether done came true within the limit.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		if len(w.agenda) == 0 || w.agenda[0].at > end {
+			w.now = end
+			return false
+		}
+		next := heap.Pop(&w.agenda).(event)
+		w.now = next.at
+		next.run()
+	}
+	return true
+}
+
+func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+func (w *world) must(limit time.Duration, what string, done func() bool) {
+	if !w.runUntil(limit, done) {
+		for _, b := range w.seated() {
+			w.tell("%v: %+v", b, b.status())
+		}
+		broken("stuck: waited %v for %s", limit, what)
+	}
+}
+
+func (w *world) tell(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf("%8.3fs  ", w.now.Seconds())+fmt.Sprintf(format, args...))
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *world) withKey(key identity.Key) *bridge { return w.bridges[key[0]-1] }
+
+func (w *world) seated() (all []*bridge) {
+	for _, key := range w.layout.Keys {
+		all = append(all, w.withKey(key))
+	}
+	return all
+}
+
+// leader returns the seated bridge that is open for sends in the highest term, or nil.
+func (w *world) leader() (leader *bridge) {
+	for _, b := range w.seated() {
+		if b.status().Open && (leader == nil || b.status().Term > leader.status().Term) {
+			leader = b
+		}
+	}
+	return leader
+}
+
+// sound reports whether every seat has been cleared since it was last damaged or replaced.
+func (w *world) sound() bool {
+	return !slices.ContainsFunc(w.seated(), func(b *bridge) bool { return b.suspect })
+}
+
+func (w *world) latency() time.Duration {
+	if w.chance(w.straggle) {
+		return w.upTo(3 * time.Second)
+	}
+	return w.delay + w.upTo(w.jitter)
+}
+
+func (w *world) transmit(from, to *bridge, e *savepb.Envelope) {
+	if w.intercept != nil && w.intercept(from, to, e) || w.blocked[from.number][to.number] || w.chance(w.loss) {
+		return
+	}
+	w.after(w.latency(), func() { to.receive(from, e) })
+	if w.chance(w.echo) {
+		w.after(w.latency(), func() { to.receive(from, e) })
+	}
+}
+
+func (w *world) block(from, to *bridge, blocked bool) { w.blocked[from.number][to.number] = blocked }
+
+func (w *world) separate(a, b *bridge) {
+	w.block(a, b, true)
+	w.block(b, a, true)
+}
+
+func (w *world) isolate(b *bridge) {
+	for _, other := range w.bridges {
+		w.separate(b, other)
+	}
+}
+
+func (w *world) reconnect() { w.blocked = [bridges][bridges]bool{} }
+
+// publish makes the next map, which each bridge has yet to learn. New holders are suspect.
+func (w *world) publish(change func(*replica.Layout)) {
+	before := w.layout
+	w.layout.Version++
+	change(&w.layout)
+	for seat, b := range w.seated() {
+		if before.Keys[seat] != b.key {
+			w.layout.Since[seat] = w.layout.Version
+		}
+		if before.Keys[seat] != b.key || before.Epoch != w.layout.Epoch {
+			b.suspect, b.suspectSince = true, w.layout.Version
+		}
+	}
+	w.tell("map %d: epoch %d, seats %v", w.layout.Version, w.layout.Epoch, w.seated())
+}
+
+func (w *world) spreadMap() {
+	for _, b := range w.bridges {
+		b.learn(w.layout)
+	}
+}
+
+// calm ends every fault.
+func (w *world) calm() {
+	w.tell("calm")
+	w.reconnect()
+	w.weather, w.intercept, w.afterWrite = fair, nil, nil
+	w.spreadMap()
+	for _, b := range w.bridges {
+		b.thaw()
+		b.start()
+	}
+}
+
+// heal demands that, once it is calm, all three seats serve the same complete history.
+func (w *world) heal() {
+	w.calm()
+	w.save()
+	for _, b := range w.seated() {
+		w.confirm(b)
+		w.checkHistory(b)
+	}
+	w.askAboutDoubts()
+	w.checkCopies()
+}
+
+// askAboutDoubts has the leader refuse all that it can of what is in doubt.
+func (w *world) askAboutDoubts() {
+	w.run(attemptLife)
+	w.save()
+	for _, s := range w.sends {
+		if leader := w.leader(); leader != nil && !s.acked && len(s.open) > 0 {
+			w.ask(leader, s)
+		}
+	}
+	w.run(300 * ms)
+}
+
+// save returns once a new message has been acknowledged.
+func (w *world) save() *send {
+	s := w.newSend(0, nil)
+	for range 600 {
+		if leader := w.leader(); leader != nil {
+			w.attempt(leader, s)
+		}
+		if w.runUntil(100*ms, func() bool { return s.acked && s.epoch == w.layout.Epoch }) {
+			return s
+		}
+	}
+	w.must(0, "a send to be saved", func() bool { return false })
+	return nil
+}
+
+func (w *world) confirm(b *bridge) {
+	confirmed := false
+	for range 600 {
+		b.read(func() { confirmed = true })
+		if w.runUntil(100*ms, func() bool { return confirmed }) {
+			return
+		}
+	}
+	w.must(0, b.String()+" to confirm a read", func() bool { return false })
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// A bridge sends history at the bulk rate of a four-core machine, and a peer takes 50 Mbit/s.
+	bridgeBytesPerSecond = 235_000_000
+	peerBytesPerSecond   = 6_250_000
+	messageBytes         = 1_130
+	paceEvery            = 50 * time.Millisecond
+	// locateLag is how far behind a feed may be for its seat to answer a query.
+	locateLag = 2500 * time.Millisecond
+)
+
+// library stands for a bridge's history server. The real gate admits the reads, which then share
+// the bridge's bandwidth. A page says how far it reaches, and carries no records.
+type library struct {
+	gate   crowd.Gate
+	reads  []*reading
+	pacing bool
+}
+
+type reading struct {
+	to    *end
+	id    uint64
+	spans []*wire.Span
+	// sent is how far each span has got, and left the messages still to go.
+	sent      []uint64
+	left      uint64
+	allowance float64
+	entered   time.Duration
+	cancelled bool
+}
+
+func (l *library) cancel(from *end, id uint64) {
+	for _, r := range l.reads {
+		r.cancelled = r.cancelled || r.to == from && r.id == id
+	}
+}
+
+func (b *bridge) locate(query *wire.Query) *wire.Span {
+	c := b.world.channels[query.Channel]
+	g := c.home
+	if g.served == nil || b.feeds.Source(g.shard) == "" || b.netmap.Shards[g.shard].Epoch != g.Epoch ||
+		b.feeds.Lag(b.clock(), g.shard) > locateLag {
+		return &wire.Span{Problem: errUnavailable}
+	}
+	return &wire.Span{After: &wire.Cursor{Seq: c.common(query.After, g.Epoch)}, Through: c.head(g.Epoch), Epoch: g.Epoch}
+}
+
+func (b *bridge) startRead(from *end, request *wire.Read) {
+	r := &reading{to: from, id: request.Id, entered: wire.Never}
+	for _, query := range request.Queries {
+		span := b.locate(query)
+		r.spans, r.sent = append(r.spans, span), append(r.sent, span.After.GetSeq())
+		r.left += span.Through - span.After.GetSeq()
+	}
+	// One round trip to the home's seat, and one from there to its quorum.
+	b.after(2*b.world.RoundTrip, func() {
+		l := &b.history
+		if r.left > crowd.SmallRead {
+			wait, admitted := l.gate.Enter(b.clock())
+			if !admitted {
+				b.turnAway(r, wait)
+				return
+			}
+			r.entered = b.clock()
+		}
+		from.Send(&wire.Spans{Id: r.id, Spans: r.spans})
+		if l.reads = append(l.reads, r); !l.pacing {
+			l.pacing = true
+			b.after(b.world.RoundTrip, b.pace)
+		}
+	})
+}
+
+func (b *bridge) turnAway(r *reading, wait time.Duration) {
+	b.region.count().ReadsTurnedAway++
+	r.to.Send(&wire.ReadEnd{Id: r.id, Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "busy").WithRetry(wait)})
+}
+
+func (b *bridge) pace() {
+	l := &b.history
+	if l.pacing = len(l.reads) > 0; !l.pacing {
+		return
+	}
+	share := float64(min(bridgeBytesPerSecond/len(l.reads), peerBytesPerSecond)) * paceEvery.Seconds() / messageBytes
+	l.reads = slices.DeleteFunc(l.reads, func(r *reading) bool {
+		ended := r.cancelled || r.to.closed || b.sendPages(r, share)
+		if ended && r.entered != wire.Never {
+			l.gate.Leave(b.clock(), r.entered)
+		}
+		return ended
+	})
+	b.after(paceEvery, b.pace)
+}
+
+// sendPages sends a read's share of messages, and reports whether that ends the read.
+func (b *bridge) sendPages(r *reading, share float64) bool {
+	r.allowance += share
+	for i, span := range r.spans {
+		// The last spans get what the first ones leave, so a short one waits for no long one.
+		count := min(span.Through-r.sent[i], uint64(r.allowance)/uint64(len(r.spans)-i))
+		if i == len(r.spans)-1 || r.left == span.Through-r.sent[i] {
+			count = min(span.Through-r.sent[i], uint64(r.allowance))
+		}
+		if count > 0 {
+			r.sent[i], r.left, r.allowance = r.sent[i]+count, r.left-count, r.allowance-float64(count)
+			r.to.Send(&wire.Page{Id: r.id, Query: uint32(i), Run: &wire.Run{After: r.sent[i]}})
+		}
+	}
+	if r.left == 0 {
+		r.to.Send(&wire.ReadEnd{Id: r.id})
+		return true
+	}
+	wait, yield := b.history.gate.Yield(b.clock(), r.entered)
+	if yield {
+		b.turnAway(r, wait)
+	}
+	return yield
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	listenPort = 7400
+	// TCP's own timers: the wait before a second SYN, and the bounds of a retransmission's.
+	synRetry      = time.Second
+	minRetransmit = 200 * time.Millisecond
+	maxRetransmit = 2 * time.Minute
+	connectTries  = 2
+	loopback      = 50 * time.Microsecond
+)
+
+// end is one host's end of an ordered link. A nil message is the other end's hang-up.
+type end struct {
+	host *host
+	far  *end
+	id   wire.LinkID
+	// The last frame left at sentAt and arrives at dueAt.
+	sentAt, dueAt time.Duration
+	// The last frame for this end joined its queue at enteredAt, and leaves it at throughAt.
+	enteredAt, throughAt time.Duration
+	// held are the frames that wait for the handshake, a retransmission or a thaw.
+	held                     []wire.Message
+	role                     wire.Role
+	inbound, opening, closed bool
+}
+
+// door paces a host's handshakes, as the product's accept loop does.
+type door struct {
+	gap, burst, next time.Duration
+}
+
+func newDoor(perSecond, burst time.Duration) door {
+	return door{gap: time.Second / perSecond, burst: burst * time.Second / perSecond}
+}
+
+func (d *door) wait(now time.Duration) time.Duration {
+	d.next = max(d.next, now-d.burst) + d.gap
+	return max(d.next-now, 0)
+}
+
+func (h *host) register(e *end) {
+	h.lastLink++
+	e.id = h.lastLink
+	h.ends.Put(e.id, e)
+}
+
+func (h *host) oneWay(to *host) time.Duration {
+	if to == h {
+		return loopback
+	}
+	w, random := h.world, h.region.random
+	delay := w.RoundTrip/2 + time.Duration(random.Int64N(int64(w.RoundTrip/8)))
+	if w.loss > 0 && random.Float64() < w.loss {
+		delay += minRetransmit + w.RoundTrip
+	}
+	return delay
+}
+
+// dial starts a link. TCP and TLS take a round trip each before its first frame can leave.
+func (h *host) dial(address string) *end {
+	near := &end{host: h}
+	h.register(near)
+	h.region.count().Dials++
+	h.charge(handshakePackets)
+	to, now := h.world.hosts[address], h.region.now
+	if to == nil {
+		near.far = &end{host: h, closed: true}
+		h.after(connectTries*synRetry, near.fail)
+		return near
+	}
+	near.far = &end{host: to, far: near, inbound: true, opening: true}
+	near.dueAt = now + h.oneWay(to)
+	h.region.post(event{at: near.dueAt, host: to, task: func() { near.far.connect(1) }})
+	return near
+}
+
+func (e *end) passable() bool {
+	return !e.host.world.blocked(e.far.host, e.host) && !e.host.world.blocked(e.host, e.far.host)
+}
+
+func (e *end) later(wait time.Duration, task func()) {
+	e.host.region.timers.add(event{at: e.host.region.now + wait, host: e.host, task: task})
+}
+
+func (e *end) connect(try int) {
+	h, now := e.host, e.host.region.now
+	switch unanswered := h.hidden || !e.passable(); {
+	case try > connectTries || !unanswered && h.process == nil:
+		e.refuse()
+	case unanswered:
+		e.later(synRetry, func() { e.connect(try + 1) })
+	default:
+		life := h.life
+		e.later(min(h.door.wait(now)+4*h.oneWay(e.far.host), link.HandshakeTime), func() { e.handshake(life, now+link.HandshakeTime) })
+	}
+}
+
+func (e *end) handshake(life int, deadline time.Duration) {
+	switch h := e.host; {
+	case h.process == nil || h.life != life || h.region.now >= deadline:
+		e.refuse()
+	case h.frozen || !e.passable():
+		e.later(minRetransmit, func() { e.handshake(life, deadline) })
+	default:
+		e.opening = false
+		h.charge(handshakePackets)
+		h.register(e)
+		e.drain(0)
+	}
+}
+
+func (e *end) refuse() {
+	e.closed, e.held = true, nil
+	dialler := e.far.host
+	e.host.region.post(event{at: e.host.region.now + e.host.oneWay(dialler), host: dialler, task: func() {
+		dialler.run(dialler.life, e.far.fail)
+	}})
+}
+
+// fail tells the process that the link is gone, unless it has closed the link itself.
+func (e *end) fail() {
+	if !e.closed {
+		e.closed, e.held = true, nil
+		e.host.ends.Delete(e.id)
+		e.host.process.linkDown(e)
+	}
+}
+
+// Send queues a frame. Those of one instant travel together, as one write.
+func (e *end) Send(message wire.Message) {
+	if e.closed {
+		return
+	}
+	r := e.host.region
+	if e.sentAt != r.now {
+		e.host.charge(1)
+		e.sentAt, e.dueAt = r.now, max(e.dueAt, r.now+e.host.oneWay(e.far.host))
+	}
+	r.post(event{at: e.dueAt, host: e.far.host, end: e.far, message: message})
+}
+
+// Send implements wire.Links.
+func (h *host) Send(id wire.LinkID, message wire.Message) {
+	if e := h.ends.Get(id); e != nil {
+		e.Send(message)
+	}
+}
+
+// Close implements wire.Links.
+func (h *host) Close(id wire.LinkID, goodbye *wire.Problem) {
+	e := h.ends.Get(id)
+	if e == nil {
+		return
+	}
+	if goodbye != nil {
+		e.Send(goodbye)
+	}
+	e.Send(nil)
+	e.closed, e.held = true, nil
+	h.ends.Delete(id)
+}
+
+func (e *end) arrive(message wire.Message) {
+	switch {
+	case e.closed:
+	case e.opening || len(e.held) > 0:
+		e.held = append(e.held, message)
+	case e.host.frozen || e.host.world.blocked(e.far.host, e.host):
+		e.held = append(e.held, message)
+		e.drain(0)
+	default:
+		e.hand(message)
+	}
+}
+
+// drain hands on the held frames. Across a cut, each try waits twice as long as the one before.
+func (e *end) drain(waited time.Duration) {
+	switch h := e.host; {
+	case len(e.held) == 0:
+	case h.world.blocked(e.far.host, h):
+		wait := min(max(2*waited, minRetransmit+h.world.RoundTrip), maxRetransmit)
+		e.later(wait, func() { e.drain(wait) })
+	case h.frozen:
+		h.stalled = append(h.stalled, func() { e.drain(0) })
+	default:
+		held := e.held
+		e.held = nil
+		for _, message := range held {
+			if !e.closed {
+				e.hand(message)
+			}
+		}
+	}
+}
+
+func (e *end) hand(message wire.Message) {
+	h := e.host
+	if h.wake(); message == nil {
+		e.fail()
+	} else {
+		h.process.receive(e, message)
+	}
+	h.arm()
+}
+
+// cut says whether a fault loses what one host sends to another.
+type cut func(from, to *host) bool
+
+func (w *world) blocked(from, to *host) bool {
+	for _, lost := range w.cuts {
+		if from != to && (*lost)(from, to) {
+			return true
+		}
+	}
+	return false
+}
+
+// reset ends a link at both ends, and tells this end's process too.
+func (e *end) reset() {
+	e.Send(nil)
+	e.fail()
+}

@@ -1,0 +1,243 @@
+// Package sim runs the real delivery cores in a seeded, simulated network, and checks the
+// promises while it fails. docs/simulation.md says what is real and what is modelled.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/peer/mesh"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+// Config says what to simulate. The same config gives the same report.
+type Config struct {
+	Scenario string
+	Seed     int64
+	Peers    int
+	// Shards and Bridges default to what a network of that many peers would run.
+	Shards, Bridges int
+	RoundTrip       time.Duration
+	// Warmup is the time from the cold start to the first post, and Duration that of the posting.
+	Warmup, Duration time.Duration
+	// Regions is how many goroutines share the hosts. The default is 1.
+	Regions int
+	// Full lowers the cap to the size of the largest shard as the posting begins.
+	Full bool
+	// LinkLimit, if set, replaces the map's default limit, so that a small network can run short of standbys.
+	LinkLimit int
+}
+
+// quietTime follows the last post, so that every delivery can end and the traffic die away.
+const quietTime = 20 * time.Second
+
+// world is the whole network, with the outside record of what was sent and saved.
+type world struct {
+	Config
+	scenario *Scenario
+	random   *rand.Rand
+	now      time.Duration
+	agenda   agenda
+	regions  []*region
+	parity   int
+
+	// hosts are by address, and named by the bridge's name.
+	hosts    map[string]*host
+	named    map[string]*bridge
+	bridges  []*bridge
+	peers    []*peer
+	groups   []*group
+	channels map[string]*channel
+	posts    []*post
+	seeds    []string
+	rights   access.Rights
+	// editions are the maps, by version.
+	editions []edition
+
+	cuts []*cut
+	// loss is the share of writes that need a retransmission.
+	loss float64
+	// lied is whether a relay has lied, after which no peer can know its true depth.
+	lied  bool
+	shape shapeWatch
+}
+
+type edition struct {
+	*netmap.Map
+	signers map[uint32]bool
+}
+
+// Run plays a scenario. A broken promise is in the report, and an error means a bad config.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	at := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == config.Scenario })
+	if at < 0 {
+		return nil, fmt.Errorf("unknown scenario %q", config.Scenario)
+	}
+	if config.RoundTrip < 2*step || config.Warmup < 0 || config.Regions < 0 {
+		return nil, fmt.Errorf("the round trip must be at least %v, and the warm-up and regions not negative", 2*step)
+	}
+	scenario := &Scenarios[at]
+	traffic, err := trace.Generate(trace.Spec{
+		Scenario: scenario.trace, Peers: config.Peers, Seed: config.Seed, Duration: config.Duration,
+		Shards: config.Shards, Bridges: config.Bridges, NoChurn: !scenario.churn,
+	})
+	if err != nil {
+		return nil, err
+	}
+	config.Peers, config.Shards, config.Bridges = traffic.Network.Peers, traffic.Network.Shards, traffic.Network.Bridges
+	config.Duration = time.Duration(traffic.Network.DurationMS) * time.Millisecond
+	w := &world{
+		Config: config, scenario: scenario, random: rand.New(rand.NewPCG(uint64(config.Seed), 1)),
+		hosts: map[string]*host{}, named: map[string]*bridge{}, channels: map[string]*channel{}, editions: make([]edition, 1),
+	}
+	if err := w.build(); err != nil {
+		return nil, err
+	}
+	if w.play(traffic); w.Full {
+		w.at(w.Warmup, w.capLargestShard)
+	}
+	scenario.script(w)
+	w.every(time.Second, w.inspect)
+	for end := w.Warmup + w.Duration + quietTime; w.now < end; w.advance() {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return w.report(), nil
+}
+
+func (w *world) build() error {
+	count := cmp.Or(w.Regions, 1)
+	for i := range count {
+		r := &region{world: w, index: i, random: rand.New(rand.NewPCG(w.random.Uint64(), 0))}
+		r.mail, r.tally.now = [2][][]event{make([][]event, count), make([][]event, count)}, &r.now
+		w.regions = append(w.regions, r)
+	}
+	grant := &access.Grant{Read: access.Everything(), Post: access.Everything()}
+	grant.Subject, grant.ExpiresAt = "member", jwt.NewNumericDate(time.UnixMilli(zeroMs).AddDate(1, 0, 0))
+	w.rights = must(access.Rights{}.With(grant, zeroMs))
+
+	first := netmap.Map{Limits: netmap.DefaultLimits(), DialRanges: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
+	first.Limits.ShardPeers = max(min(first.Limits.ShardPeers, 5*w.Peers/(4*w.Shards)), w.Peers/w.Shards+1)
+	first.Limits.BridgeLinks = cmp.Or(w.LinkLimit, first.Limits.BridgeLinks)
+	for range w.Bridges {
+		first.Bridges = append(first.Bridges, w.addBridge())
+	}
+	var err error
+	if first.Shards, err = netmap.Layout(first.Bridges, w.Shards); err != nil {
+		return err
+	}
+	for shard := range first.Shards {
+		g := &group{world: w, shard: uint32(shard), progress: &savepb.Progress{}, records: map[string]chain.Record{}}
+		w.groups = append(w.groups, g)
+		w.every(tendEvery, g.tend)
+	}
+	w.sign(first)
+	for _, b := range w.bridges {
+		b.netmap, w.seeds = w.current(), append(w.seeds, b.address.String())
+		b.start()
+	}
+	return nil
+}
+
+func (w *world) addBridge() netmap.Bridge {
+	b := &bridge{}
+	w.place(&b.host, "bridge-"+strconv.Itoa(len(w.bridges)))
+	b.isBridge, b.door = true, newDoor(bridgeHandshakes, bridgeHandshakes/8)
+	w.bridges, w.named[b.name] = append(w.bridges, b), b
+	return netmap.Bridge{Name: b.name, Key: b.key, Address: b.address.String()}
+}
+
+// sign makes a draft the newest map. Its version stands for the signed document.
+func (w *world) sign(draft netmap.Map) {
+	draft.Version = uint64(len(w.editions))
+	draft.Signed = strconv.Itoa(len(w.editions))
+	signers := map[uint32]bool{}
+	for _, b := range draft.Bridges {
+		signers[b.Key.Signer()] = true
+	}
+	w.editions = append(w.editions, edition{&draft, signers})
+	for _, g := range w.groups {
+		g.Shard = draft.Shards[g.shard]
+	}
+}
+
+func (w *world) current() *netmap.Map { return w.editions[len(w.editions)-1].Map }
+
+func (w *world) parseMap(signed wire.SignedMap) *netmap.Map {
+	return w.editions[must(strconv.Atoi(string(signed)))].Map
+}
+
+func (w *world) channel(name string) *channel {
+	if w.channels[name] == nil {
+		w.channels[name] = &channel{name: name, home: w.groups[w.current().Home(name)], epochs: make([][]saved, 1)}
+	}
+	return w.channels[name]
+}
+
+// play starts a trace's peers within the second after the bridges, and plans its posts and churn.
+func (w *world) play(traffic *trace.Trace) {
+	for _, backlog := range traffic.Backlog {
+		w.channel(backlog.Channel).backlog += uint64(backlog.Messages)
+	}
+	for number, described := range traffic.Peers {
+		p := &peer{listens: described.Reachable}
+		w.place(&p.host, "peer-"+strconv.Itoa(number))
+		p.hidden, p.door = !p.listens, newDoor(200, mesh.MaxInbound)
+		for _, name := range slices.Backward(described.Channels) {
+			c := w.channel(name)
+			p.lanes = append(p.lanes, lane{channel: c, cursor: c.backlog})
+		}
+		p.disturb()
+		w.peers = append(w.peers, p)
+		w.at(w.between(time.Second/2, 3*time.Second/2), p.start)
+		if described.Offline {
+			w.at(w.Warmup*3/4, p.missBacklog)
+		}
+	}
+	for _, e := range traffic.Events {
+		w.at(w.Warmup+time.Duration(e.AtMS)*time.Millisecond, func() { w.perform(e) })
+	}
+}
+
+// missBacklog takes a peer away, as if it had left before the backlog was posted.
+func (p *peer) missBacklog() {
+	p.stop()
+	for i := range p.lanes {
+		p.lanes[i].cursor = 0
+	}
+}
+
+func (w *world) perform(e trace.Event) {
+	if e.Op == trace.OpSend {
+		w.post(w.peers[e.Peer], w.channel(e.Channel), e.Bytes)
+	}
+	var spread time.Duration
+	if len(e.Peers) > 1 {
+		spread = min(w.scenario.returnSpread, w.Warmup+w.Duration-w.now)
+	}
+	for _, number := range e.Peers {
+		if p := w.peers[number]; e.Op == trace.OpOffline {
+			p.stop()
+		} else {
+			w.at(w.now+w.between(0, spread), p.start)
+		}
+	}
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
