@@ -33,8 +33,16 @@ func FromBytes(raw []byte) (Key, bool) {
 	return Key(raw), true
 }
 
-// Parse reads a key's text form, ignoring space around it.
+// Parse reads a key that a person gives, ignoring space around it. It refuses a weak one.
 func Parse(text string) (Key, error) {
+	key, err := decode(text)
+	if err == nil && key.Weak() {
+		return Key{}, fmt.Errorf("%s is not a safe public key: anyone could sign for it", key)
+	}
+	return key, err
+}
+
+func decode(text string) (Key, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(strings.TrimSpace(text))
 	key, ok := FromBytes(raw)
 	if err != nil || !ok {
@@ -50,14 +58,15 @@ func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *Key) UnmarshalText(text []byte) (err error) {
-	*k, err = Parse(string(text))
+	*k, err = decode(string(text))
 	return err
 }
 
 // Public returns the key as the standard library takes it.
 func (k Key) Public() ed25519.PublicKey { return k[:] }
 
-// Verify reports whether the key signed message. The standard library takes half as long again.
+// Verify reports whether the key signed message, which a weak key never has. The standard library
+// takes half as long again, and lets weak keys pass.
 func (k Key) Verify(message, signature []byte) bool { return fast.Verify(k[:], message, signature) }
 
 // Signer is the short name of a bridge in seals and tickets. A map keeps it unique.
