@@ -41,6 +41,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	for peer := range r.slots[r.next].All {
 		r.beat(now, peer, &wire.Beat{TimeMs: networkMs, Stale: stale})
 	}
+	r.handOutMap()
 	for i := r.next; i < r.topics.Len(); i += beatSlots {
 		t := r.topics.Values()[i]
 		t.review()

@@ -81,6 +81,7 @@ type Roster struct {
 	chasedUntil  time.Duration
 
 	beats
+	handout
 	strain
 }
 
@@ -126,7 +127,9 @@ func (r *Roster) SetMap(m *netmap.Map) {
 		}
 	}
 	r.vacateSeats(m)
+	old := r.netmap
 	r.netmap = m
+	r.offerMap(old)
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
 			for joined := range peer.joined.All {
@@ -134,7 +137,6 @@ func (r *Roster) SetMap(m *netmap.Map) {
 					joined.placed, joined.has, joined.told, joined.claim = false, 0, 0, claim{}
 				}
 			}
-			r.Effects.Send(peer.link, wire.SignedMap(m.Signed))
 			if problem := r.checkSeat(peer.Shard); problem != nil {
 				r.dismiss(peer, problem)
 			}
@@ -184,7 +186,7 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	case *wire.Frame_Ping:
 		r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
 	case *wire.Frame_Promote:
-		r.promote(now, peer, true)
+		r.failOver(now, peer, kind.Promote.MapVersion)
 	case *wire.Frame_Join:
 		r.join(now, peer, kind.Join.Wants)
 	case *wire.Frame_Leave:

@@ -239,7 +239,7 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 			u.standby.dialAt = max(u.standby.dialAt, u.restUntil)
 		}
 		u.movedAt = now
-		u.Effects.Send(u.primary.link, &wire.Promote{})
+		u.Effects.Send(u.primary.link, &wire.Promote{MapVersion: u.netmap.Version})
 		fallthrough
 	case c == &u.primary:
 		u.doubting = false

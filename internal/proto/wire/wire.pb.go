@@ -1201,7 +1201,9 @@ func (x *Welcome) GetPass() *Ticket {
 }
 
 type Promote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A standby link is sent no new maps, so the bridge sends its own if this is another.
+	MapVersion    uint64 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1236,13 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
 	return file_proto_wire_wire_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Promote) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 // A bridge's signature on a channel's head.
@@ -3792,8 +3801,10 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12(\n" +
-	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\"\t\n" +
-	"\aPromote\"R\n" +
+	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\"*\n" +
+	"\aPromote\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\"R\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +

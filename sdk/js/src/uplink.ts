@@ -156,7 +156,7 @@ export class Uplink implements LinkOwner {
       const { standby } = this;
       this.primary = this.standby = undefined;
       this.client.detached();
-      standby?.send({ case: "promote", value: {} });
+      standby?.send({ case: "promote", value: { mapVersion: BigInt(this.map?.version ?? 0) } });
       if (standby) this.attach(standby, true);
     }
     if (!this.primary?.welcomed) this.noteError(reason);
