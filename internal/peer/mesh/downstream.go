@@ -97,7 +97,7 @@ func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, 
 func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Graft) {
 	ch := n.channels.Get(graft.Channel)
 	if ch == nil || graft.Ticket.GetExpiresMs() <= n.Uplink.NetworkMs(now) ||
-		!n.Checker.Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
+		!n.checker().Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
 		if ch != nil {
 			n.removeEdge(now, ch, from)
 		}

@@ -32,7 +32,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	case fit == follow.Fork && from == nil:
 		n.startAfresh(now, ch)
 		return
-	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
+	case fit == follow.Fork || from != nil && !n.checker().Seal(n.netmap, ch.name, run, frame.Seal):
 		n.reject(now, from)
 		return
 	}
