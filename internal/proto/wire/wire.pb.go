@@ -225,6 +225,7 @@ type Frame struct {
 	//	*Frame_Group
 	//	*Frame_Inspect
 	//	*Frame_Report
+	//	*Frame_Progress
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -609,6 +610,15 @@ func (x *Frame) GetReport() []byte {
 	return nil
 }
 
+func (x *Frame) GetProgress() *Progress {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Progress); ok {
+			return x.Progress
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -776,6 +786,11 @@ type Frame_Report struct {
 	Report []byte `protobuf:"bytes,38,opt,name=report,proto3,oneof"`
 }
 
+type Frame_Progress struct {
+	// On any link.
+	Progress *Progress `protobuf:"bytes,60,opt,name=progress,proto3,oneof"`
+}
+
 func (*Frame_Run) isFrame_Kind() {}
 
 func (*Frame_Beat) isFrame_Kind() {}
@@ -851,6 +866,8 @@ func (*Frame_Group) isFrame_Kind() {}
 func (*Frame_Inspect) isFrame_Kind() {}
 
 func (*Frame_Report) isFrame_Kind() {}
+
+func (*Frame_Progress) isFrame_Kind() {}
 
 type Problem struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1245,6 +1262,52 @@ func (x *Promote) GetMapVersion() uint64 {
 	return 0
 }
 
+// Sent several times a second while a frame from the other end is slow to arrive. That end cannot
+// tell by itself, since its kernel or a proxy has long taken the bytes.
+type Progress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BytesPerSecond uint32                 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Progress) GetBytesPerSecond() uint32 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 // A bridge's signature on a channel's head.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1259,7 +1322,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1334,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1347,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seal) GetSigner() uint32 {
@@ -1324,7 +1387,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1399,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1412,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Run) GetChannel() string {
@@ -1401,7 +1464,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1476,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1489,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1460,7 +1523,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1535,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1548,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetChannel() string {
@@ -1517,7 +1580,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1592,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1605,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Want) GetChannel() string {
@@ -1582,7 +1645,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1657,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1670,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Join) GetWants() []*Want {
@@ -1630,7 +1693,7 @@ type Joined struct {
 
 func (x *Joined) Reset() {
 	*x = Joined{}
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1705,7 @@ func (x *Joined) String() string {
 func (*Joined) ProtoMessage() {}
 
 func (x *Joined) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1718,7 @@ func (x *Joined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joined.ProtoReflect.Descriptor instead.
 func (*Joined) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Joined) GetChannel() string {
@@ -1681,7 +1744,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1756,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1769,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Leave) GetChannels() []string {
@@ -1732,7 +1795,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1807,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1820,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Beat) GetTimeMs() int64 {
@@ -1797,7 +1860,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1872,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1885,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ping) GetStamp() uint64 {
@@ -1850,7 +1913,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1925,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1938,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetChannel() string {
@@ -1930,7 +1993,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2005,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2018,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Contact) GetIdentity() []byte {
@@ -1984,7 +2047,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2059,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2072,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ticket) GetSigner() uint32 {
@@ -2045,7 +2108,7 @@ type Introduce struct {
 
 func (x *Introduce) Reset() {
 	*x = Introduce{}
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2120,7 @@ func (x *Introduce) String() string {
 func (*Introduce) ProtoMessage() {}
 
 func (x *Introduce) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2133,7 @@ func (x *Introduce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduce.ProtoReflect.Descriptor instead.
 func (*Introduce) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Introduce) GetChannel() string {
@@ -2104,7 +2167,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2179,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2192,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pull) GetAfter() []*Head {
@@ -2153,7 +2216,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2228,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2241,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Graft) GetChannel() string {
@@ -2230,7 +2293,7 @@ type Grafted struct {
 
 func (x *Grafted) Reset() {
 	*x = Grafted{}
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2305,7 @@ func (x *Grafted) String() string {
 func (*Grafted) ProtoMessage() {}
 
 func (x *Grafted) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2318,7 @@ func (x *Grafted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grafted.ProtoReflect.Descriptor instead.
 func (*Grafted) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Grafted) GetChannel() string {
@@ -2297,7 +2360,7 @@ type Prune struct {
 
 func (x *Prune) Reset() {
 	*x = Prune{}
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2372,7 @@ func (x *Prune) String() string {
 func (*Prune) ProtoMessage() {}
 
 func (x *Prune) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2385,7 @@ func (x *Prune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prune.ProtoReflect.Descriptor instead.
 func (*Prune) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prune) GetChannel() string {
@@ -2348,7 +2411,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2423,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2436,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Have) GetHeads() []*Head {
@@ -2415,7 +2478,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2490,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2503,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Send) GetAttempt() uint64 {
@@ -2561,7 +2624,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2636,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2649,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Behind) GetKey() string {
@@ -2634,7 +2697,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2709,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2722,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ack) GetAttempt() uint64 {
@@ -2750,7 +2813,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2825,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2838,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Query) GetChannel() string {
@@ -2855,7 +2918,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2930,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2943,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Span) GetProblem() *Problem {
@@ -2968,7 +3031,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3043,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3056,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Read) GetId() uint64 {
@@ -3034,7 +3097,7 @@ type Spans struct {
 
 func (x *Spans) Reset() {
 	*x = Spans{}
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3109,7 @@ func (x *Spans) String() string {
 func (*Spans) ProtoMessage() {}
 
 func (x *Spans) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3122,7 @@ func (x *Spans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spans.ProtoReflect.Descriptor instead.
 func (*Spans) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Spans) GetId() uint64 {
@@ -3088,7 +3151,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3163,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3176,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Page) GetId() uint64 {
@@ -3147,7 +3210,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3222,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3235,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Credit) GetId() uint64 {
@@ -3200,7 +3263,7 @@ type ReadEnd struct {
 
 func (x *ReadEnd) Reset() {
 	*x = ReadEnd{}
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3275,7 @@ func (x *ReadEnd) String() string {
 func (*ReadEnd) ProtoMessage() {}
 
 func (x *ReadEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3288,7 @@ func (x *ReadEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEnd.ProtoReflect.Descriptor instead.
 func (*ReadEnd) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadEnd) GetId() uint64 {
@@ -3253,7 +3316,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3328,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3341,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Follow) GetShard() uint32 {
@@ -3313,7 +3376,7 @@ type Unfollow struct {
 
 func (x *Unfollow) Reset() {
 	*x = Unfollow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3388,7 @@ func (x *Unfollow) String() string {
 func (*Unfollow) ProtoMessage() {}
 
 func (x *Unfollow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3401,7 @@ func (x *Unfollow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfollow.ProtoReflect.Descriptor instead.
 func (*Unfollow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Unfollow) GetShard() uint32 {
@@ -3367,7 +3430,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3442,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3455,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Probe) GetShard() uint32 {
@@ -3430,7 +3493,7 @@ type Fresh struct {
 
 func (x *Fresh) Reset() {
 	*x = Fresh{}
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3505,7 @@ func (x *Fresh) String() string {
 func (*Fresh) ProtoMessage() {}
 
 func (x *Fresh) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3518,7 @@ func (x *Fresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fresh.ProtoReflect.Descriptor instead.
 func (*Fresh) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Fresh) GetShard() uint32 {
@@ -3505,7 +3568,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3580,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3593,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Locate) GetId() uint64 {
@@ -3568,7 +3631,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3643,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3656,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -3642,7 +3705,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3717,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3730,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Census) GetShard() uint32 {
@@ -3694,7 +3757,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3769,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3782,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Inspect) GetChannel() string {
@@ -3733,7 +3796,7 @@ var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xa1\r\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xd7\r\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -3773,7 +3836,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06census\x18# \x01(\v2\x14.shardline.v1.CensusH\x00R\x06census\x12\x16\n" +
 	"\x05group\x18$ \x01(\fH\x00R\x05group\x121\n" +
 	"\ainspect\x18% \x01(\v2\x15.shardline.v1.InspectH\x00R\ainspect\x12\x18\n" +
-	"\x06report\x18& \x01(\fH\x00R\x06reportB\x06\n" +
+	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
+	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogressB\x06\n" +
 	"\x04kind\"\x7f\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
@@ -3804,7 +3868,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\"*\n" +
 	"\aPromote\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
-	"mapVersion\"R\n" +
+	"mapVersion\"4\n" +
+	"\bProgress\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"R\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
@@ -4030,7 +4096,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -4041,111 +4107,113 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Hello)(nil),     // 6: shardline.v1.Hello
 	(*Welcome)(nil),   // 7: shardline.v1.Welcome
 	(*Promote)(nil),   // 8: shardline.v1.Promote
-	(*Seal)(nil),      // 9: shardline.v1.Seal
-	(*Run)(nil),       // 10: shardline.v1.Run
-	(*Cursor)(nil),    // 11: shardline.v1.Cursor
-	(*Head)(nil),      // 12: shardline.v1.Head
-	(*Want)(nil),      // 13: shardline.v1.Want
-	(*Join)(nil),      // 14: shardline.v1.Join
-	(*Joined)(nil),    // 15: shardline.v1.Joined
-	(*Leave)(nil),     // 16: shardline.v1.Leave
-	(*Beat)(nil),      // 17: shardline.v1.Beat
-	(*Ping)(nil),      // 18: shardline.v1.Ping
-	(*Standing)(nil),  // 19: shardline.v1.Standing
-	(*Contact)(nil),   // 20: shardline.v1.Contact
-	(*Ticket)(nil),    // 21: shardline.v1.Ticket
-	(*Introduce)(nil), // 22: shardline.v1.Introduce
-	(*Pull)(nil),      // 23: shardline.v1.Pull
-	(*Graft)(nil),     // 24: shardline.v1.Graft
-	(*Grafted)(nil),   // 25: shardline.v1.Grafted
-	(*Prune)(nil),     // 26: shardline.v1.Prune
-	(*Have)(nil),      // 27: shardline.v1.Have
-	(*Send)(nil),      // 28: shardline.v1.Send
-	(*Behind)(nil),    // 29: shardline.v1.Behind
-	(*Ack)(nil),       // 30: shardline.v1.Ack
-	(*Query)(nil),     // 31: shardline.v1.Query
-	(*Span)(nil),      // 32: shardline.v1.Span
-	(*Read)(nil),      // 33: shardline.v1.Read
-	(*Spans)(nil),     // 34: shardline.v1.Spans
-	(*Page)(nil),      // 35: shardline.v1.Page
-	(*Credit)(nil),    // 36: shardline.v1.Credit
-	(*ReadEnd)(nil),   // 37: shardline.v1.ReadEnd
-	(*Follow)(nil),    // 38: shardline.v1.Follow
-	(*Unfollow)(nil),  // 39: shardline.v1.Unfollow
-	(*Probe)(nil),     // 40: shardline.v1.Probe
-	(*Fresh)(nil),     // 41: shardline.v1.Fresh
-	(*Locate)(nil),    // 42: shardline.v1.Locate
-	(*Fetch)(nil),     // 43: shardline.v1.Fetch
-	(*Census)(nil),    // 44: shardline.v1.Census
-	(*Inspect)(nil),   // 45: shardline.v1.Inspect
+	(*Progress)(nil),  // 9: shardline.v1.Progress
+	(*Seal)(nil),      // 10: shardline.v1.Seal
+	(*Run)(nil),       // 11: shardline.v1.Run
+	(*Cursor)(nil),    // 12: shardline.v1.Cursor
+	(*Head)(nil),      // 13: shardline.v1.Head
+	(*Want)(nil),      // 14: shardline.v1.Want
+	(*Join)(nil),      // 15: shardline.v1.Join
+	(*Joined)(nil),    // 16: shardline.v1.Joined
+	(*Leave)(nil),     // 17: shardline.v1.Leave
+	(*Beat)(nil),      // 18: shardline.v1.Beat
+	(*Ping)(nil),      // 19: shardline.v1.Ping
+	(*Standing)(nil),  // 20: shardline.v1.Standing
+	(*Contact)(nil),   // 21: shardline.v1.Contact
+	(*Ticket)(nil),    // 22: shardline.v1.Ticket
+	(*Introduce)(nil), // 23: shardline.v1.Introduce
+	(*Pull)(nil),      // 24: shardline.v1.Pull
+	(*Graft)(nil),     // 25: shardline.v1.Graft
+	(*Grafted)(nil),   // 26: shardline.v1.Grafted
+	(*Prune)(nil),     // 27: shardline.v1.Prune
+	(*Have)(nil),      // 28: shardline.v1.Have
+	(*Send)(nil),      // 29: shardline.v1.Send
+	(*Behind)(nil),    // 30: shardline.v1.Behind
+	(*Ack)(nil),       // 31: shardline.v1.Ack
+	(*Query)(nil),     // 32: shardline.v1.Query
+	(*Span)(nil),      // 33: shardline.v1.Span
+	(*Read)(nil),      // 34: shardline.v1.Read
+	(*Spans)(nil),     // 35: shardline.v1.Spans
+	(*Page)(nil),      // 36: shardline.v1.Page
+	(*Credit)(nil),    // 37: shardline.v1.Credit
+	(*ReadEnd)(nil),   // 38: shardline.v1.ReadEnd
+	(*Follow)(nil),    // 39: shardline.v1.Follow
+	(*Unfollow)(nil),  // 40: shardline.v1.Unfollow
+	(*Probe)(nil),     // 41: shardline.v1.Probe
+	(*Fresh)(nil),     // 42: shardline.v1.Fresh
+	(*Locate)(nil),    // 43: shardline.v1.Locate
+	(*Fetch)(nil),     // 44: shardline.v1.Fetch
+	(*Census)(nil),    // 45: shardline.v1.Census
+	(*Inspect)(nil),   // 46: shardline.v1.Inspect
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
-	10, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
-	17, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
-	18, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
-	14, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
-	15, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
-	16, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
-	19, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
-	22, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
-	23, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
-	28, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
-	30, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
-	33, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
-	34, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
-	35, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
-	36, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
-	37, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
-	24, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
-	25, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
-	26, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
-	27, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
+	11, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
+	18, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
+	19, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
+	15, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
+	16, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
+	17, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
+	20, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
+	23, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
+	24, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
+	29, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
+	31, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
+	34, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
+	35, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
+	36, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
+	37, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
+	38, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
+	25, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
+	26, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
+	27, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
+	28, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
 	4,  // 20: shardline.v1.Frame.challenge:type_name -> shardline.v1.Challenge
 	5,  // 21: shardline.v1.Frame.proof:type_name -> shardline.v1.Proof
 	6,  // 22: shardline.v1.Frame.hello:type_name -> shardline.v1.Hello
 	7,  // 23: shardline.v1.Frame.welcome:type_name -> shardline.v1.Welcome
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
-	38, // 26: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	39, // 27: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	40, // 28: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	41, // 29: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	42, // 30: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	43, // 31: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	44, // 32: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	45, // 33: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	0,  // 34: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 35: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	21, // 36: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	21, // 37: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	9,  // 38: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	13, // 39: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 40: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	12, // 41: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	21, // 42: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	20, // 43: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	12, // 44: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	21, // 45: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	20, // 46: shardline.v1.Grafted.contacts:type_name -> shardline.v1.Contact
-	20, // 47: shardline.v1.Prune.contacts:type_name -> shardline.v1.Contact
-	12, // 48: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	29, // 49: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 50: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	11, // 51: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 52: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	11, // 53: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	11, // 54: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	31, // 55: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	32, // 56: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	10, // 57: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 58: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	13, // 59: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	31, // 60: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	39, // 26: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	40, // 27: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	41, // 28: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	42, // 29: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	43, // 30: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	44, // 31: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	45, // 32: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	46, // 33: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	9,  // 34: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	0,  // 35: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 36: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	22, // 37: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	22, // 38: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	10, // 39: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	14, // 40: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 41: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	13, // 42: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	22, // 43: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	21, // 44: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	13, // 45: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	22, // 46: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	21, // 47: shardline.v1.Grafted.contacts:type_name -> shardline.v1.Contact
+	21, // 48: shardline.v1.Prune.contacts:type_name -> shardline.v1.Contact
+	13, // 49: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	30, // 50: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 51: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	12, // 52: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 53: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	12, // 54: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	12, // 55: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	32, // 56: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	33, // 57: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	11, // 58: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 59: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	14, // 60: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	32, // 61: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -4192,16 +4260,17 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Group)(nil),
 		(*Frame_Inspect)(nil),
 		(*Frame_Report)(nil),
+		(*Frame_Progress)(nil),
 	}
-	file_proto_wire_wire_proto_msgTypes[11].OneofWrappers = []any{}
-	file_proto_wire_wire_proto_msgTypes[29].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[12].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

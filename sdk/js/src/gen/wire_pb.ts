@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEihQsKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASJgoGZm9sbG93GB0gASgLMhQuc2hhcmRsaW5lLnYxLkZvbGxvd0gAEioKCHVuZm9sbG93GB4gASgLMhYuc2hhcmRsaW5lLnYxLlVuZm9sbG93SAASJAoFcHJvYmUYHyABKAsyEy5zaGFyZGxpbmUudjEuUHJvYmVIABIkCgVmcmVzaBggIAEoCzITLnNoYXJkbGluZS52MS5GcmVzaEgAEiYKBmxvY2F0ZRghIAEoCzIULnNoYXJkbGluZS52MS5Mb2NhdGVIABIkCgVmZXRjaBgiIAEoCzITLnNoYXJkbGluZS52MS5GZXRjaEgAEiYKBmNlbnN1cxgjIAEoCzIULnNoYXJkbGluZS52MS5DZW5zdXNIABIPCgVncm91cBgkIAEoDEgAEigKB2luc3BlY3QYJSABKAsyFS5zaGFyZGxpbmUudjEuSW5zcGVjdEgAEhAKBnJlcG9ydBgmIAEoDEgAQgYKBGtpbmQiXwoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhAKCHBhdXNlX21zGAQgASgNIioKCUNoYWxsZW5nZRINCgVub25jZRgBIAEoDBIOCgZicmlkZ2UYAiABKAwiLAoFUHJvb2YSEAoIaWRlbnRpdHkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMIsgBCgVIZWxsbxIPCgd2ZXJzaW9uGAEgASgNEg8KB25ldHdvcmsYAiABKAwSIAoEcm9sZRgDIAEoDjISLnNoYXJkbGluZS52MS5Sb2xlEhMKC21hcF92ZXJzaW9uGAQgASgEEg0KBXNoYXJkGAUgASgNEhMKC2xpc3Rlbl9wb3J0GAYgASgNEg4KBmdyYW50cxgHIAMoCRIiCgRwYXNzGAggASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBIOCgZ1cmdlbnQYCSABKAgiTAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQiHgoHUHJvbW90ZRITCgttYXBfdmVyc2lvbhgBIAEoBCI4CgRTZWFsEg4KBnNpZ25lchgBIAEoBxINCgVlcG9jaBgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwiagoDUnVuEg8KB2NoYW5uZWwYASABKAkSDQoFYWZ0ZXIYAiABKAQSEAoIcHJldmlvdXMYAyABKAwSDwoHcmVjb3JkcxgEIAEoDBIgCgRzZWFsGAUgASgLMhIuc2hhcmRsaW5lLnYxLlNlYWwiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSJXCgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEIhUKBFBpbmcSDQoFc3RhbXAYASABKAQiaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiPwoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDCJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkInEKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVlYWdlchgDIAEoCBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSJgCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDAoEcGF0aBgDIAMoBhInCghjb250YWN0cxgEIAMoCzIVLnNoYXJkbGluZS52MS5Db250YWN0IkEKBVBydW5lEg8KB2NoYW5uZWwYASABKAkSJwoIY29udGFjdHMYAiADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRIYXZlEiEKBWhlYWRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiigIKBFNlbmQSDwoHYXR0ZW1wdBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSEQoJc2lnbmF0dXJlGAYgASgMEhIKCmV4cGlyZXNfbXMYByABKAMSJAoGYmVoaW5kGAggASgLMhQuc2hhcmRsaW5lLnYxLkJlaGluZBINCgVlcG9jaBgNIAEoDRIMCgR0ZXJtGA4gASgEEhAKCGluX2RvdWJ0GA8gASgIEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEg0KBXJvdXRlGAsgASgEEgsKA3ZpYRgMIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIrYBCgNBY2sSDwoHYXR0ZW1wdBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SCgoCaWQYAyABKAwSEAoIc2F2ZWRfYnkYBCADKAkSDwoHdGltZV9tcxgFIAEoAxIMCgR0ZXJtGAogASgEEg0KBXJvdXRlGAYgASgEEg0KBXNoYXJkGAcgASgNEg4KBmxlYWRlchgIIAEoCRILCgN2aWEYCSABKAQipAEKBVF1ZXJ5Eg8KB2NoYW5uZWwYASABKAkSIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhAKCGFmdGVyX2lkGAMgASgMEhEKCWJlZm9yZV9pZBgEIAEoDBISCgpiZWZvcmVfc2VxGAUgASgEEhIKBWxpbWl0GAYgASgESACIAQESDgoGbmV3ZXN0GAcgASgIQggKBl9saW1pdCKBAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIIlwKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDSI2CgVTcGFucxIKCgJpZBgBIAEoBBIhCgVzcGFucxgCIAMoCzISLnNoYXJkbGluZS52MS5TcGFuIkEKBFBhZ2USCgoCaWQYASABKAQSDQoFcXVlcnkYAiABKA0SHgoDcnVuGAMgASgLMhEuc2hhcmRsaW5lLnYxLlJ1biIjCgZDcmVkaXQSCgoCaWQYASABKAQSDQoFYnl0ZXMYAiABKA0iPQoHUmVhZEVuZBIKCgJpZBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iSQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiKwoIVW5mb2xsb3cSDQoFc2hhcmQYASABKA0SEAoIY2hhbm5lbHMYAiADKAkiOQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSEgoKYmFja2xvZ19tcxgDIAEoDSJUCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCIoCgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDSIaCgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkqowIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEhAKDENPREVfSU5WQUxJRBABEg8KC0NPREVfREVOSUVEEAISEwoPQ09ERV9PVkVSTE9BREVEEAMSFAoQQ09ERV9VTkFWQUlMQUJMRRAEEhMKD0NPREVfS0VZX1JFVVNFRBAFEhAKDENPREVfRVhQSVJFRBAGEhUKEUNPREVfT1VUX09GX09SREVSEAcSEAoMQ09ERV9VTktOT1dOEAgSEwoPQ09ERV9TSEFSRF9GVUxMEAkSFAoQQ09ERV9XUk9OR19TSEFSRBAKEhIKDkNPREVfRElTS19GVUxMEAsSEQoNQ09ERV9EUkFJTklORxAMEhUKEUNPREVfSU5DT01QQVRJQkxFEA0qfQoEUm9sZRIOCgpST0xFX0dVRVNUEAASEAoMUk9MRV9QUklNQVJZEAESEAoMUk9MRV9TVEFOREJZEAISDQoJUk9MRV9GRUVEEAMSDgoKUk9MRV9QQUdFUxAEEg4KClJPTEVfR1JPVVAQBRISCg5ST0xFX05FSUdIQk9VUhAGQjRaMmdpdGh1Yi5jb20vc2hhcmRsaW5lL3NoYXJkbGluZS9pbnRlcm5hbC9wcm90by93aXJlYgZwcm90bzM");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEisQsKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASJgoGZm9sbG93GB0gASgLMhQuc2hhcmRsaW5lLnYxLkZvbGxvd0gAEioKCHVuZm9sbG93GB4gASgLMhYuc2hhcmRsaW5lLnYxLlVuZm9sbG93SAASJAoFcHJvYmUYHyABKAsyEy5zaGFyZGxpbmUudjEuUHJvYmVIABIkCgVmcmVzaBggIAEoCzITLnNoYXJkbGluZS52MS5GcmVzaEgAEiYKBmxvY2F0ZRghIAEoCzIULnNoYXJkbGluZS52MS5Mb2NhdGVIABIkCgVmZXRjaBgiIAEoCzITLnNoYXJkbGluZS52MS5GZXRjaEgAEiYKBmNlbnN1cxgjIAEoCzIULnNoYXJkbGluZS52MS5DZW5zdXNIABIPCgVncm91cBgkIAEoDEgAEigKB2luc3BlY3QYJSABKAsyFS5zaGFyZGxpbmUudjEuSW5zcGVjdEgAEhAKBnJlcG9ydBgmIAEoDEgAEioKCHByb2dyZXNzGDwgASgLMhYuc2hhcmRsaW5lLnYxLlByb2dyZXNzSABCBgoEa2luZCJfCgdQcm9ibGVtEiAKBGNvZGUYASABKA4yEi5zaGFyZGxpbmUudjEuQ29kZRIOCgZkZXRhaWwYAiABKAkSEAoIcmV0cnlfbXMYAyABKA0SEAoIcGF1c2VfbXMYBCABKA0iKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwiyAEKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCCJMCgdXZWxjb21lEg8KB3RpbWVfbXMYASABKAMSDAoEdXNlchgCIAEoCRIiCgRwYXNzGAMgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldCIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIiQKCFByb2dyZXNzEhgKEGJ5dGVzX3Blcl9zZWNvbmQYASABKA0iOAoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMImoKA1J1bhIPCgdjaGFubmVsGAEgASgJEg0KBWFmdGVyGAIgASgEEhAKCHByZXZpb3VzGAMgASgMEg8KB3JlY29yZHMYBCABKAwSIAoEc2VhbBgFIAEoCzISLnNoYXJkbGluZS52MS5TZWFsIjUKBkN1cnNvchILCgNzZXEYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAyIkCgRIZWFkEg8KB2NoYW5uZWwYASABKAkSCwoDc2VxGAIgASgEIlIKBFdhbnQSDwoHY2hhbm5lbBgBIAEoCRISCgVhZnRlchgCIAEoBEgAiAEBEg0KBWVhZ2VyGAMgASgIEgwKBGhhc2gYBCABKAZCCAoGX2FmdGVyIikKBEpvaW4SIQoFd2FudHMYASADKAsyEi5zaGFyZGxpbmUudjEuV2FudCJBCgZKb2luZWQSDwoHY2hhbm5lbBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iGQoFTGVhdmUSEAoIY2hhbm5lbHMYASADKAkiVwoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBCIVCgRQaW5nEg0KBXN0YW1wGAEgASgEImkKCFN0YW5kaW5nEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDQoFYWZ0ZXIYAyABKAQSDQoFZGVwdGgYBCABKA0SDAoEcm9vbRgFIAEoDRIRCglsZWFmX3Jvb20YBiABKA0iLAoHQ29udGFjdBIQCghpZGVudGl0eRgBIAEoDBIPCgdhZGRyZXNzGAIgASgJIj8KBlRpY2tldBIOCgZzaWduZXIYASABKAcSEgoKZXhwaXJlc19tcxgCIAEoAxIRCglzaWduYXR1cmUYAyABKAwiawoJSW50cm9kdWNlEg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBInCghjb250YWN0cxgDIAMoCzIVLnNoYXJkbGluZS52MS5Db250YWN0IikKBFB1bGwSIQoFYWZ0ZXIYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCJxCgVHcmFmdBIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDQoFZWFnZXIYAyABKAgSDQoFYWZ0ZXIYBCABKAQSEwoLbGlzdGVuX3BvcnQYBSABKA0iYAoHR3JhZnRlZBIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEgwKBHBhdGgYAyADKAYSJwoIY29udGFjdHMYBCADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCJBCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJEicKCGNvbnRhY3RzGAIgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoESGF2ZRIhCgVoZWFkcxgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIooCCgRTZW5kEg8KB2F0dGVtcHQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhEKCXNpZ25hdHVyZRgGIAEoDBISCgpleHBpcmVzX21zGAcgASgDEiQKBmJlaGluZBgIIAEoCzIULnNoYXJkbGluZS52MS5CZWhpbmQSDQoFZXBvY2gYDSABKA0SDAoEdGVybRgOIAEoBBIQCghpbl9kb3VidBgPIAEoCBIMCgR1c2VyGAkgASgJEg4KBnNlbmRlchgKIAEoDBINCgVyb3V0ZRgLIAEoBBILCgN2aWEYDCABKAQiNgoGQmVoaW5kEgsKA2tleRgBIAEoCRIMCgRzYWx0GAIgASgMEhEKCWxhcHNlc19tcxgDIAEoAyK2AQoDQWNrEg8KB2F0dGVtcHQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEgoKAmlkGAMgASgMEhAKCHNhdmVkX2J5GAQgAygJEg8KB3RpbWVfbXMYBSABKAMSDAoEdGVybRgKIAEoBBINCgVyb3V0ZRgGIAEoBBINCgVzaGFyZBgHIAEoDRIOCgZsZWFkZXIYCCABKAkSCwoDdmlhGAkgASgEIqQBCgVRdWVyeRIPCgdjaGFubmVsGAEgASgJEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIQCghhZnRlcl9pZBgDIAEoDBIRCgliZWZvcmVfaWQYBCABKAwSEgoKYmVmb3JlX3NlcRgFIAEoBBISCgVsaW1pdBgGIAEoBEgAiAEBEg4KBm5ld2VzdBgHIAEoCEIICgZfbGltaXQigQIKBFNwYW4SJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIPCgd0aHJvdWdoGAMgASgEEg8KB2hlYWRfaWQYBCABKAwSDAoEbW9yZRgFIAEoCBIZChFjb21wbGV0ZV91bnRpbF9tcxgGIAEoAxINCgVlcG9jaBgHIAEoDRImCghyZXNldF90bxgIIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISFwoPZXhwaXJlZF90aHJvdWdoGAkgASgEEhEKCXVuc3RhbXBlZBgKIAEoCCJcCgRSZWFkEgoKAmlkGAEgASgEEiQKB3F1ZXJpZXMYAiADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkSEgoKZGVzY2VuZGluZxgDIAEoCBIOCgZ3aW5kb3cYBCABKA0iNgoFU3BhbnMSCgoCaWQYASABKAQSIQoFc3BhbnMYAiADKAsyEi5zaGFyZGxpbmUudjEuU3BhbiJBCgRQYWdlEgoKAmlkGAEgASgEEg0KBXF1ZXJ5GAIgASgNEh4KA3J1bhgDIAEoCzIRLnNoYXJkbGluZS52MS5SdW4iIwoGQ3JlZGl0EgoKAmlkGAEgASgEEg0KBWJ5dGVzGAIgASgNIj0KB1JlYWRFbmQSCgoCaWQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJIjkKBVByb2JlEg0KBXNoYXJkGAEgASgNEg0KBXN0YW1wGAIgASgEEhIKCmJhY2tsb2dfbXMYAyABKA0iVAoFRnJlc2gSDQoFc2hhcmQYASABKA0SDAoEZWNobxgCIAEoBBIPCgd0aW1lX21zGAMgASgDEg4KBmxlYWRlchgEIAEoCRINCgVlcG9jaBgFIAEoDSJJCgZMb2NhdGUSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJAoHcXVlcmllcxgDIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeSJTCgVGZXRjaBIKCgJpZBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEg0KBWVwb2NoGAMgASgNEg0KBWFmdGVyGAQgASgEEg8KB3Rocm91Z2gYBSABKAQiKAoGQ2Vuc3VzEg0KBXNoYXJkGAEgASgNEg8KB21lbWJlcnMYAiABKA0iGgoHSW5zcGVjdBIPCgdjaGFubmVsGAEgASgJKqMCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -273,6 +273,14 @@ export type Frame = Message<"shardline.v1.Frame"> & {
      */
     value: Uint8Array;
     case: "report";
+  } | {
+    /**
+     * On any link.
+     *
+     * @generated from field: shardline.v1.Progress progress = 60;
+     */
+    value: Progress;
+    case: "progress";
   } | { case: undefined; value?: undefined };
 };
 
@@ -479,6 +487,26 @@ export const PromoteSchema: GenMessage<Promote> = /*@__PURE__*/
   messageDesc(file_wire, 6);
 
 /**
+ * Sent several times a second while a frame from the other end is slow to arrive. That end cannot
+ * tell by itself, since its kernel or a proxy has long taken the bytes.
+ *
+ * @generated from message shardline.v1.Progress
+ */
+export type Progress = Message<"shardline.v1.Progress"> & {
+  /**
+   * @generated from field: uint32 bytes_per_second = 1;
+   */
+  bytesPerSecond: number;
+};
+
+/**
+ * Describes the message shardline.v1.Progress.
+ * Use `create(ProgressSchema)` to create a new message.
+ */
+export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
+  messageDesc(file_wire, 7);
+
+/**
  * A bridge's signature on a channel's head.
  *
  * @generated from message shardline.v1.Seal
@@ -509,7 +537,7 @@ export type Seal = Message<"shardline.v1.Seal"> & {
  * Use `create(SealSchema)` to create a new message.
  */
 export const SealSchema: GenMessage<Seal> = /*@__PURE__*/
-  messageDesc(file_wire, 7);
+  messageDesc(file_wire, 8);
 
 /**
  * Consecutive records of one channel, from after+1 on. One without records states a head.
@@ -552,7 +580,7 @@ export type Run = Message<"shardline.v1.Run"> & {
  * Use `create(RunSchema)` to create a new message.
  */
 export const RunSchema: GenMessage<Run> = /*@__PURE__*/
-  messageDesc(file_wire, 8);
+  messageDesc(file_wire, 9);
 
 /**
  * A place in a channel. The epoch is that of the message at seq, and 0 at seq 0.
@@ -584,7 +612,7 @@ export type Cursor = Message<"shardline.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_wire, 9);
+  messageDesc(file_wire, 10);
 
 /**
  * @generated from message shardline.v1.Head
@@ -606,7 +634,7 @@ export type Head = Message<"shardline.v1.Head"> & {
  * Use `create(HeadSchema)` to create a new message.
  */
 export const HeadSchema: GenMessage<Head> = /*@__PURE__*/
-  messageDesc(file_wire, 10);
+  messageDesc(file_wire, 11);
 
 /**
  * @generated from message shardline.v1.Want
@@ -644,7 +672,7 @@ export type Want = Message<"shardline.v1.Want"> & {
  * Use `create(WantSchema)` to create a new message.
  */
 export const WantSchema: GenMessage<Want> = /*@__PURE__*/
-  messageDesc(file_wire, 11);
+  messageDesc(file_wire, 12);
 
 /**
  * @generated from message shardline.v1.Join
@@ -661,7 +689,7 @@ export type Join = Message<"shardline.v1.Join"> & {
  * Use `create(JoinSchema)` to create a new message.
  */
 export const JoinSchema: GenMessage<Join> = /*@__PURE__*/
-  messageDesc(file_wire, 12);
+  messageDesc(file_wire, 13);
 
 /**
  * Sent when a join is denied, or a grant for it has lapsed. A join that succeeds is answered by
@@ -687,7 +715,7 @@ export type Joined = Message<"shardline.v1.Joined"> & {
  * Use `create(JoinedSchema)` to create a new message.
  */
 export const JoinedSchema: GenMessage<Joined> = /*@__PURE__*/
-  messageDesc(file_wire, 13);
+  messageDesc(file_wire, 14);
 
 /**
  * @generated from message shardline.v1.Leave
@@ -704,7 +732,7 @@ export type Leave = Message<"shardline.v1.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_wire, 14);
+  messageDesc(file_wire, 15);
 
 /**
  * About once a second on a primary link, and in answer to a Ping on any.
@@ -744,7 +772,7 @@ export type Beat = Message<"shardline.v1.Beat"> & {
  * Use `create(BeatSchema)` to create a new message.
  */
 export const BeatSchema: GenMessage<Beat> = /*@__PURE__*/
-  messageDesc(file_wire, 15);
+  messageDesc(file_wire, 16);
 
 /**
  * @generated from message shardline.v1.Ping
@@ -761,7 +789,7 @@ export type Ping = Message<"shardline.v1.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_wire, 16);
+  messageDesc(file_wire, 17);
 
 /**
  * Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
@@ -810,7 +838,7 @@ export type Standing = Message<"shardline.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_wire, 17);
+  messageDesc(file_wire, 18);
 
 /**
  * @generated from message shardline.v1.Contact
@@ -832,7 +860,7 @@ export type Contact = Message<"shardline.v1.Contact"> & {
  * Use `create(ContactSchema)` to create a new message.
  */
 export const ContactSchema: GenMessage<Contact> = /*@__PURE__*/
-  messageDesc(file_wire, 18);
+  messageDesc(file_wire, 19);
 
 /**
  * A bridge's word that a peer may read a channel in a shard.
@@ -861,7 +889,7 @@ export type Ticket = Message<"shardline.v1.Ticket"> & {
  * Use `create(TicketSchema)` to create a new message.
  */
 export const TicketSchema: GenMessage<Ticket> = /*@__PURE__*/
-  messageDesc(file_wire, 19);
+  messageDesc(file_wire, 20);
 
 /**
  * Contacts come best first. Without any, it only renews the ticket.
@@ -890,7 +918,7 @@ export type Introduce = Message<"shardline.v1.Introduce"> & {
  * Use `create(IntroduceSchema)` to create a new message.
  */
 export const IntroduceSchema: GenMessage<Introduce> = /*@__PURE__*/
-  messageDesc(file_wire, 20);
+  messageDesc(file_wire, 21);
 
 /**
  * Asks once for what follows each head. A neighbour answers with Runs and then Have.
@@ -909,7 +937,7 @@ export type Pull = Message<"shardline.v1.Pull"> & {
  * Use `create(PullSchema)` to create a new message.
  */
 export const PullSchema: GenMessage<Pull> = /*@__PURE__*/
-  messageDesc(file_wire, 21);
+  messageDesc(file_wire, 22);
 
 /**
  * @generated from message shardline.v1.Graft
@@ -948,7 +976,7 @@ export type Graft = Message<"shardline.v1.Graft"> & {
  * Use `create(GraftSchema)` to create a new message.
  */
 export const GraftSchema: GenMessage<Graft> = /*@__PURE__*/
-  messageDesc(file_wire, 22);
+  messageDesc(file_wire, 23);
 
 /**
  * Accepts a graft, and comes again on an eager edge whenever the path changes.
@@ -984,7 +1012,7 @@ export type Grafted = Message<"shardline.v1.Grafted"> & {
  * Use `create(GraftedSchema)` to create a new message.
  */
 export const GraftedSchema: GenMessage<Grafted> = /*@__PURE__*/
-  messageDesc(file_wire, 23);
+  messageDesc(file_wire, 24);
 
 /**
  * Ends or refuses an edge, from either side.
@@ -1008,7 +1036,7 @@ export type Prune = Message<"shardline.v1.Prune"> & {
  * Use `create(PruneSchema)` to create a new message.
  */
 export const PruneSchema: GenMessage<Prune> = /*@__PURE__*/
-  messageDesc(file_wire, 24);
+  messageDesc(file_wire, 25);
 
 /**
  * @generated from message shardline.v1.Have
@@ -1025,7 +1053,7 @@ export type Have = Message<"shardline.v1.Have"> & {
  * Use `create(HaveSchema)` to create a new message.
  */
 export const HaveSchema: GenMessage<Have> = /*@__PURE__*/
-  messageDesc(file_wire, 25);
+  messageDesc(file_wire, 26);
 
 /**
  * One attempt to save a message.
@@ -1129,7 +1157,7 @@ export type Send = Message<"shardline.v1.Send"> & {
  * Use `create(SendSchema)` to create a new message.
  */
 export const SendSchema: GenMessage<Send> = /*@__PURE__*/
-  messageDesc(file_wire, 26);
+  messageDesc(file_wire, 27);
 
 /**
  * The attempt is saved only if the user's message with this key and salt has been, or if
@@ -1159,7 +1187,7 @@ export type Behind = Message<"shardline.v1.Behind"> & {
  * Use `create(BehindSchema)` to create a new message.
  */
 export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
-  messageDesc(file_wire, 27);
+  messageDesc(file_wire, 28);
 
 /**
  * With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
@@ -1231,7 +1259,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_wire, 28);
+  messageDesc(file_wire, 29);
 
 /**
  * A range of one channel. Every bound is optional and exclusive.
@@ -1284,7 +1312,7 @@ export type Query = Message<"shardline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 30);
 
 /**
  * What a Query comes to: the messages from after.seq+1 to through.
@@ -1364,7 +1392,7 @@ export type Span = Message<"shardline.v1.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -1402,7 +1430,7 @@ export type Read = Message<"shardline.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 
 /**
  * @generated from message shardline.v1.Spans
@@ -1424,7 +1452,7 @@ export type Spans = Message<"shardline.v1.Spans"> & {
  * Use `create(SpansSchema)` to create a new message.
  */
 export const SpansSchema: GenMessage<Spans> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 33);
 
 /**
  * @generated from message shardline.v1.Page
@@ -1453,7 +1481,7 @@ export type Page = Message<"shardline.v1.Page"> & {
  * Use `create(PageSchema)` to create a new message.
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
-  messageDesc(file_wire, 33);
+  messageDesc(file_wire, 34);
 
 /**
  * @generated from message shardline.v1.Credit
@@ -1475,7 +1503,7 @@ export type Credit = Message<"shardline.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_wire, 34);
+  messageDesc(file_wire, 35);
 
 /**
  * From the bridge it ends the answer; from the peer it cancels the request.
@@ -1499,7 +1527,7 @@ export type ReadEnd = Message<"shardline.v1.ReadEnd"> & {
  * Use `create(ReadEndSchema)` to create a new message.
  */
 export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
-  messageDesc(file_wire, 35);
+  messageDesc(file_wire, 36);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -1526,7 +1554,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 36);
+  messageDesc(file_wire, 37);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -1550,7 +1578,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 37);
+  messageDesc(file_wire, 38);
 
 /**
  * @generated from message shardline.v1.Probe
@@ -1579,7 +1607,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 38);
+  messageDesc(file_wire, 39);
 
 /**
  * Follows every Run that a quorum had saved when the Probe arrived.
@@ -1618,7 +1646,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 40);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -1647,7 +1675,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 41);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -1686,7 +1714,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 42);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -1710,7 +1738,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 43);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -1729,7 +1757,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 44);
 
 /**
  * @generated from enum shardline.v1.Code
