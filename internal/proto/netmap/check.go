@@ -68,6 +68,9 @@ func (l Limits) check() error {
 	if lowest <= 0 || l.RetentionSeconds < 0 {
 		return errors.New("every limit must be positive")
 	}
+	if l.Tick() < minTick || l.Tick() > maxTick {
+		return fmt.Errorf("--tick-ms must be from %d to %d", minTick.Milliseconds(), maxTick.Milliseconds())
+	}
 	if l.ChannelByteBurst < chain.MaxPayloadBytes {
 		return fmt.Errorf("--channel-byte-burst must hold the largest payload, %d bytes", chain.MaxPayloadBytes)
 	}

@@ -81,6 +81,9 @@ type Limits struct {
 	ChannelByteRate     int `json:"channel_byte_rate"`
 	ChannelByteBurst    int `json:"channel_byte_burst"`
 
+	// TickMs is the time between a bridge's rounds. Zero stands for DefaultTick.
+	TickMs int `json:"tick_ms,omitempty"`
+
 	// RetentionSeconds is how long messages are kept. Zero keeps them for ever.
 	RetentionSeconds int64 `json:"retention_seconds,omitempty"`
 }

@@ -1308,14 +1308,16 @@ func (x *Progress) GetBytesPerSecond() uint32 {
 	return 0
 }
 
-// A bridge's signature on a channel's head.
+// A bridge's word for a channel's head. One signature covers all the heads of a round, by way of a Merkle tree.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first four bytes of the bridge's key, big-endian.
 	Signer uint32 `protobuf:"fixed32,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The home shard's epoch.
-	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Epoch     uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The leaf's 16-byte salt, then the 32-byte siblings on the way up. Empty if the round has one head.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1373,13 @@ func (x *Seal) GetSignature() []byte {
 	return nil
 }
 
+func (x *Seal) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // Consecutive records of one channel, from after+1 on. One without records states a head.
 type Run struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1380,7 +1389,9 @@ type Run struct {
 	Previous []byte `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	Records  []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
 	// Between bridges only the epoch is set, since the link vouches for the run.
-	Seal          *Seal `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal *Seal `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Another run follows in the same write, so a relay waits and passes them on in one write too.
+	More          bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1448,6 +1459,13 @@ func (x *Run) GetSeal() *Seal {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Run) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // A place in a channel. The epoch is that of the message at seq, and 0 at seq 0.
@@ -1788,7 +1806,11 @@ type Beat struct {
 	// Home shards of which the bridge has had no quorum-backed news lately.
 	Stale []uint32 `protobuf:"varint,3,rep,packed,name=stale,proto3" json:"stale,omitempty"`
 	// The Ping's stamp, when this answers one.
-	Echo          uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	// When a beat that answers no Ping was due, on a steady clock of the bridge's own. It shows the peer its queues.
+	DueMs uint32 `protobuf:"varint,5,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	// To a standby: the signer of a seat of the shard that has fallen silent, while this bridge has a quorum.
+	Silent        uint32 `protobuf:"fixed32,6,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1851,9 +1873,24 @@ func (x *Beat) GetEcho() uint64 {
 	return 0
 }
 
+func (x *Beat) GetDueMs() uint32 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *Beat) GetSilent() uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
+}
+
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With 0, a peer only shows that it is there, and gets no answer.
+	Stamp         uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3870,17 +3907,19 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\"4\n" +
 	"\bProgress\x12(\n" +
-	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"R\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"h\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa7\x01\n" +
 	"\x03Run\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\fR\bprevious\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12&\n" +
-	"\x04seal\x18\x05 \x01(\v2\x12.shardline.v1.SealR\x04seal\"I\n" +
+	"\x04seal\x18\x05 \x01(\v2\x12.shardline.v1.SealR\x04seal\x12\x12\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\"I\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -3900,12 +3939,14 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"#\n" +
 	"\x05Leave\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"s\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xa2\x01\n" +
 	"\x04Beat\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.shardline.v1.HeadR\x05heads\x12\x14\n" +
 	"\x05stale\x18\x03 \x03(\rR\x05stale\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\x04R\x04echo\"\x1c\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x15\n" +
+	"\x06due_ms\x18\x05 \x01(\rR\x05dueMs\x12\x16\n" +
+	"\x06silent\x18\x06 \x01(\aR\x06silent\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\x97\x01\n" +
 	"\bStanding\x12\x18\n" +

@@ -1,0 +1,27 @@
+package follow
+
+import "time"
+
+const (
+	// clubSize is the audience from which a channel's messages may wait for a round.
+	clubSize = 100
+	// Each channel may cause this many deliveries a second outside rounds, and save up for savingTime.
+	promptRate = 1000
+	savingTime = 4 * time.Second
+)
+
+// Thrift decides which of a channel's messages go at once, and which wait for a round. It goes by what
+// the channel costs, its rate times its audience. So a club's talk goes at once, as does any first post after
+// silence. The zero value has been silent.
+type Thrift struct {
+	// paidAt is when the channel's recent deliveries will have been paid for.
+	paidAt time.Duration
+}
+
+// Prompt notes some messages, and reports whether they are to go at once.
+func (t *Thrift) Prompt(now time.Duration, messages, audience int) bool {
+	owed := max(t.paidAt-now, 0)
+	total := owed + time.Duration(messages)*time.Duration(audience)*time.Second/promptRate
+	t.paidAt = now + min(total, savingTime)
+	return audience < clubSize || owed == 0 || total <= savingTime
+}
