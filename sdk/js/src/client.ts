@@ -1,20 +1,28 @@
+import { Appeal } from "./appeal.js";
 import { Archive } from "./archive.js";
 import { type Message, rehearse } from "./chain.js";
-import { closedError } from "./errors.js";
+import { Deferred } from "./deferred.js";
+import { closedError, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
 import { History, type HistoryOptions, type HistoryPage } from "./history.js";
 import { checkCount } from "./limits.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
 import { Outbox, type Post } from "./outbox.js";
+import { Owner } from "./owner.js";
 import { Profile } from "./profile.js";
 import { Reads } from "./reads.js";
 import { loadSha256 } from "./sha256.js";
+import type { Storage } from "./storage.js";
 import type { Handler, SubscribeOptions, Subscription } from "./subscription.js";
 import { type Progress, Subscriptions } from "./subscriptions.js";
 import { Uplink } from "./uplink.js";
 import { Writer } from "./writer.js";
 
 const TICK_MS = 100;
+/** How long `open` waits for the first grant, to learn whose client it is. */
+const INTRODUCTION_MS = 1000;
+
+const storagesInUse = new WeakSet<Storage>();
 
 export interface ClientEvents {
   status: Status;
@@ -32,7 +40,7 @@ export class Client {
 
   private readonly listeners: Listeners = { status: new Set(), post: new Set(), progress: new Set() };
   private readonly reads = new Reads();
-  private readonly requests = new History(this.reads);
+  private readonly requests = new History(this.reads, () => new Appeal(this.uplink.grants));
   private readonly uplink: Uplink;
   private readonly archive: Archive;
   private readonly subscriptions: Subscriptions;
@@ -41,16 +49,22 @@ export class Client {
   private timer?: ReturnType<typeof setInterval>;
   private closing?: Promise<void>;
   private woken = false;
+  /** Resolves when the user is known, or the first call of `grant` has failed to tell. */
+  private readonly introduced = new Deferred<void>();
+  /** Set if the storage has turned out to be another user's. */
+  private refusal?: ShardlineError;
 
   private constructor(
     settings: Settings,
     profile: Profile,
     private readonly writer: Writer,
+    private readonly owner: Owner,
   ) {
     const { identity } = profile;
     const wake = () => this.wake();
     this.identity = identity.key.text;
-    this.uplink = new Uplink(settings, identity, profile, {
+    const grant = async (key: string) => this.screen(await settings.grant(key));
+    this.uplink = new Uplink({ ...settings, grant }, identity, profile, {
       attached: (promoted) => {
         this.subscriptions.attached(promoted);
         if (promoted) this.requests.hasten();
@@ -78,28 +92,56 @@ export class Client {
     });
   }
 
-  /** Loads the storage and starts to connect. It does not wait for the network, so it also works offline. */
+  /**
+   * Loads the storage and starts to connect. It waits for no bridge, so it also works offline. Given a storage
+   * and no `user`, it waits up to a second for the first grant, and rejects if that is another user's.
+   */
   static async open(options: Options): Promise<Client> {
-    try {
-      const settings = settle(options);
-      const writer = new Writer(settings.storage);
-      const [profile] = await Promise.all([Profile.load(writer, settings.network), loadSha256()]);
-      const client = new Client(settings, profile, writer);
-      await client.posts.restore();
-      client.timer = setInterval(() => client.tick(), TICK_MS);
-      globalThis.addEventListener?.("online", client.backOnline);
-      client.wake();
-      // After the first dial has left, when there is nothing to do but wait for it.
-      setTimeout(rehearse);
-      return client;
-    } catch (error) {
-      await (await options.storage)?.close();
+    const { storage } = options;
+    if (storage && storagesInUse.has(storage)) throw new ShardlineError("locked", "another client has this storage");
+    if (storage instanceof Object) storagesInUse.add(storage);
+    const client = await Client.load(options).catch(async (error) => {
+      if (storage) storagesInUse.delete(storage);
+      await (await storage)?.close();
       throw error;
-    }
+    });
+    client.start();
+    if (!storage || client.owner.confirmed) client.introduced.resolve();
+    await client.introduced.within(INTRODUCTION_MS);
+    if (!client.refusal) return client;
+    await client.close();
+    throw client.refusal;
+  }
+
+  private static async load(options: Options): Promise<Client> {
+    const settings = settle(options);
+    const writer = new Writer(settings.storage);
+    const [profile, owner] = await Promise.all([
+      Profile.load(writer, settings.network),
+      Owner.load(writer),
+      loadSha256(),
+    ]);
+    const refusal = settings.user && owner.admit(settings.user);
+    if (refusal) throw refusal;
+    const client = new Client(settings, profile, writer, owner);
+    await client.posts.restore();
+    return client;
+  }
+
+  private start(): void {
+    this.timer = setInterval(() => this.tick(), TICK_MS);
+    globalThis.addEventListener?.("online", this.backOnline);
+    this.tick();
+    this.uplink.grants.forLink().then(
+      () => this.introduced.resolve(),
+      () => this.introduced.resolve(),
+    );
+    // After the first dial has left, when there is nothing to do but wait for it.
+    setTimeout(rehearse);
   }
 
   get status(): Status {
-    if (this.closing) return { state: "closed" };
+    if (this.closing) return { state: "closed", error: this.refusal };
     const { uplink } = this;
     const state = uplink.state(performance.now());
     const [bridge, standby] = [uplink.primary, uplink.standby].map((link) =>
@@ -149,6 +191,8 @@ export class Client {
   async stored(channel: string, limit = 50): Promise<Message[]> {
     this.checkOpen();
     if (limit !== Infinity) checkCount("the limit", limit);
+    await this.introduced.promise;
+    this.checkOpen();
     return this.archive.newest(channel, limit);
   }
 
@@ -180,12 +224,13 @@ export class Client {
   private async shutDown(): Promise<void> {
     clearInterval(this.timer);
     globalThis.removeEventListener?.("online", this.backOnline);
-    this.requests.failAll(closedError());
+    this.introduced.resolve();
+    this.requests.failAll(this.refusal ?? closedError());
     this.uplink.setEnabled(false);
     const handled = this.subscriptions.closeAll();
     this.posts.close();
     await handled;
-    await this.writer.close();
+    await this.writer.close().finally(() => storagesInUse.delete(this.writer.storage));
     this.emit("status", this.status);
   }
 
@@ -193,8 +238,18 @@ export class Client {
     if (this.status.state === "connecting") this.connect();
   };
 
+  /** Another user's grant reaches no bridge, and ends the client. */
+  private screen(token: string): string {
+    const refusal = this.closing ? undefined : this.owner.admitGrant(token);
+    if (!refusal) return token;
+    this.refusal = refusal;
+    if (!this.owner.confirmed) this.posts.disown(refusal);
+    this.close().catch(() => {});
+    throw refusal;
+  }
+
   private checkOpen(): void {
-    if (this.closing) throw closedError();
+    if (this.closing) throw this.refusal ?? closedError();
   }
 
   /** A listener that throws is reported as any uncaught error is, and cannot interrupt the client. */

@@ -10,4 +10,11 @@ export class Deferred<T> {
   constructor() {
     this.promise.catch(() => {});
   }
+
+  /** Waits for it, but no longer than this. */
+  async within(ms: number): Promise<void> {
+    const late = new Deferred<void>();
+    const timer = setTimeout(late.resolve, ms);
+    await Promise.race([this.promise, late.promise]).finally(() => clearTimeout(timer));
+  }
 }

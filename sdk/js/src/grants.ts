@@ -37,8 +37,10 @@ export class Grants {
   /** Why the last request to the application failed, or its grant was given up. */
   private error?: Error;
   /** The calls of the application so far, and the latest that has given a grant. */
-  private calls = 0;
-  private answered = 0;
+  calls = 0;
+  answered = 0;
+  /** A denial waits for a grant from a later call than this. */
+  private demandedAfter = -1;
   /** While the latest call is open. */
   private waiting?: { since: number; over: Deferred<void> };
   private hurried = false;
@@ -74,6 +76,11 @@ export class Grants {
     if (error) throw error;
   }
 
+  /** Has the application asked again, until a later call than this one has given a grant. */
+  demand(afterCall: number): void {
+    this.demandedAfter = Math.max(this.demandedAfter, afterCall);
+  }
+
   /** A bridge turned the grant down. */
   discard(reason: Error): void {
     this.error = reason;
@@ -103,7 +110,7 @@ export class Grants {
   }
 
   private get due(): boolean {
-    return !this.current || this.networkMs() >= this.current.renewAtMs;
+    return !this.current || this.networkMs() >= this.current.renewAtMs || this.answered <= this.demandedAfter;
   }
 
   /** A call that is given up still counts if it answers, or a backend that is always that slow would never do. */
@@ -136,10 +143,10 @@ export class Grants {
     this.answered = call;
     if (grant.token !== last?.token) {
       this.current = grant;
-      // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
-      if (last && !this.due) this.backoff.reset();
       this.renewed(grant);
     }
+    // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
+    if (last && this.networkMs() < grant.renewAtMs) this.backoff.reset();
     this.stopWaiting(undefined);
   }
 

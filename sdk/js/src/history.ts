@@ -1,3 +1,4 @@
+import type { Appeal, Review } from "./appeal.js";
 import { Backoff } from "./backoff.js";
 import { equal, view } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
@@ -106,11 +107,13 @@ class Request implements Reader {
   error?: ShardlineError;
   /** When the present read is given up, if it has no spans by then. */
   spansDue = Infinity;
+  review: Review = (problem) => problem;
   private gatherings?: Gathering[];
 
   constructor(
     readonly queries: Query[],
     private readonly reads: Reads,
+    readonly appeal: Appeal,
   ) {}
 
   get deadline(): number {
@@ -119,7 +122,7 @@ class Request implements Reader {
 
   spans(spans: Span[]): void {
     this.spansDue = Infinity;
-    const problems = spans.flatMap(({ problem }) => (problem ? [fromProblem(problem)] : []));
+    const problems = spans.flatMap(({ problem }) => (problem ? [fromProblem(this.review(problem))] : []));
     const problem = problems.find(({ transient }) => !transient) ?? problems[0];
     if (problem) this.reads.cancel(this, problem);
     else this.gatherings = spans.map((span, i) => new Gathering(this.queries[i]?.channel ?? "", span));
@@ -158,13 +161,16 @@ class Request implements Reader {
 export class History {
   private requests: Request[] = [];
 
-  constructor(private readonly reads: Reads) {}
+  constructor(
+    private readonly reads: Reads,
+    private readonly newAppeal: () => Appeal,
+  ) {}
 
   async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);
     const queries = channels.map((channel) => toQuery(channel, options));
     if (queries.length === 0) return [];
-    const request = new Request(queries, this.reads);
+    const request = new Request(queries, this.reads, this.newAppeal());
     this.requests.push(request);
     return request.answer.promise;
   }
@@ -181,6 +187,7 @@ export class History {
       const link = request.tryStandby && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
         request.state = "reading";
+        request.review = request.appeal.attempt();
         request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
         this.reads.start(link, request);
       }

@@ -1,6 +1,6 @@
 import { ShardlineError } from "./errors.js";
 import { PublicKey } from "./identity.js";
-import { checkCount, checkKind } from "./limits.js";
+import { checkCount, checkKind, checkName } from "./limits.js";
 import type { SocketClass } from "./link.js";
 import { MemoryStorage, type Storage } from "./storage.js";
 
@@ -11,6 +11,8 @@ export interface Options {
   bridges: readonly string[];
   /** Gets a grant for this device's identity key. It is called again halfway through each grant's life. */
   grant: (identity: string) => string | Promise<string>;
+  /** The user that the grants name. With it, a storage of another user is refused at once, also offline. */
+  user?: string;
   /** Holds the identity, the outbox and the cursors. The client closes it. By default nothing outlasts the client. */
   storage?: Storage;
   /** How many of each subscribed channel's newest messages the storage keeps: 1,000 by default, or Infinity. */
@@ -30,11 +32,11 @@ export interface Status {
   readonly shard?: number;
   readonly bridge?: string;
   readonly standby?: string;
-  /** While connecting: why the last try failed. */
+  /** While connecting: why the last try failed. Once closed: why the client closed itself, if it did. */
   readonly error?: Error;
 }
 
-export type Settings = Required<Omit<Options, "network">> & { network: PublicKey };
+export type Settings = Required<Omit<Options, "network" | "user">> & { network: PublicKey; user?: string };
 
 export function settle(options: Options): Settings {
   const { keep = 1000, channels = [], storage = new MemoryStorage(), WebSocket = globalThis.WebSocket } = options;
@@ -42,6 +44,7 @@ export function settle(options: Options): Settings {
   checkKind("bridges", Array.isArray(options.bridges), "an array of URLs");
   checkKind("grant", typeof options.grant === "function", "a function that returns a grant");
   checkKind("storage", !(storage instanceof Promise), "awaited");
+  if (options.user !== undefined) checkName("user name", options.user);
   if (keep !== Infinity) checkCount("keep", keep);
   if (!WebSocket) throw new ShardlineError("invalid", 'there is no WebSocket here: pass that of the "ws" package');
   if (!crypto.subtle) throw new ShardlineError("invalid", "WebCrypto needs a page from https:// or localhost");

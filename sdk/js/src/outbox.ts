@@ -1,4 +1,5 @@
 import { base64url } from "jose";
+import { Appeal, type Review } from "./appeal.js";
 import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { decodeDraft, encodeDraft } from "./drafts.js";
@@ -64,6 +65,7 @@ class Entry implements Post, Draft {
   constructor(
     readonly storedAs: string,
     draft: Draft,
+    readonly appeal: Appeal,
   ) {
     ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload } = draft);
   }
@@ -78,17 +80,18 @@ const savingMs = ({ id, timeMs, problem }: Ack) => (problem ? 0 : Math.max(Numbe
 export class Outbox implements Decisions<Entry> {
   private readonly entries = new Map<string, Entry>();
   private readonly pipelines = new Map<string, Pipeline<Entry>>();
-  private readonly attempts = new Map<bigint, Pipeline<Entry> | undefined>();
+  private readonly attempts = new Map<bigint, { pipeline?: Pipeline<Entry>; review: Review }>();
   private readonly pace = new Pace();
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
   private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
   private lastAttempt = 0n;
   private lastNumber = 0;
+  private readonly restored = new WeakSet<Entry>();
   private bytes = 0;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "networkMs">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "networkMs" | "grants">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -101,7 +104,9 @@ export class Outbox implements Decisions<Entry> {
   async restore(): Promise<void> {
     for (const [storedAs, stored] of await this.writer.storage.last(under(PREFIX), Infinity)) {
       this.lastNumber = Number(storedAs.slice(PREFIX.length));
-      this.admit(new Entry(storedAs, decodeDraft(stored)), undefined);
+      const entry = new Entry(storedAs, decodeDraft(stored), new Appeal(this.uplink.grants));
+      this.restored.add(entry);
+      this.admit(entry, undefined);
     }
     await this.admitting;
   }
@@ -125,7 +130,7 @@ export class Outbox implements Decisions<Entry> {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
       const draft = { channel, key, payload, salt: randomBytes(SALT_BYTES) };
-      entry = new Entry(PREFIX + sortable(++this.lastNumber), draft);
+      entry = new Entry(PREFIX + sortable(++this.lastNumber), draft, new Appeal(this.uplink.grants));
       this.admit(entry, this.writer.write([{ put: entry.storedAs, value: encodeDraft(draft) }], true));
     }
     await entry.admitted;
@@ -163,7 +168,16 @@ export class Outbox implements Decisions<Entry> {
   }
 
   takeAck(ack: Ack): void {
-    this.attempts.get(ack.attempt)?.takeAck(ack, this.moment(performance.now()), savingMs(ack));
+    const made = this.attempts.get(ack.attempt);
+    if (!made) return;
+    ack.problem &&= made.review(ack.problem);
+    made.pipeline?.takeAck(ack, this.moment(performance.now()), savingMs(ack));
+  }
+
+  /** The storage is another user's. This client's posts, none of them attempted, leave it, and the rest are hidden. */
+  disown(error: ShardlineError): void {
+    for (const entry of [...this.entries.values()]) if (!this.restored.has(entry)) this.failed(entry, error, false);
+    this.entries.clear();
   }
 
   close(): void {
@@ -175,7 +189,7 @@ export class Outbox implements Decisions<Entry> {
     const { primary, standby } = this.uplink;
     const { channel, key, salt, payload, signature } = entry;
     const attempt = ++this.lastAttempt;
-    this.attempts.set(attempt, this.pipelines.get(channel));
+    this.attempts.set(attempt, { pipeline: this.pipelines.get(channel), review: entry.appeal.attempt() });
     const silent = standby?.askedAt && performance.now() - standby.askedAt > PING_ANSWER_MS + 2 * standby.rttMs;
     const link = viaStandby && standby?.welcomed && !silent ? standby : primary;
     if (entry.state !== "sending") this.update(entry, "sending");

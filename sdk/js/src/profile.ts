@@ -4,6 +4,7 @@ import { damagedError, ifSound, ShardlineError } from "./errors.js";
 import { type Ticket, TicketSchema } from "./gen/wire_pb.js";
 import { Identity, KEY_BYTES, type PublicKey } from "./identity.js";
 import { NetworkMap } from "./netmap.js";
+import { under } from "./storage.js";
 import type { Writer } from "./writer.js";
 
 /** What a device remembers of itself: its key, the map, and its shard with the pass back into it. */
@@ -20,13 +21,18 @@ export class Profile {
   static async load(writer: Writer, network: PublicKey): Promise<Profile> {
     const keys = ["seed", "network", "map", "pass"];
     const [stored, owner, map, pass] = await Promise.all(keys.map((key) => writer.storage.get(key)));
-    // The owner is recorded with the first map, so that a mistyped key does not claim the storage.
-    if (owner && !equal(owner, network.bytes)) {
+    const known = owner && equal(owner, network.bytes);
+    // A mistyped key does not claim a storage that has neither met its network nor holds a post for it.
+    if (owner && !known && (map || (await writer.storage.last(under("outbox/"), 1)).length > 0)) {
       throw new ShardlineError("incompatible", `the storage belongs to another network than ${network.text}`);
     }
     const seed = stored ?? randomBytes(KEY_BYTES);
     if (seed.length !== KEY_BYTES) throw damagedError("the device's key");
-    if (!stored) await writer.write([{ put: "seed", value: seed }], true);
+    const fresh = [
+      { put: "seed", value: seed },
+      { put: "network", value: network.bytes },
+    ];
+    if (!stored || !known) await writer.write(fresh, true);
     const profile = new Profile(writer, await Identity.fromSeed(seed));
     // A bridge gives these again, so damage to them must not cost the outbox.
     profile.map = map && (await NetworkMap.parse(fromUtf8(map), network).catch(() => undefined));
@@ -40,10 +46,7 @@ export class Profile {
   }
 
   saveMap(map: NetworkMap): void {
-    void this.writer.write([
-      { put: "map", value: utf8(map.signed) },
-      { put: "network", value: map.network.bytes },
-    ]);
+    void this.writer.write([{ put: "map", value: utf8(map.signed) }]);
   }
 
   savePass(shard: number | undefined, pass: Ticket): void {

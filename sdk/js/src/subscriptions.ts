@@ -1,3 +1,4 @@
+import { Appeal, type Review } from "./appeal.js";
 import type { Archive } from "./archive.js";
 import { Backoff } from "./backoff.js";
 import type { Run } from "./chain.js";
@@ -22,13 +23,16 @@ interface Channel {
   readonly follower: Follower;
   readonly delivery: Delivery;
   readonly backoff: Backoff;
+  readonly appeal: Appeal;
+  /** For the answer to the last join. */
+  review?: Review;
   /** The stored cursor has been looked up. */
   loaded: boolean;
   joined: boolean;
   /** The home's epoch when the channel was joined. */
   epoch?: number;
   /** The read that is serving the channel, and how far it goes. */
-  read?: { reader: Reader; through: number };
+  read?: { reader: Reader; through: number; review: Review };
   /** The read whose credit its last page holds. */
   paged?: Reader;
   progress?: { from: number; at: number; through: number };
@@ -47,7 +51,7 @@ export class Subscriptions {
   private promoted = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "map">,
+    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
     private readonly reads: Reads,
     private readonly archive: Archive,
     private readonly client: { wake(): void; progress(progress: Progress): void },
@@ -66,7 +70,8 @@ export class Subscriptions {
       ended: () => this.remove(channel),
     });
     const follower = new Follower(name, undefined, start, delivery);
-    const channel: Channel = { follower, delivery, backoff: new Backoff(), loaded: false, joined: false };
+    const appeal = new Appeal(this.uplink.grants);
+    const channel: Channel = { follower, delivery, appeal, backoff: new Backoff(), loaded: false, joined: false };
     this.channels.set(name, channel);
     void this.load(channel, after);
     return delivery;
@@ -134,7 +139,7 @@ export class Subscriptions {
     if (!channel || !problem) return;
     channel.joined = false;
     if (problem.code === Code.UNAVAILABLE) this.startAfresh([channel]);
-    this.setBack(channel, fromProblem(problem));
+    this.setBack(channel, fromProblem(channel.review?.(problem) ?? problem));
   }
 
   /** Waits for the handlers that are running, so that their cursors are stored. */
@@ -196,6 +201,7 @@ export class Subscriptions {
     const wants = channels.map((channel) => {
       const { follower } = channel;
       channel.joined = true;
+      channel.review = channel.appeal.attempt();
       channel.epoch = map.epochOf(follower.channel);
       const resume = this.promoted && follower.trusted && follower.head === follower.seq;
       return { channel: follower.channel, eager: true, after: resume ? BigInt(follower.seq) : undefined };
@@ -220,20 +226,22 @@ export class Subscriptions {
         }
       },
     };
-    for (const channel of channels) channel.read = { reader, through: Infinity };
+    for (const channel of channels) channel.read = { reader, through: Infinity, review: channel.appeal.attempt() };
     this.reads.start(link, reader);
   }
 
   private takeSpan(channel: Channel | undefined, span: Span): void {
     if (!channel?.read) return;
     const { follower } = channel;
+    const { review } = channel.read;
     // A span of another epoch would confirm a place that a force has undone, and hide the reset.
     if (span.problem || span.epoch !== channel.epoch) {
       channel.read = undefined;
       const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
-      this.setBack(channel, span.problem ? fromProblem(span.problem) : otherEpoch);
+      this.setBack(channel, span.problem ? fromProblem(review(span.problem)) : otherEpoch);
       return;
     }
+    channel.appeal.succeeded();
     channel.read.through = Number(span.through);
     follower.takeSpan(span);
     if (follower.catchUp) {

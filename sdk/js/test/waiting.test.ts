@@ -30,6 +30,7 @@ class Rig {
       primary: this.primary,
       standby: this.link(() => this.standbyFrozen),
       networkMs: () => 0,
+      grants: {},
     };
     const signer = { identity: { sign: async () => new Uint8Array() }, network: { bytes: new Uint8Array(32) } };
     this.outbox = new Outbox(uplink as never, { write: async () => {} } as never, signer as never, (post) => {

@@ -1,0 +1,35 @@
+import { create } from "@bufbuild/protobuf";
+import { Code, type Problem, ProblemSchema } from "./gen/wire_pb.js";
+import type { Grants } from "./grants.js";
+
+/** Turns a denial that is not final into a problem that is retried, and leaves every other as it is. */
+export type Review = (problem: Problem) => Problem;
+
+/**
+ * A denial says only that the bridge had no grant for it. It is final once the backend has had its say:
+ * the request must have left under a grant that was asked for after the app made it, or after its last success.
+ */
+export class Appeal {
+  /** Only a later call of the backend settles it. Unset from a success until the next denial. */
+  private afterCall?: number;
+
+  constructor(private readonly grants: Pick<Grants, "calls" | "answered" | "demand">) {
+    this.afterCall = grants.calls;
+  }
+
+  /** Call it as a request leaves, and pass that request's problems through the result. */
+  attempt(): Review {
+    const shown = this.grants.answered;
+    return (problem) => {
+      if (problem.code !== Code.DENIED) return problem;
+      this.afterCall ??= this.grants.calls;
+      if (shown > this.afterCall) return problem;
+      this.grants.demand(this.afterCall);
+      return create(ProblemSchema, { code: Code.UNAVAILABLE, detail: `${problem.detail}; waiting for a new grant` });
+    };
+  }
+
+  succeeded(): void {
+    this.afterCall = undefined;
+  }
+}
