@@ -52,6 +52,8 @@ const (
 	Code_CODE_DRAINING Code = 12
 	// Another network, or a protocol version that this end does not speak.
 	Code_CODE_INCOMPATIBLE Code = 13
+	// Another link has come with the same key. On a link that its peer still uses, that is another device.
+	Code_CODE_KEY_IN_USE Code = 20
 )
 
 // Enum value maps for Code.
@@ -71,6 +73,7 @@ var (
 		11: "CODE_DISK_FULL",
 		12: "CODE_DRAINING",
 		13: "CODE_INCOMPATIBLE",
+		20: "CODE_KEY_IN_USE",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -87,6 +90,7 @@ var (
 		"CODE_DISK_FULL":    11,
 		"CODE_DRAINING":     12,
 		"CODE_INCOMPATIBLE": 13,
+		"CODE_KEY_IN_USE":   20,
 	}
 )
 
@@ -215,6 +219,7 @@ type Frame struct {
 	//	*Frame_Map
 	//	*Frame_Grant
 	//	*Frame_Promote
+	//	*Frame_Rejected
 	//	*Frame_Follow
 	//	*Frame_Unfollow
 	//	*Frame_Probe
@@ -520,6 +525,15 @@ func (x *Frame) GetPromote() *Promote {
 	return nil
 }
 
+func (x *Frame) GetRejected() *Rejected {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
 func (x *Frame) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Kind.(*Frame_Follow); ok {
@@ -743,6 +757,10 @@ type Frame_Promote struct {
 	Promote *Promote `protobuf:"bytes,28,opt,name=promote,proto3,oneof"`
 }
 
+type Frame_Rejected struct {
+	Rejected *Rejected `protobuf:"bytes,70,opt,name=rejected,proto3,oneof"`
+}
+
 type Frame_Follow struct {
 	// Between bridges.
 	Follow *Follow `protobuf:"bytes,29,opt,name=follow,proto3,oneof"`
@@ -846,6 +864,8 @@ func (*Frame_Map) isFrame_Kind() {}
 func (*Frame_Grant) isFrame_Kind() {}
 
 func (*Frame_Promote) isFrame_Kind() {}
+
+func (*Frame_Rejected) isFrame_Kind() {}
 
 func (*Frame_Follow) isFrame_Kind() {}
 
@@ -1308,6 +1328,69 @@ func (x *Progress) GetBytesPerSecond() uint32 {
 	return 0
 }
 
+// The bridge does not honour a grant, or not all of it. It comes ahead of the denials that follow from that.
+type Rejected struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token's last 16 characters.
+	Grant   string   `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Problem *Problem `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The bridge had taken the grant, so the backend may well give a good one.
+	Withdrawn     bool `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejected) Reset() {
+	*x = Rejected{}
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejected) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejected) ProtoMessage() {}
+
+func (x *Rejected) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejected.ProtoReflect.Descriptor instead.
+func (*Rejected) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Rejected) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+func (x *Rejected) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+func (x *Rejected) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 // A bridge's word for a channel's head. One signature covers all the heads of a round, by way of a Merkle tree.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1324,7 +1407,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1419,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1432,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seal) GetSigner() uint32 {
@@ -1398,7 +1481,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1493,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1506,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetChannel() string {
@@ -1482,7 +1565,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1577,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1590,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1541,7 +1624,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1636,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1649,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Head) GetChannel() string {
@@ -1598,7 +1681,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1693,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1706,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Want) GetChannel() string {
@@ -1663,7 +1746,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1758,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1771,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Join) GetWants() []*Want {
@@ -1711,7 +1794,7 @@ type Joined struct {
 
 func (x *Joined) Reset() {
 	*x = Joined{}
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1806,7 @@ func (x *Joined) String() string {
 func (*Joined) ProtoMessage() {}
 
 func (x *Joined) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1819,7 @@ func (x *Joined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joined.ProtoReflect.Descriptor instead.
 func (*Joined) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Joined) GetChannel() string {
@@ -1762,7 +1845,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1857,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1870,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leave) GetChannels() []string {
@@ -1817,7 +1900,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1912,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1925,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Beat) GetTimeMs() int64 {
@@ -1897,7 +1980,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1992,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2005,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ping) GetStamp() uint64 {
@@ -1950,7 +2033,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2045,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2058,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Standing) GetChannel() string {
@@ -2030,7 +2113,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2125,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2138,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Contact) GetIdentity() []byte {
@@ -2084,7 +2167,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2179,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2192,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ticket) GetSigner() uint32 {
@@ -2145,7 +2228,7 @@ type Introduce struct {
 
 func (x *Introduce) Reset() {
 	*x = Introduce{}
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2240,7 @@ func (x *Introduce) String() string {
 func (*Introduce) ProtoMessage() {}
 
 func (x *Introduce) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2253,7 @@ func (x *Introduce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduce.ProtoReflect.Descriptor instead.
 func (*Introduce) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Introduce) GetChannel() string {
@@ -2204,7 +2287,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2299,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2312,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pull) GetAfter() []*Head {
@@ -2253,7 +2336,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2348,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2361,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Graft) GetChannel() string {
@@ -2330,7 +2413,7 @@ type Grafted struct {
 
 func (x *Grafted) Reset() {
 	*x = Grafted{}
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2425,7 @@ func (x *Grafted) String() string {
 func (*Grafted) ProtoMessage() {}
 
 func (x *Grafted) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2438,7 @@ func (x *Grafted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grafted.ProtoReflect.Descriptor instead.
 func (*Grafted) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grafted) GetChannel() string {
@@ -2397,7 +2480,7 @@ type Prune struct {
 
 func (x *Prune) Reset() {
 	*x = Prune{}
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2492,7 @@ func (x *Prune) String() string {
 func (*Prune) ProtoMessage() {}
 
 func (x *Prune) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2505,7 @@ func (x *Prune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prune.ProtoReflect.Descriptor instead.
 func (*Prune) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Prune) GetChannel() string {
@@ -2448,7 +2531,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2543,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2556,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Have) GetHeads() []*Head {
@@ -2515,7 +2598,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2610,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2623,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Send) GetAttempt() uint64 {
@@ -2661,7 +2744,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2756,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2769,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Behind) GetKey() string {
@@ -2734,7 +2817,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2829,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2842,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ack) GetAttempt() uint64 {
@@ -2850,7 +2933,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2945,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2958,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Query) GetChannel() string {
@@ -2955,7 +3038,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3050,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3063,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Span) GetProblem() *Problem {
@@ -3068,7 +3151,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3163,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3176,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Read) GetId() uint64 {
@@ -3134,7 +3217,7 @@ type Spans struct {
 
 func (x *Spans) Reset() {
 	*x = Spans{}
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3229,7 @@ func (x *Spans) String() string {
 func (*Spans) ProtoMessage() {}
 
 func (x *Spans) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3242,7 @@ func (x *Spans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spans.ProtoReflect.Descriptor instead.
 func (*Spans) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Spans) GetId() uint64 {
@@ -3188,7 +3271,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3283,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3296,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Page) GetId() uint64 {
@@ -3247,7 +3330,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3342,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3355,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Credit) GetId() uint64 {
@@ -3300,7 +3383,7 @@ type ReadEnd struct {
 
 func (x *ReadEnd) Reset() {
 	*x = ReadEnd{}
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3395,7 @@ func (x *ReadEnd) String() string {
 func (*ReadEnd) ProtoMessage() {}
 
 func (x *ReadEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3408,7 @@ func (x *ReadEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEnd.ProtoReflect.Descriptor instead.
 func (*ReadEnd) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadEnd) GetId() uint64 {
@@ -3353,7 +3436,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3448,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3461,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Follow) GetShard() uint32 {
@@ -3413,7 +3496,7 @@ type Unfollow struct {
 
 func (x *Unfollow) Reset() {
 	*x = Unfollow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3508,7 @@ func (x *Unfollow) String() string {
 func (*Unfollow) ProtoMessage() {}
 
 func (x *Unfollow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3521,7 @@ func (x *Unfollow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfollow.ProtoReflect.Descriptor instead.
 func (*Unfollow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Unfollow) GetShard() uint32 {
@@ -3467,7 +3550,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3562,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3575,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Probe) GetShard() uint32 {
@@ -3530,7 +3613,7 @@ type Fresh struct {
 
 func (x *Fresh) Reset() {
 	*x = Fresh{}
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3625,7 @@ func (x *Fresh) String() string {
 func (*Fresh) ProtoMessage() {}
 
 func (x *Fresh) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3638,7 @@ func (x *Fresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fresh.ProtoReflect.Descriptor instead.
 func (*Fresh) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fresh) GetShard() uint32 {
@@ -3605,7 +3688,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3700,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3713,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Locate) GetId() uint64 {
@@ -3668,7 +3751,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3763,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3776,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -3742,7 +3825,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3837,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3850,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Census) GetShard() uint32 {
@@ -3786,15 +3869,16 @@ func (x *Census) GetMembers() uint32 {
 
 type Inspect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Optional: a channel to report on as well.
+	// Optional: a channel and a user to report on as well.
 	Channel       string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3890,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3903,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Inspect) GetChannel() string {
@@ -3829,11 +3913,18 @@ func (x *Inspect) GetChannel() string {
 	return ""
 }
 
+func (x *Inspect) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xd7\r\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\x8d\x0e\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -3863,7 +3954,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\agoodbye\x18\x19 \x01(\v2\x15.shardline.v1.ProblemH\x00R\agoodbye\x12\x12\n" +
 	"\x03map\x18\x1a \x01(\tH\x00R\x03map\x12\x16\n" +
 	"\x05grant\x18\x1b \x01(\tH\x00R\x05grant\x121\n" +
-	"\apromote\x18\x1c \x01(\v2\x15.shardline.v1.PromoteH\x00R\apromote\x12.\n" +
+	"\apromote\x18\x1c \x01(\v2\x15.shardline.v1.PromoteH\x00R\apromote\x124\n" +
+	"\brejected\x18F \x01(\v2\x16.shardline.v1.RejectedH\x00R\brejected\x12.\n" +
 	"\x06follow\x18\x1d \x01(\v2\x14.shardline.v1.FollowH\x00R\x06follow\x124\n" +
 	"\bunfollow\x18\x1e \x01(\v2\x16.shardline.v1.UnfollowH\x00R\bunfollow\x12+\n" +
 	"\x05probe\x18\x1f \x01(\v2\x13.shardline.v1.ProbeH\x00R\x05probe\x12+\n" +
@@ -3907,7 +3999,11 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\"4\n" +
 	"\bProgress\x12(\n" +
-	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"h\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"o\n" +
+	"\bRejected\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\tR\x05grant\x12/\n" +
+	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x1c\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"h\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
@@ -4093,9 +4189,10 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\"8\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"#\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\"7\n" +
 	"\aInspect\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel*\xa3\x02\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user*\xb8\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x0f\n" +
@@ -4111,7 +4208,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eCODE_DISK_FULL\x10\v\x12\x11\n" +
 	"\rCODE_DRAINING\x10\f\x12\x15\n" +
-	"\x11CODE_INCOMPATIBLE\x10\r*}\n" +
+	"\x11CODE_INCOMPATIBLE\x10\r\x12\x13\n" +
+	"\x0fCODE_KEY_IN_USE\x10\x14*}\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_GUEST\x10\x00\x12\x10\n" +
@@ -4137,7 +4235,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -4149,112 +4247,115 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Welcome)(nil),   // 7: shardline.v1.Welcome
 	(*Promote)(nil),   // 8: shardline.v1.Promote
 	(*Progress)(nil),  // 9: shardline.v1.Progress
-	(*Seal)(nil),      // 10: shardline.v1.Seal
-	(*Run)(nil),       // 11: shardline.v1.Run
-	(*Cursor)(nil),    // 12: shardline.v1.Cursor
-	(*Head)(nil),      // 13: shardline.v1.Head
-	(*Want)(nil),      // 14: shardline.v1.Want
-	(*Join)(nil),      // 15: shardline.v1.Join
-	(*Joined)(nil),    // 16: shardline.v1.Joined
-	(*Leave)(nil),     // 17: shardline.v1.Leave
-	(*Beat)(nil),      // 18: shardline.v1.Beat
-	(*Ping)(nil),      // 19: shardline.v1.Ping
-	(*Standing)(nil),  // 20: shardline.v1.Standing
-	(*Contact)(nil),   // 21: shardline.v1.Contact
-	(*Ticket)(nil),    // 22: shardline.v1.Ticket
-	(*Introduce)(nil), // 23: shardline.v1.Introduce
-	(*Pull)(nil),      // 24: shardline.v1.Pull
-	(*Graft)(nil),     // 25: shardline.v1.Graft
-	(*Grafted)(nil),   // 26: shardline.v1.Grafted
-	(*Prune)(nil),     // 27: shardline.v1.Prune
-	(*Have)(nil),      // 28: shardline.v1.Have
-	(*Send)(nil),      // 29: shardline.v1.Send
-	(*Behind)(nil),    // 30: shardline.v1.Behind
-	(*Ack)(nil),       // 31: shardline.v1.Ack
-	(*Query)(nil),     // 32: shardline.v1.Query
-	(*Span)(nil),      // 33: shardline.v1.Span
-	(*Read)(nil),      // 34: shardline.v1.Read
-	(*Spans)(nil),     // 35: shardline.v1.Spans
-	(*Page)(nil),      // 36: shardline.v1.Page
-	(*Credit)(nil),    // 37: shardline.v1.Credit
-	(*ReadEnd)(nil),   // 38: shardline.v1.ReadEnd
-	(*Follow)(nil),    // 39: shardline.v1.Follow
-	(*Unfollow)(nil),  // 40: shardline.v1.Unfollow
-	(*Probe)(nil),     // 41: shardline.v1.Probe
-	(*Fresh)(nil),     // 42: shardline.v1.Fresh
-	(*Locate)(nil),    // 43: shardline.v1.Locate
-	(*Fetch)(nil),     // 44: shardline.v1.Fetch
-	(*Census)(nil),    // 45: shardline.v1.Census
-	(*Inspect)(nil),   // 46: shardline.v1.Inspect
+	(*Rejected)(nil),  // 10: shardline.v1.Rejected
+	(*Seal)(nil),      // 11: shardline.v1.Seal
+	(*Run)(nil),       // 12: shardline.v1.Run
+	(*Cursor)(nil),    // 13: shardline.v1.Cursor
+	(*Head)(nil),      // 14: shardline.v1.Head
+	(*Want)(nil),      // 15: shardline.v1.Want
+	(*Join)(nil),      // 16: shardline.v1.Join
+	(*Joined)(nil),    // 17: shardline.v1.Joined
+	(*Leave)(nil),     // 18: shardline.v1.Leave
+	(*Beat)(nil),      // 19: shardline.v1.Beat
+	(*Ping)(nil),      // 20: shardline.v1.Ping
+	(*Standing)(nil),  // 21: shardline.v1.Standing
+	(*Contact)(nil),   // 22: shardline.v1.Contact
+	(*Ticket)(nil),    // 23: shardline.v1.Ticket
+	(*Introduce)(nil), // 24: shardline.v1.Introduce
+	(*Pull)(nil),      // 25: shardline.v1.Pull
+	(*Graft)(nil),     // 26: shardline.v1.Graft
+	(*Grafted)(nil),   // 27: shardline.v1.Grafted
+	(*Prune)(nil),     // 28: shardline.v1.Prune
+	(*Have)(nil),      // 29: shardline.v1.Have
+	(*Send)(nil),      // 30: shardline.v1.Send
+	(*Behind)(nil),    // 31: shardline.v1.Behind
+	(*Ack)(nil),       // 32: shardline.v1.Ack
+	(*Query)(nil),     // 33: shardline.v1.Query
+	(*Span)(nil),      // 34: shardline.v1.Span
+	(*Read)(nil),      // 35: shardline.v1.Read
+	(*Spans)(nil),     // 36: shardline.v1.Spans
+	(*Page)(nil),      // 37: shardline.v1.Page
+	(*Credit)(nil),    // 38: shardline.v1.Credit
+	(*ReadEnd)(nil),   // 39: shardline.v1.ReadEnd
+	(*Follow)(nil),    // 40: shardline.v1.Follow
+	(*Unfollow)(nil),  // 41: shardline.v1.Unfollow
+	(*Probe)(nil),     // 42: shardline.v1.Probe
+	(*Fresh)(nil),     // 43: shardline.v1.Fresh
+	(*Locate)(nil),    // 44: shardline.v1.Locate
+	(*Fetch)(nil),     // 45: shardline.v1.Fetch
+	(*Census)(nil),    // 46: shardline.v1.Census
+	(*Inspect)(nil),   // 47: shardline.v1.Inspect
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
-	11, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
-	18, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
-	19, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
-	15, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
-	16, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
-	17, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
-	20, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
-	23, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
-	24, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
-	29, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
-	31, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
-	34, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
-	35, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
-	36, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
-	37, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
-	38, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
-	25, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
-	26, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
-	27, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
-	28, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
+	12, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
+	19, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
+	20, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
+	16, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
+	17, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
+	18, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
+	21, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
+	24, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
+	25, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
+	30, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
+	32, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
+	35, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
+	36, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
+	37, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
+	38, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
+	39, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
+	26, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
+	27, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
+	28, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
+	29, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
 	4,  // 20: shardline.v1.Frame.challenge:type_name -> shardline.v1.Challenge
 	5,  // 21: shardline.v1.Frame.proof:type_name -> shardline.v1.Proof
 	6,  // 22: shardline.v1.Frame.hello:type_name -> shardline.v1.Hello
 	7,  // 23: shardline.v1.Frame.welcome:type_name -> shardline.v1.Welcome
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
-	39, // 26: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	40, // 27: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	41, // 28: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	42, // 29: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	43, // 30: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	44, // 31: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	45, // 32: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	46, // 33: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	9,  // 34: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
-	0,  // 35: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 36: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	22, // 37: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	22, // 38: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	10, // 39: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	14, // 40: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 41: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	13, // 42: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	22, // 43: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	21, // 44: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	13, // 45: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	22, // 46: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	21, // 47: shardline.v1.Grafted.contacts:type_name -> shardline.v1.Contact
-	21, // 48: shardline.v1.Prune.contacts:type_name -> shardline.v1.Contact
-	13, // 49: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	30, // 50: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 51: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	12, // 52: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 53: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	12, // 54: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	12, // 55: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	32, // 56: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	33, // 57: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	11, // 58: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 59: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	14, // 60: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	32, // 61: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	10, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
+	40, // 27: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	41, // 28: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	42, // 29: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	43, // 30: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	44, // 31: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	45, // 32: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	46, // 33: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	47, // 34: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	9,  // 35: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	0,  // 36: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 37: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	23, // 38: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	23, // 39: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 40: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	11, // 41: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	15, // 42: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 43: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	14, // 44: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	23, // 45: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	22, // 46: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	14, // 47: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	23, // 48: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	22, // 49: shardline.v1.Grafted.contacts:type_name -> shardline.v1.Contact
+	22, // 50: shardline.v1.Prune.contacts:type_name -> shardline.v1.Contact
+	14, // 51: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	31, // 52: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 53: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	13, // 54: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 55: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	13, // 56: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	13, // 57: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	33, // 58: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	34, // 59: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	12, // 60: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 61: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	15, // 62: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	33, // 63: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -4291,6 +4392,7 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Map)(nil),
 		(*Frame_Grant)(nil),
 		(*Frame_Promote)(nil),
+		(*Frame_Rejected)(nil),
 		(*Frame_Follow)(nil),
 		(*Frame_Unfollow)(nil),
 		(*Frame_Probe)(nil),
@@ -4303,15 +4405,15 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Report)(nil),
 		(*Frame_Progress)(nil),
 	}
-	file_proto_wire_wire_proto_msgTypes[12].OneofWrappers = []any{}
-	file_proto_wire_wire_proto_msgTypes[30].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[13].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEisQsKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASJgoGZm9sbG93GB0gASgLMhQuc2hhcmRsaW5lLnYxLkZvbGxvd0gAEioKCHVuZm9sbG93GB4gASgLMhYuc2hhcmRsaW5lLnYxLlVuZm9sbG93SAASJAoFcHJvYmUYHyABKAsyEy5zaGFyZGxpbmUudjEuUHJvYmVIABIkCgVmcmVzaBggIAEoCzITLnNoYXJkbGluZS52MS5GcmVzaEgAEiYKBmxvY2F0ZRghIAEoCzIULnNoYXJkbGluZS52MS5Mb2NhdGVIABIkCgVmZXRjaBgiIAEoCzITLnNoYXJkbGluZS52MS5GZXRjaEgAEiYKBmNlbnN1cxgjIAEoCzIULnNoYXJkbGluZS52MS5DZW5zdXNIABIPCgVncm91cBgkIAEoDEgAEigKB2luc3BlY3QYJSABKAsyFS5zaGFyZGxpbmUudjEuSW5zcGVjdEgAEhAKBnJlcG9ydBgmIAEoDEgAEioKCHByb2dyZXNzGDwgASgLMhYuc2hhcmRsaW5lLnYxLlByb2dyZXNzSABCBgoEa2luZCJfCgdQcm9ibGVtEiAKBGNvZGUYASABKA4yEi5zaGFyZGxpbmUudjEuQ29kZRIOCgZkZXRhaWwYAiABKAkSEAoIcmV0cnlfbXMYAyABKA0SEAoIcGF1c2VfbXMYBCABKA0iKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwiyAEKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCCJMCgdXZWxjb21lEg8KB3RpbWVfbXMYASABKAMSDAoEdXNlchgCIAEoCRIiCgRwYXNzGAMgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldCIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIiQKCFByb2dyZXNzEhgKEGJ5dGVzX3Blcl9zZWNvbmQYASABKA0iRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIngKA1J1bhIPCgdjaGFubmVsGAEgASgJEg0KBWFmdGVyGAIgASgEEhAKCHByZXZpb3VzGAMgASgMEg8KB3JlY29yZHMYBCABKAwSIAoEc2VhbBgFIAEoCzISLnNoYXJkbGluZS52MS5TZWFsEgwKBG1vcmUYBiABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSJ3CgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEEg4KBmR1ZV9tcxgFIAEoDRIOCgZzaWxlbnQYBiABKAciFQoEUGluZxINCgVzdGFtcBgBIAEoBCJpCghTdGFuZGluZxIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEg0KBWFmdGVyGAMgASgEEg0KBWRlcHRoGAQgASgNEgwKBHJvb20YBSABKA0SEQoJbGVhZl9yb29tGAYgASgNIiwKB0NvbnRhY3QSEAoIaWRlbnRpdHkYASABKAwSDwoHYWRkcmVzcxgCIAEoCSI/CgZUaWNrZXQSDgoGc2lnbmVyGAEgASgHEhIKCmV4cGlyZXNfbXMYAiABKAMSEQoJc2lnbmF0dXJlGAMgASgMImsKCUludHJvZHVjZRIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSJwoIY29udGFjdHMYAyADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRQdWxsEiEKBWFmdGVyGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQicQoFR3JhZnQSDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg0KBWVhZ2VyGAMgASgIEg0KBWFmdGVyGAQgASgEEhMKC2xpc3Rlbl9wb3J0GAUgASgNImAKB0dyYWZ0ZWQSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBIMCgRwYXRoGAMgAygGEicKCGNvbnRhY3RzGAQgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiQQoFUHJ1bmUSDwoHY2hhbm5lbBgBIAEoCRInCghjb250YWN0cxgCIAMoCzIVLnNoYXJkbGluZS52MS5Db250YWN0IikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKKAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMitgEKA0FjaxIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCKkAQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAhCCAoGX2xpbWl0IoECCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgiXAoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJJCgZGb2xsb3cSDQoFc2hhcmQYASABKA0SDQoFZXBvY2gYAiABKA0SIQoFd2FudHMYAyADKAsyEi5zaGFyZGxpbmUudjEuV2FudCIrCghVbmZvbGxvdxINCgVzaGFyZBgBIAEoDRIQCghjaGFubmVscxgCIAMoCSI5CgVQcm9iZRINCgVzaGFyZBgBIAEoDRINCgVzdGFtcBgCIAEoBBISCgpiYWNrbG9nX21zGAMgASgNIlQKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0iSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEIigKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNIhoKB0luc3BlY3QSDwoHY2hhbm5lbBgBIAEoCSqjAgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDSp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAZCNFoyZ2l0aHViLmNvbS9zaGFyZGxpbmUvc2hhcmRsaW5lL2ludGVybmFsL3Byb3RvL3dpcmViBnByb3RvMw");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi3QsKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZmb2xsb3cYHSABKAsyFC5zaGFyZGxpbmUudjEuRm9sbG93SAASKgoIdW5mb2xsb3cYHiABKAsyFi5zaGFyZGxpbmUudjEuVW5mb2xsb3dIABIkCgVwcm9iZRgfIAEoCzITLnNoYXJkbGluZS52MS5Qcm9iZUgAEiQKBWZyZXNoGCAgASgLMhMuc2hhcmRsaW5lLnYxLkZyZXNoSAASJgoGbG9jYXRlGCEgASgLMhQuc2hhcmRsaW5lLnYxLkxvY2F0ZUgAEiQKBWZldGNoGCIgASgLMhMuc2hhcmRsaW5lLnYxLkZldGNoSAASJgoGY2Vuc3VzGCMgASgLMhQuc2hhcmRsaW5lLnYxLkNlbnN1c0gAEg8KBWdyb3VwGCQgASgMSAASKAoHaW5zcGVjdBglIAEoCzIVLnNoYXJkbGluZS52MS5JbnNwZWN0SAASEAoGcmVwb3J0GCYgASgMSAASKgoIcHJvZ3Jlc3MYPCABKAsyFi5zaGFyZGxpbmUudjEuUHJvZ3Jlc3NIAEIGCgRraW5kIl8KB1Byb2JsZW0SIAoEY29kZRgBIAEoDjISLnNoYXJkbGluZS52MS5Db2RlEg4KBmRldGFpbBgCIAEoCRIQCghyZXRyeV9tcxgDIAEoDRIQCghwYXVzZV9tcxgEIAEoDSIqCglDaGFsbGVuZ2USDQoFbm9uY2UYASABKAwSDgoGYnJpZGdlGAIgASgMIiwKBVByb29mEhAKCGlkZW50aXR5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCLIAQoFSGVsbG8SDwoHdmVyc2lvbhgBIAEoDRIPCgduZXR3b3JrGAIgASgMEiAKBHJvbGUYAyABKA4yEi5zaGFyZGxpbmUudjEuUm9sZRITCgttYXBfdmVyc2lvbhgEIAEoBBINCgVzaGFyZBgFIAEoDRITCgtsaXN0ZW5fcG9ydBgGIAEoDRIOCgZncmFudHMYByADKAkSIgoEcGFzcxgIIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDgoGdXJnZW50GAkgASgIIkwKB1dlbGNvbWUSDwoHdGltZV9tcxgBIAEoAxIMCgR1c2VyGAIgASgJEiIKBHBhc3MYAyABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Ih4KB1Byb21vdGUSEwoLbWFwX3ZlcnNpb24YASABKAQiJAoIUHJvZ3Jlc3MSGAoQYnl0ZXNfcGVyX3NlY29uZBgBIAEoDSJUCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIIkcKBFNlYWwSDgoGc2lnbmVyGAEgASgHEg0KBWVwb2NoGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDBINCgVwcm9vZhgEIAEoDCJ4CgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIIjUKBkN1cnNvchILCgNzZXEYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAyIkCgRIZWFkEg8KB2NoYW5uZWwYASABKAkSCwoDc2VxGAIgASgEIlIKBFdhbnQSDwoHY2hhbm5lbBgBIAEoCRISCgVhZnRlchgCIAEoBEgAiAEBEg0KBWVhZ2VyGAMgASgIEgwKBGhhc2gYBCABKAZCCAoGX2FmdGVyIikKBEpvaW4SIQoFd2FudHMYASADKAsyEi5zaGFyZGxpbmUudjEuV2FudCJBCgZKb2luZWQSDwoHY2hhbm5lbBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iGQoFTGVhdmUSEAoIY2hhbm5lbHMYASADKAkidwoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHIhUKBFBpbmcSDQoFc3RhbXAYASABKAQiaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiPwoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDCJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkInEKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVlYWdlchgDIAEoCBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSJgCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDAoEcGF0aBgDIAMoBhInCghjb250YWN0cxgEIAMoCzIVLnNoYXJkbGluZS52MS5Db250YWN0IkEKBVBydW5lEg8KB2NoYW5uZWwYASABKAkSJwoIY29udGFjdHMYAiADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRIYXZlEiEKBWhlYWRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiigIKBFNlbmQSDwoHYXR0ZW1wdBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSEQoJc2lnbmF0dXJlGAYgASgMEhIKCmV4cGlyZXNfbXMYByABKAMSJAoGYmVoaW5kGAggASgLMhQuc2hhcmRsaW5lLnYxLkJlaGluZBINCgVlcG9jaBgNIAEoDRIMCgR0ZXJtGA4gASgEEhAKCGluX2RvdWJ0GA8gASgIEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEg0KBXJvdXRlGAsgASgEEgsKA3ZpYRgMIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIrYBCgNBY2sSDwoHYXR0ZW1wdBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SCgoCaWQYAyABKAwSEAoIc2F2ZWRfYnkYBCADKAkSDwoHdGltZV9tcxgFIAEoAxIMCgR0ZXJtGAogASgEEg0KBXJvdXRlGAYgASgEEg0KBXNoYXJkGAcgASgNEg4KBmxlYWRlchgIIAEoCRILCgN2aWEYCSABKAQipAEKBVF1ZXJ5Eg8KB2NoYW5uZWwYASABKAkSIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhAKCGFmdGVyX2lkGAMgASgMEhEKCWJlZm9yZV9pZBgEIAEoDBISCgpiZWZvcmVfc2VxGAUgASgEEhIKBWxpbWl0GAYgASgESACIAQESDgoGbmV3ZXN0GAcgASgIQggKBl9saW1pdCKBAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIIlwKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDSI2CgVTcGFucxIKCgJpZBgBIAEoBBIhCgVzcGFucxgCIAMoCzISLnNoYXJkbGluZS52MS5TcGFuIkEKBFBhZ2USCgoCaWQYASABKAQSDQoFcXVlcnkYAiABKA0SHgoDcnVuGAMgASgLMhEuc2hhcmRsaW5lLnYxLlJ1biIjCgZDcmVkaXQSCgoCaWQYASABKAQSDQoFYnl0ZXMYAiABKA0iPQoHUmVhZEVuZBIKCgJpZBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iSQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiKwoIVW5mb2xsb3cSDQoFc2hhcmQYASABKA0SEAoIY2hhbm5lbHMYAiADKAkiOQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSEgoKYmFja2xvZ19tcxgDIAEoDSJUCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCIoCgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDSIoCgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCSq4AgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDRITCg9DT0RFX0tFWV9JTl9VU0UQFCp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAZCNFoyZ2l0aHViLmNvbS9zaGFyZGxpbmUvc2hhcmRsaW5lL2ludGVybmFsL3Byb3RvL3dpcmViBnByb3RvMw");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -207,6 +207,12 @@ export type Frame = Message<"shardline.v1.Frame"> & {
      */
     value: Promote;
     case: "promote";
+  } | {
+    /**
+     * @generated from field: shardline.v1.Rejected rejected = 70;
+     */
+    value: Rejected;
+    case: "rejected";
   } | {
     /**
      * Between bridges.
@@ -507,6 +513,39 @@ export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
   messageDesc(file_wire, 7);
 
 /**
+ * The bridge does not honour a grant, or not all of it. It comes ahead of the denials that follow from that.
+ *
+ * @generated from message shardline.v1.Rejected
+ */
+export type Rejected = Message<"shardline.v1.Rejected"> & {
+  /**
+   * The token's last 16 characters.
+   *
+   * @generated from field: string grant = 1;
+   */
+  grant: string;
+
+  /**
+   * @generated from field: shardline.v1.Problem problem = 2;
+   */
+  problem?: Problem | undefined;
+
+  /**
+   * The bridge had taken the grant, so the backend may well give a good one.
+   *
+   * @generated from field: bool withdrawn = 3;
+   */
+  withdrawn: boolean;
+};
+
+/**
+ * Describes the message shardline.v1.Rejected.
+ * Use `create(RejectedSchema)` to create a new message.
+ */
+export const RejectedSchema: GenMessage<Rejected> = /*@__PURE__*/
+  messageDesc(file_wire, 8);
+
+/**
  * A bridge's word for a channel's head. One signature covers all the heads of a round, by way of a Merkle tree.
  *
  * @generated from message shardline.v1.Seal
@@ -544,7 +583,7 @@ export type Seal = Message<"shardline.v1.Seal"> & {
  * Use `create(SealSchema)` to create a new message.
  */
 export const SealSchema: GenMessage<Seal> = /*@__PURE__*/
-  messageDesc(file_wire, 8);
+  messageDesc(file_wire, 9);
 
 /**
  * Consecutive records of one channel, from after+1 on. One without records states a head.
@@ -594,7 +633,7 @@ export type Run = Message<"shardline.v1.Run"> & {
  * Use `create(RunSchema)` to create a new message.
  */
 export const RunSchema: GenMessage<Run> = /*@__PURE__*/
-  messageDesc(file_wire, 9);
+  messageDesc(file_wire, 10);
 
 /**
  * A place in a channel. The epoch is that of the message at seq, and 0 at seq 0.
@@ -626,7 +665,7 @@ export type Cursor = Message<"shardline.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_wire, 10);
+  messageDesc(file_wire, 11);
 
 /**
  * @generated from message shardline.v1.Head
@@ -648,7 +687,7 @@ export type Head = Message<"shardline.v1.Head"> & {
  * Use `create(HeadSchema)` to create a new message.
  */
 export const HeadSchema: GenMessage<Head> = /*@__PURE__*/
-  messageDesc(file_wire, 11);
+  messageDesc(file_wire, 12);
 
 /**
  * @generated from message shardline.v1.Want
@@ -686,7 +725,7 @@ export type Want = Message<"shardline.v1.Want"> & {
  * Use `create(WantSchema)` to create a new message.
  */
 export const WantSchema: GenMessage<Want> = /*@__PURE__*/
-  messageDesc(file_wire, 12);
+  messageDesc(file_wire, 13);
 
 /**
  * @generated from message shardline.v1.Join
@@ -703,7 +742,7 @@ export type Join = Message<"shardline.v1.Join"> & {
  * Use `create(JoinSchema)` to create a new message.
  */
 export const JoinSchema: GenMessage<Join> = /*@__PURE__*/
-  messageDesc(file_wire, 13);
+  messageDesc(file_wire, 14);
 
 /**
  * Sent when a join is denied, or a grant for it has lapsed. A join that succeeds is answered by
@@ -729,7 +768,7 @@ export type Joined = Message<"shardline.v1.Joined"> & {
  * Use `create(JoinedSchema)` to create a new message.
  */
 export const JoinedSchema: GenMessage<Joined> = /*@__PURE__*/
-  messageDesc(file_wire, 14);
+  messageDesc(file_wire, 15);
 
 /**
  * @generated from message shardline.v1.Leave
@@ -746,7 +785,7 @@ export type Leave = Message<"shardline.v1.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_wire, 15);
+  messageDesc(file_wire, 16);
 
 /**
  * About once a second on a primary link, and in answer to a Ping on any.
@@ -800,7 +839,7 @@ export type Beat = Message<"shardline.v1.Beat"> & {
  * Use `create(BeatSchema)` to create a new message.
  */
 export const BeatSchema: GenMessage<Beat> = /*@__PURE__*/
-  messageDesc(file_wire, 16);
+  messageDesc(file_wire, 17);
 
 /**
  * @generated from message shardline.v1.Ping
@@ -819,7 +858,7 @@ export type Ping = Message<"shardline.v1.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_wire, 17);
+  messageDesc(file_wire, 18);
 
 /**
  * Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
@@ -868,7 +907,7 @@ export type Standing = Message<"shardline.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_wire, 18);
+  messageDesc(file_wire, 19);
 
 /**
  * @generated from message shardline.v1.Contact
@@ -890,7 +929,7 @@ export type Contact = Message<"shardline.v1.Contact"> & {
  * Use `create(ContactSchema)` to create a new message.
  */
 export const ContactSchema: GenMessage<Contact> = /*@__PURE__*/
-  messageDesc(file_wire, 19);
+  messageDesc(file_wire, 20);
 
 /**
  * A bridge's word that a peer may read a channel in a shard.
@@ -919,7 +958,7 @@ export type Ticket = Message<"shardline.v1.Ticket"> & {
  * Use `create(TicketSchema)` to create a new message.
  */
 export const TicketSchema: GenMessage<Ticket> = /*@__PURE__*/
-  messageDesc(file_wire, 20);
+  messageDesc(file_wire, 21);
 
 /**
  * Contacts come best first. Without any, it only renews the ticket.
@@ -948,7 +987,7 @@ export type Introduce = Message<"shardline.v1.Introduce"> & {
  * Use `create(IntroduceSchema)` to create a new message.
  */
 export const IntroduceSchema: GenMessage<Introduce> = /*@__PURE__*/
-  messageDesc(file_wire, 21);
+  messageDesc(file_wire, 22);
 
 /**
  * Asks once for what follows each head. A neighbour answers with Runs and then Have.
@@ -967,7 +1006,7 @@ export type Pull = Message<"shardline.v1.Pull"> & {
  * Use `create(PullSchema)` to create a new message.
  */
 export const PullSchema: GenMessage<Pull> = /*@__PURE__*/
-  messageDesc(file_wire, 22);
+  messageDesc(file_wire, 23);
 
 /**
  * @generated from message shardline.v1.Graft
@@ -1006,7 +1045,7 @@ export type Graft = Message<"shardline.v1.Graft"> & {
  * Use `create(GraftSchema)` to create a new message.
  */
 export const GraftSchema: GenMessage<Graft> = /*@__PURE__*/
-  messageDesc(file_wire, 23);
+  messageDesc(file_wire, 24);
 
 /**
  * Accepts a graft, and comes again on an eager edge whenever the path changes.
@@ -1042,7 +1081,7 @@ export type Grafted = Message<"shardline.v1.Grafted"> & {
  * Use `create(GraftedSchema)` to create a new message.
  */
 export const GraftedSchema: GenMessage<Grafted> = /*@__PURE__*/
-  messageDesc(file_wire, 24);
+  messageDesc(file_wire, 25);
 
 /**
  * Ends or refuses an edge, from either side.
@@ -1066,7 +1105,7 @@ export type Prune = Message<"shardline.v1.Prune"> & {
  * Use `create(PruneSchema)` to create a new message.
  */
 export const PruneSchema: GenMessage<Prune> = /*@__PURE__*/
-  messageDesc(file_wire, 25);
+  messageDesc(file_wire, 26);
 
 /**
  * @generated from message shardline.v1.Have
@@ -1083,7 +1122,7 @@ export type Have = Message<"shardline.v1.Have"> & {
  * Use `create(HaveSchema)` to create a new message.
  */
 export const HaveSchema: GenMessage<Have> = /*@__PURE__*/
-  messageDesc(file_wire, 26);
+  messageDesc(file_wire, 27);
 
 /**
  * One attempt to save a message.
@@ -1187,7 +1226,7 @@ export type Send = Message<"shardline.v1.Send"> & {
  * Use `create(SendSchema)` to create a new message.
  */
 export const SendSchema: GenMessage<Send> = /*@__PURE__*/
-  messageDesc(file_wire, 27);
+  messageDesc(file_wire, 28);
 
 /**
  * The attempt is saved only if the user's message with this key and salt has been, or if
@@ -1217,7 +1256,7 @@ export type Behind = Message<"shardline.v1.Behind"> & {
  * Use `create(BehindSchema)` to create a new message.
  */
 export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
-  messageDesc(file_wire, 28);
+  messageDesc(file_wire, 29);
 
 /**
  * With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
@@ -1289,7 +1328,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 30);
 
 /**
  * A range of one channel. Every bound is optional and exclusive.
@@ -1342,7 +1381,7 @@ export type Query = Message<"shardline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * What a Query comes to: the messages from after.seq+1 to through.
@@ -1422,7 +1461,7 @@ export type Span = Message<"shardline.v1.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 
 /**
  * Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -1460,7 +1499,7 @@ export type Read = Message<"shardline.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 33);
 
 /**
  * @generated from message shardline.v1.Spans
@@ -1482,7 +1521,7 @@ export type Spans = Message<"shardline.v1.Spans"> & {
  * Use `create(SpansSchema)` to create a new message.
  */
 export const SpansSchema: GenMessage<Spans> = /*@__PURE__*/
-  messageDesc(file_wire, 33);
+  messageDesc(file_wire, 34);
 
 /**
  * @generated from message shardline.v1.Page
@@ -1511,7 +1550,7 @@ export type Page = Message<"shardline.v1.Page"> & {
  * Use `create(PageSchema)` to create a new message.
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
-  messageDesc(file_wire, 34);
+  messageDesc(file_wire, 35);
 
 /**
  * @generated from message shardline.v1.Credit
@@ -1533,7 +1572,7 @@ export type Credit = Message<"shardline.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_wire, 35);
+  messageDesc(file_wire, 36);
 
 /**
  * From the bridge it ends the answer; from the peer it cancels the request.
@@ -1557,7 +1596,7 @@ export type ReadEnd = Message<"shardline.v1.ReadEnd"> & {
  * Use `create(ReadEndSchema)` to create a new message.
  */
 export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
-  messageDesc(file_wire, 36);
+  messageDesc(file_wire, 37);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -1584,7 +1623,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 37);
+  messageDesc(file_wire, 38);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -1608,7 +1647,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 38);
+  messageDesc(file_wire, 39);
 
 /**
  * @generated from message shardline.v1.Probe
@@ -1637,7 +1676,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 40);
 
 /**
  * Follows every Run that a quorum had saved when the Probe arrived.
@@ -1676,7 +1715,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 41);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -1705,7 +1744,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 42);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -1744,7 +1783,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 43);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -1768,18 +1807,23 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 44);
 
 /**
  * @generated from message shardline.v1.Inspect
  */
 export type Inspect = Message<"shardline.v1.Inspect"> & {
   /**
-   * Optional: a channel to report on as well.
+   * Optional: a channel and a user to report on as well.
    *
    * @generated from field: string channel = 1;
    */
   channel: string;
+
+  /**
+   * @generated from field: string user = 2;
+   */
+  user: string;
 };
 
 /**
@@ -1787,7 +1831,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 45);
 
 /**
  * @generated from enum shardline.v1.Code
@@ -1886,6 +1930,13 @@ export enum Code {
    * @generated from enum value: CODE_INCOMPATIBLE = 13;
    */
   INCOMPATIBLE = 13,
+
+  /**
+   * Another link has come with the same key. On a link that its peer still uses, that is another device.
+   *
+   * @generated from enum value: CODE_KEY_IN_USE = 20;
+   */
+  KEY_IN_USE = 20,
 }
 
 /**
