@@ -97,6 +97,13 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) {
 		report.Peer.MeanOpenFiles < 2 || report.Peer.MeanPrivateMB == 0 {
 		t.Errorf("a figure is missing:\n%s", text)
 	}
+	each := report.Rates.PeerSecond
+	if each.Writes < 1 || each.Segments < each.Writes || each.SignatureChecks == 0 || each.BridgeDials == 0 ||
+		report.Rates.BridgeWritesPerS.Mean < 1 || report.Rates.PeerHostsBusy.Max == 0 || report.JoinDialsPerPeer < 1 ||
+		report.JoinLiveMS.Count != 1 || report.StartMS.Count != testPeers || len(report.Hosts) != report.Machines ||
+		report.StayedMS.Count == 0 || report.StayedMS.Count >= report.DeliveryMS.Count || report.WorstHost.DeliveryMS.Max != report.DeliveryMS.Max {
+		t.Errorf("a rate, a host or a kind of wait is missing:\n%s", text)
+	}
 }
 
 func TestRunWithABridgeKilled(t *testing.T) {

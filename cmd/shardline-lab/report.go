@@ -54,34 +54,11 @@ func publish(out io.Writer, records []*record.Record, file string) error {
 		var html bytes.Buffer
 		pageFile := strings.TrimSuffix(file, ".json") + ".html"
 		err = errors.Join(os.WriteFile(file, text, 0o644), page.Write(&html, report), os.WriteFile(pageFile, html.Bytes(), 0o644))
-		summarize(out, report)
+		page.Summarize(out, report)
 		fmt.Fprintf(out, "report      %s, %s\n", file, pageFile)
 	}
 	if err == nil && !report.Held {
 		return errBroken
 	}
 	return err
-}
-
-func summarize(out io.Writer, r *check.Report) {
-	for _, line := range append(r.Notes, r.Findings...) {
-		fmt.Fprintln(out, line)
-	}
-	if r.Held {
-		fmt.Fprintln(out, "promises    all held")
-	} else {
-		fmt.Fprintf(out, "promises    BROKEN %+v\n", r.Broken)
-	}
-	fmt.Fprintf(out, "sends       %d offered, %d saved, %d refusals\n", r.Sends.Offered, r.Sends.Saved, r.Sends.Refusals)
-	fmt.Fprintf(out, "deliveries  %d to %d peers\n", r.Deliveries, r.Peers)
-	times := func(name string, s check.Spread) {
-		if s.Count > 0 {
-			fmt.Fprintf(out, "%-11s p50 %.1f, p99 %.1f, max %.1f ms\n", name, s.P50, s.P99, s.Max)
-		}
-	}
-	times("delivery", r.DeliveryMS)
-	times("ack", r.AckMS)
-	times("catch-up", r.CatchUpMS)
-	fmt.Fprintf(out, "a delivery  %.1f µs of CPU, %.0f bytes, %.3f copies; %.0f%% from peers\n",
-		r.Cost.CPUUSPerDelivery, r.Cost.WireBytesPerDelivery, r.Cost.CopiesPerDelivery, 100*r.Cost.PeerShare)
 }

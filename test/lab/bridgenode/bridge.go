@@ -61,7 +61,7 @@ func tellCounts(p *node.Process, running *bridge.Bridge, disk *countingFS) {
 	for range time.Tick(countsInterval) {
 		counters := running.Status("").Counters
 		_ = p.Replies.Encode(node.Reply{Counts: &node.BridgeCounts{FeedReceived: counters.FeedReceived, FeedDuplicates: counters.FeedDuplicates,
-			WireBytes: BytesRead(os.Getpid()) - disk.read.Load()}})
+			WireBytes: BytesRead(os.Getpid()) - disk.read.Load(), Counters: node.Flatten(counters)}})
 	}
 }
 

@@ -42,7 +42,7 @@ func Records(records []*record.Record) (*Report, error) {
 	c.checkPresence(records)
 	c.buildLedgers(records)
 	c.checkAudited(records)
-	figures := record.Figures{StepMS: record.StepMS(run.DurationMS)}
+	figures := record.NewFigures(run.DurationMS, run.CalmMS)
 	for _, r := range records {
 		for _, peer := range r.Peers {
 			for _, stream := range peer.Streams {
@@ -58,7 +58,10 @@ func Records(records []*record.Record) (*Report, error) {
 		for _, failure := range r.Failures {
 			c.count(&c.report.Broken.NodeFailures, 1, "machine %d: %s", r.Machine, failure)
 		}
-		c.checkTimes(r.Figures, &figures)
+		late := c.report.Broken.Late
+		timed := c.checkTimes(r)
+		c.report.Hosts = append(c.report.Hosts, newHost(r, timed, c.report.Broken.Late-late))
+		figures.Merge(timed)
 	}
 	c.report.summarize(records, figures)
 	return c.report, nil
@@ -189,9 +192,9 @@ func (c *checker) enterPosts(peer record.Peer) {
 	}
 }
 
-// checkTimes times one machine's slow deliveries by their senders' clocks, and adds its figures to all.
-func (c *checker) checkTimes(machine record.Figures, all *record.Figures) {
-	late := &c.report.Broken.Late
+// checkTimes times one machine's slow deliveries by their senders' clocks, and returns its figures with those.
+func (c *checker) checkTimes(r *record.Record) record.Figures {
+	late, machine, all := &c.report.Broken.Late, r.Figures, record.NewFigures(r.Run.DurationMS, r.Run.CalmMS)
 	for _, slow := range machine.Slow {
 		if post := c.ledger(slow.Channel).post(slow.Seq); post != nil {
 			// A refusal or an absence moves the clock of no post that was already saved.
@@ -199,16 +202,17 @@ func (c *checker) checkTimes(machine record.Figures, all *record.Figures) {
 		}
 		took := slow.Arrived - slow.Clock
 		if took >= 0 {
-			all.AddDelivery(slow.Members, slow.Clock, took*1000, slow.Count)
+			all.AddDelivery(slow.Kind, took*1000, slow.Count)
 		}
 		if took > record.PromiseMS {
 			c.count(late, slow.Count, "late: channel %q, seq %d, posted at %d ms, took %d ms to reach %d peers",
 				slow.Channel, slow.Seq, slow.Clock, took, slow.Count)
 		}
 	}
-	c.count(late, machine.Overflow, "late: %d more deliveries on one machine", machine.Overflow)
+	c.count(late, machine.Overflow, "late: %d more deliveries on machine %d", machine.Overflow, r.Machine)
 	machine.Slow = nil
 	all.Merge(machine)
+	return all
 }
 
 type spanList []record.Span

@@ -72,7 +72,7 @@ func newRun() *run {
 }
 
 func (r *run) arrives(seq uint64, at int64) {
-	r.receiver.Figures.AddSlow(record.Slow{Channel: channel, Seq: seq, Members: 2, Clock: postedAt(seq), Arrived: at, Count: 1})
+	r.receiver.Figures.AddSlow(record.Slow{Channel: channel, Seq: seq, Kind: record.Kind{Members: 2, Clock: postedAt(seq)}, Arrived: at, Count: 1})
 }
 
 // check passes the records through their files, as the report command does.

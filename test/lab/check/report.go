@@ -21,6 +21,8 @@ type Report struct {
 	Deliveries    int64  `json:"deliveries"`
 	LargestShard  int    `json:"largest_shard"`
 	JoinMS        int64  `json:"join_ms"`
+	// JoinDialsPerPeer counts the dials of bridges until all had joined.
+	JoinDialsPerPeer float64 `json:"join_dials_per_peer"`
 	// ClockOffsetMS is the largest correction that a machine made to its clock.
 	ClockOffsetMS float64 `json:"clock_offset_ms"`
 
@@ -30,11 +32,18 @@ type Report struct {
 	Sends    Sends    `json:"sends"`
 
 	DeliveryMS        Spread `json:"delivery_ms"`
+	StayedMS          Spread `json:"stayed_ms"`
 	AckMS             Spread `json:"ack_ms"`
 	CatchUpMS         Spread `json:"catch_up_ms"`
 	WhileCatchingUpMS Spread `json:"while_catching_up_ms"`
 	HistoryMS         Spread `json:"history_ms"`
 	ScreenfulMS       Spread `json:"screenful_ms"`
+	StartMS           Spread `json:"start_ms"`
+	JoinLiveMS        Spread `json:"join_live_ms"`
+
+	Calm  Calm  `json:"calm"`
+	Idle  Rates `json:"idle,omitzero"`
+	Rates Rates `json:"rates"`
 
 	Cost    Cost         `json:"cost"`
 	Peer    PeerCost     `json:"peer"`
@@ -45,6 +54,20 @@ type Report struct {
 	Faults   []FaultWindow `json:"faults"`
 	StepMS   int64         `json:"step_ms"`
 	Timeline []Step        `json:"timeline"`
+
+	WorstHost      Host            `json:"worst_host"`
+	Hosts          []Host          `json:"hosts"`
+	PeerCounters   record.Counters `json:"peer_counters"`
+	BridgeCounters record.Counters `json:"bridge_counters"`
+}
+
+// Calm is the part of a run before its first fault.
+type Calm struct {
+	UntilMS    int64       `json:"until_ms"`
+	DeliveryMS Spread      `json:"delivery_ms"`
+	AckMS      Spread      `json:"ack_ms"`
+	BySize     []SizeClass `json:"delivery_ms_by_channel_size"`
+	Rates      Rates       `json:"rates"`
 }
 
 // Broken counts the breaches of each promise.
@@ -117,12 +140,13 @@ type PeerCost struct {
 
 // BridgeCost is one bridge's cost. The report lists the busiest first.
 type BridgeCost struct {
-	Bridge     int     `json:"bridge"`
-	Cores      float64 `json:"cores"`
-	WireMBPerS float64 `json:"wire_mb_per_s"`
-	ResidentMB float64 `json:"resident_mb"`
-	Copies     float64 `json:"copies"`
-	OpenFiles  int64   `json:"open_files"`
+	Bridge     int             `json:"bridge"`
+	Cores      float64         `json:"cores"`
+	WireMBPerS float64         `json:"wire_mb_per_s"`
+	ResidentMB float64         `json:"resident_mb"`
+	Copies     float64         `json:"copies"`
+	OpenFiles  int64           `json:"open_files"`
+	Counters   record.Counters `json:"counters"`
 }
 
 // Return is a group of peers that came back together.
@@ -145,18 +169,26 @@ type SizeClass struct {
 type FaultWindow struct {
 	record.Fault
 	DeliveryMS Spread `json:"delivery_ms"`
+	StayedMS   Spread `json:"stayed_ms"`
+	// LaterMS is for the posts from then until the next fault.
+	LaterMS Spread `json:"later_ms"`
 }
 
 // Step is delivery time for the posts whose clock started in one step of the run.
 type Step struct {
 	AtMS int64 `json:"at_ms"`
 	Spread
+	Stayed          Spread `json:"stayed"`
+	BridgeHostsBusy Level  `json:"bridge_hosts_busy"`
+	PeerHostsBusy   Level  `json:"peer_hosts_busy"`
+	// BridgeCores is over each machine's busiest bridge.
+	BridgeCores Level `json:"bridge_cores"`
 }
 
 func newReport(run record.Run) *Report {
 	return &Report{Name: run.Name, Seed: run.Seed, Conditions: run.Conditions,
 		StartedUnixMS: run.StartUnixMS, DurationMS: run.DurationMS,
-		Machines: run.Machines, Peers: run.Peers, Shards: run.Shards,
+		Machines: run.Machines, Peers: run.Peers, Shards: run.Shards, Calm: Calm{UntilMS: run.CalmMS},
 		Returns: []Return{}, BySize: []SizeClass{}, Faults: []FaultWindow{}, Timeline: []Step{}}
 }
 

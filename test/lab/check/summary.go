@@ -36,18 +36,28 @@ func (r *Report) summarize(records []*record.Record, figures record.Figures) {
 	r.summarizeTimes(figures)
 	r.summarizeFaults(records, figures)
 	r.summarizeCost(records, figures)
+	r.summarizeLoad(records)
+}
+
+func bySize(classes record.Histograms) []SizeClass {
+	spreads := []SizeClass{}
+	for _, class := range slices.Sorted(maps.Keys(classes)) {
+		spreads = append(spreads, SizeClass{class, spread(classes[class], usPerMS)})
+	}
+	return spreads
 }
 
 func (r *Report) summarizeTimes(figures record.Figures) {
-	var all record.Histogram
-	for _, class := range slices.Sorted(maps.Keys(figures.BySize)) {
-		all.Merge(figures.BySize[class])
-		r.BySize = append(r.BySize, SizeClass{class, spread(figures.BySize[class], usPerMS)})
+	whole := func(family record.Histograms) Spread {
+		return spread(family.Between(record.Always, record.Never), usPerMS)
 	}
 	for _, at := range slices.Sorted(maps.Keys(figures.ByStep)) {
-		r.Timeline = append(r.Timeline, Step{at, spread(figures.ByStep[at], usPerMS)})
+		r.Timeline = append(r.Timeline, Step{AtMS: at, Spread: spread(figures.ByStep[at], usPerMS), Stayed: spread(figures.StayedByStep[at], usPerMS)})
 	}
-	r.DeliveryMS, r.AckMS = spread(all, usPerMS), spread(figures.Ack, usPerMS)
+	r.BySize, r.DeliveryMS, r.StayedMS = bySize(figures.BySize), whole(figures.BySize), whole(figures.StayedByStep)
+	r.Calm.BySize, r.Calm.DeliveryMS = bySize(figures.CalmBySize), whole(figures.CalmBySize)
+	r.AckMS, r.Calm.AckMS = spread(figures.Ack, usPerMS), spread(figures.CalmAck, usPerMS)
+	r.StartMS, r.JoinLiveMS, r.PeerCounters = spread(figures.Start, usPerMS), spread(figures.Join, usPerMS), figures.Counters
 	r.CatchUpMS, r.WhileCatchingUpMS = spread(figures.CatchUp, usPerMS), spread(figures.WhileCatchingUp, usPerMS)
 	r.HistoryMS, r.ScreenfulMS = spread(figures.History, usPerMS), spread(figures.Screenful, usPerMS)
 	for at, back := range figures.Returns {
@@ -72,18 +82,14 @@ func (r *Report) summarizeFaults(records []*record.Record, figures record.Figure
 	}
 	slices.SortStableFunc(r.Faults, func(a, b FaultWindow) int { return cmp.Compare(a.At, b.At) })
 	for i := range r.Faults {
-		began := r.Faults[i].At
-		until := began + faultWindowMS
-		if next := slices.IndexFunc(r.Faults, func(w FaultWindow) bool { return w.At > began }); next >= 0 {
-			until = max(min(until, r.Faults[next].At-r.StepMS), began+1)
+		window, end := &r.Faults[i], int64(record.Never)
+		if next := slices.IndexFunc(r.Faults, func(w FaultWindow) bool { return w.At > window.At }); next >= 0 {
+			end = max(r.Faults[next].At-r.StepMS, window.At+1)
 		}
-		var window record.Histogram
-		for at, step := range figures.ByStep {
-			if at >= began-r.StepMS && at < until {
-				window.Merge(step)
-			}
-		}
-		r.Faults[i].DeliveryMS = spread(window, usPerMS)
+		from, until := window.At-r.StepMS, min(window.At+faultWindowMS, end)
+		window.DeliveryMS = spread(figures.ByStep.Between(from, until), usPerMS)
+		window.StayedMS = spread(figures.StayedByStep.Between(from, until), usPerMS)
+		window.LaterMS = spread(figures.ByStep.Between(until, end), usPerMS)
 	}
 }
 
@@ -107,7 +113,8 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 			bridges.WireBytes += used.WireBytes
 			cost := BridgeCost{Bridge: used.Bridge, Cores: ratio(used.CPUUS, durationUS), WireMBPerS: ratio(used.WireBytes, durationUS),
 				ResidentMB: ratio(used.ResidentBytes, megabyte), Copies: ratio(used.FeedReceived, used.FeedReceived-used.FeedDuplicates),
-				OpenFiles: used.OpenFiles}
+				OpenFiles: used.OpenFiles, Counters: used.Counters}
+			r.BridgeCounters.Add(used.Counters)
 			r.Bridges = append(r.Bridges, cost)
 			r.Cost.CopiesPerBridge = max(r.Cost.CopiesPerBridge, cost.Copies)
 		}

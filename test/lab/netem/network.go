@@ -41,6 +41,8 @@ type Network struct {
 	site       *site.Site
 	conditions Conditions
 	state      atomic.Pointer[cuts]
+
+	bridgeDials, peerDials atomic.Int64
 }
 
 type cuts struct {
@@ -93,6 +95,11 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 			return nil, err
 		}
 		to := n.site.NodeAt(target)
+		if to.Bridge {
+			n.bridgeDials.Add(1)
+		} else {
+			n.peerDials.Add(1)
+		}
 		if !sleep(n.conditions.RoundTrip, ctx.Done()) || !n.await(from, to, ctx.Done()) {
 			return nil, ctx.Err()
 		}
@@ -109,6 +116,9 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 		return conn, nil
 	}
 }
+
+// Dials returns how many dials the process has begun.
+func (n *Network) Dials() (ofBridges, ofPeers int64) { return n.bridgeDials.Load(), n.peerDials.Load() }
 
 // Phone returns the dial function of a peer that is alone on a slow link.
 func Phone(roundTrip time.Duration, bytesPerS float64) func(context.Context, string) (net.Conn, error) {

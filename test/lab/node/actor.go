@@ -43,6 +43,8 @@ type actor struct {
 	returns  []comeback
 	figures  record.Figures
 	failures []string
+	// pastChecks counts the signature checks of sessions that are over.
+	pastChecks int64
 }
 
 // session is one life of the peer, from Open to Close.
@@ -58,7 +60,7 @@ type session struct {
 func newActor(c *cast, script Script) *actor {
 	a := &actor{Script: script, cast: c, node: site.PeerNode(script.Number), lanes: map[string]*lane{},
 		returns: make([]comeback, len(script.Absences))}
-	a.figures.StepMS = record.StepMS(c.DurationMS)
+	a.figures = c.newFigures()
 	for _, channel := range script.Channels {
 		s := newStream(channel, record.Always)
 		s.placed = script.Offline || c.Backlog[channel] == 0
@@ -101,11 +103,13 @@ func (a *actor) open(noWait bool) *session {
 
 // enter brings the peer to where it stands when the clock starts.
 func (a *actor) enter() {
+	began := time.Now()
 	s := a.open(false)
 	a.shard = s.client.Status().Shard
 	subscription := a.subscribe(s, a.streams)
-	a.session = s
 	a.mu.Lock()
+	a.session = s
+	a.figures.Start.Add(time.Since(began).Microseconds(), 1)
 	for _, st := range a.streams {
 		if backlog := a.cast.Backlog[st.Channel]; !a.Offline && st.After != backlog {
 			a.fail("began %q after #%d, and its backlog ends at #%d", st.Channel, st.After, backlog)
@@ -158,7 +162,7 @@ func (a *actor) goOffline() {
 	s.tasks.Wait()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.countCopies(s)
+	a.countSession(s)
 	if err != nil {
 		a.fail("closing: %v", err)
 	}
@@ -187,13 +191,6 @@ func (a *actor) goOnline(at int64) {
 		a.busy.Add(1)
 		s.tasks.Go(func() { a.fillScreen(s, open[:min(len(open), screenChannels)], at) })
 	}
-}
-
-func (a *actor) countCopies(s *session) {
-	counters, copies := s.client.Status().Counters, &a.figures.Copies
-	copies.Received += counters.Received + counters.FromHistory
-	copies.FromPeers += counters.FromPeers
-	copies.FromBridge += counters.FromBridge
 }
 
 // waitUntil polls a condition under the lock, for as long as the peer makes progress.
@@ -239,7 +236,7 @@ func (a *actor) report(reply *Reply) {
 	defer a.mu.Unlock()
 	peer := record.Peer{Peer: a.Number, Shard: a.shard}
 	if a.session != nil {
-		a.countCopies(a.session)
+		a.countSession(a.session)
 	}
 	for _, s := range a.streams {
 		peer.Streams = append(peer.Streams, a.reportStream(s))

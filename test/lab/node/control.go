@@ -28,6 +28,7 @@ type Setup struct {
 	Cuts       []netem.Cut
 	Clock      Clock
 	DurationMS int64
+	Moments    [record.Moments]int64
 	// Dir is a bridge's data folder, or the parent of the peers' folders.
 	Dir string
 	// Log and Profile are files to write, if set.
@@ -103,17 +104,19 @@ type Order struct {
 
 // Reply ends a step, or carries a bridge's running counts.
 type Reply struct {
-	Peers    []record.Peer  `json:",omitempty"`
-	Figures  record.Figures `json:",omitzero"`
-	Doubts   []Doubt        `json:",omitempty"`
-	Failures []string       `json:",omitempty"`
-	Counts   *BridgeCounts  `json:",omitempty"`
+	Peers    []record.Peer   `json:",omitempty"`
+	Figures  record.Figures  `json:",omitzero"`
+	Totals   []record.Counts `json:",omitempty"`
+	Doubts   []Doubt         `json:",omitempty"`
+	Failures []string        `json:",omitempty"`
+	Counts   *BridgeCounts   `json:",omitempty"`
 }
 
 // BridgeCounts are a bridge's totals since its process started.
 type BridgeCounts struct {
 	FeedReceived, FeedDuplicates uint64
 	WireBytes                    int64
+	Counters                     record.Counters
 }
 
 // Doubt is a post with an attempt that was not acknowledged, for the audit to look for.

@@ -9,7 +9,10 @@ import (
 	"github.com/shardline/shardline/test/lab/record"
 )
 
-const keyBase = 36
+const (
+	keyBase      = 36
+	absenteeSign = "~"
+)
 
 // backlogClock stands for the clock in the key of a backlog message.
 const backlogClock = -1
@@ -24,10 +27,12 @@ type Key struct {
 	// Clock is when the 5 s promise starts, as far as the sender knows at this attempt.
 	Clock    int64
 	Checksum uint32
+	// Absentee is set if the trace ever takes the sender away.
+	Absentee bool
 }
 
 func keyFor(post int, clock int64, payload []byte) Key {
-	return Key{post, clock, crc32.Checksum(payload, castagnoli)}
+	return Key{Post: post, Clock: clock, Checksum: crc32.Checksum(payload, castagnoli)}
 }
 
 // BacklogKey returns the key of the backlog message that must get the given seq.
@@ -37,18 +42,23 @@ func BacklogKey(seq uint64, payload []byte) Key { return keyFor(int(seq), backlo
 func (k Key) IsBacklog() bool { return k.Clock == backlogClock }
 
 func (k Key) String() string {
-	return strconv.FormatInt(int64(k.Post), keyBase) + "." + strconv.FormatInt(k.Clock, keyBase) + "." +
+	text := strconv.FormatInt(int64(k.Post), keyBase) + "." + strconv.FormatInt(k.Clock, keyBase) + "." +
 		strconv.FormatUint(uint64(k.Checksum), keyBase)
+	if k.Absentee {
+		return text + absenteeSign
+	}
+	return text
 }
 
 // ParseKey is the inverse of String.
 func ParseKey(text string) (key Key, ok bool) {
+	text, absentee := strings.CutSuffix(text, absenteeSign)
 	postText, rest, _ := strings.Cut(text, ".")
 	clockText, checksumText, _ := strings.Cut(rest, ".")
 	post, postErr := strconv.ParseInt(postText, keyBase, 0)
 	clock, clockErr := strconv.ParseInt(clockText, keyBase, 64)
 	checksum, checksumErr := strconv.ParseUint(checksumText, keyBase, 32)
-	return Key{int(post), clock, uint32(checksum)}, postErr == nil && clockErr == nil && checksumErr == nil
+	return Key{int(post), clock, uint32(checksum), absentee}, postErr == nil && clockErr == nil && checksumErr == nil
 }
 
 // recorder writes one channel's messages to a tape.

@@ -109,7 +109,9 @@ func (l *lane) attempt(p, ahead *post) {
 		p.Clock = p.began
 	}
 	if p.Clock = a.clockAfterAbsence(p.Clock, p.began); !p.doubted {
-		p.key, p.Tried = keyFor(p.line.Post, p.Clock, payload).String(), p.began
+		key := keyFor(p.line.Post, p.Clock, payload)
+		key.Absentee = len(a.Absences) > 0
+		p.key, p.Tried = key.String(), p.began
 	}
 	options := []shardline.SendOption{shardline.WithKey(p.key)}
 	if ahead != nil {
@@ -208,6 +210,6 @@ func (a *actor) noteAck(p *post, ack shardline.Ack, nowUS int64) {
 	p.Acked, p.Time = nowUS/1000, a.clock().Of(ack.ID.Time())
 	p.Weak = len(slices.Compact(slices.Sorted(slices.Values(ack.SavedBy)))) < 2
 	if p.Clock = a.clockAfterAbsence(p.Clock, p.Acked); p.Clock <= p.Acked {
-		a.figures.Ack.Add(nowUS-p.Clock*1000, 1)
+		a.figures.AddAck(p.Clock, nowUS-p.Clock*1000)
 	}
 }

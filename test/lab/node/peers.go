@@ -16,10 +16,17 @@ type cast struct {
 	*Process
 	clock  atomic.Pointer[Stopwatch]
 	actors []*actor
+	// counts may be read once counted is closed.
+	counts  [record.Moments]record.Counts
+	counted chan struct{}
+}
+
+func (c *cast) newFigures() record.Figures {
+	return record.NewFigures(c.DurationMS, c.Moments[record.CalmEnds])
 }
 
 func (p *Process) runPeers() error {
-	c := &cast{Process: p}
+	c := &cast{Process: p, counted: make(chan struct{})}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))
@@ -34,6 +41,7 @@ func (p *Process) runPeers() error {
 			})
 		case StepPlay:
 			c.clock.Store(order.Clock.Start())
+			go c.takeCounts()
 			for _, a := range c.actors {
 				a.busy.Add(1)
 				go a.play()
@@ -61,7 +69,8 @@ func (c *cast) replyAfter(act func(*actor)) {
 
 func (c *cast) finish(heads map[string]uint64) {
 	c.each(func(a *actor) { a.waitUntil(func() bool { return a.reached(heads) }) })
-	reply := Reply{Figures: record.Figures{StepMS: record.StepMS(c.DurationMS)}}
+	<-c.counted
+	reply := Reply{Figures: c.newFigures(), Totals: c.counts[:]}
 	for _, a := range c.actors {
 		a.report(&reply)
 	}

@@ -19,6 +19,8 @@ type stream struct {
 	samples      []sample
 	// lastMissed is when the last message came that was saved during an absence.
 	lastMissed int64
+	// joinedAt is the time of its join line, if the peer was online then.
+	joinedAt *int64
 }
 
 func newStream(channel string, from int64) *stream {
@@ -46,6 +48,7 @@ func (a *actor) join(line Line) {
 	s.After = math.MaxUint32
 	a.streams = append(a.streams, s)
 	if a.session != nil {
+		s.joinedAt = &line.At
 		a.follow(a.session, []*stream{s})
 	}
 }
@@ -97,6 +100,9 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardlin
 		if st.subscription = subscription; !st.placed {
 			st.cursor, st.placed = cursors[st.Channel], true
 			st.After, st.From = st.cursor.Seq, min(st.From, now/1000)
+			if st.joinedAt != nil && a.clockAfterAbsence(*st.joinedAt, now/1000) == *st.joinedAt {
+				a.figures.Join.Add(now-*st.joinedAt*1000, 1)
+			}
 		}
 		if st.Until != record.Never {
 			subscription.Remove(st.Channel)

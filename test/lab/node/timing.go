@@ -24,6 +24,8 @@ type sample struct {
 	clock     int32
 	// channelCurrent is set if the channel had caught up by the time that the clock started.
 	channelCurrent bool
+	// fromAbsentee is as in Key.
+	fromAbsentee bool
 }
 
 // comeback is what followed an absence. Its times are in microseconds.
@@ -60,7 +62,7 @@ func (a *actor) noteDelivery(s *stream, message *shardline.Message, key Key) {
 		}
 	}
 	if !key.IsBacklog() {
-		s.samples = append(s.samples, sample{now, uint32(message.Seq), int32(key.Clock), s.lastMissed < key.Clock})
+		s.samples = append(s.samples, sample{now, uint32(message.Seq), int32(key.Clock), s.lastMissed < key.Clock, key.Absentee})
 	}
 }
 
@@ -87,6 +89,7 @@ func (a *actor) reportStream(s *stream) record.Stream {
 	for _, delivery := range s.samples {
 		clock := int64(delivery.clock)
 		tookUS := delivery.arrivedUS - clock*1000
+		kind := record.Kind{Members: members, Clock: clock, Stayed: !delivery.fromAbsentee && len(a.Absences) == 0}
 		switch excused, back := a.excuse(delivery); {
 		case tookUS < -clockErrorUS:
 			// Its sender was cut off, and it came before the heal that would start its clock.
@@ -94,10 +97,10 @@ func (a *actor) reportStream(s *stream) record.Stream {
 			a.figures.WhileCatchingUp.Add(tookUS, 1)
 		case excused:
 		case tookUS > record.PromiseMS*1000:
-			a.figures.AddSlow(record.Slow{Channel: s.Channel, Seq: uint64(delivery.seq), Members: members,
-				Clock: clock, Arrived: (delivery.arrivedUS + 999) / 1000, Count: 1})
+			a.figures.AddSlow(record.Slow{Channel: s.Channel, Seq: uint64(delivery.seq), Kind: kind,
+				Arrived: (delivery.arrivedUS + 999) / 1000, Count: 1})
 		default:
-			a.figures.AddDelivery(members, clock, tookUS, 1)
+			a.figures.AddDelivery(kind, tookUS, 1)
 		}
 	}
 	reported := s.Stream

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,7 +61,7 @@ func (b *localBridge) kill() {
 
 func (b *localBridge) usage() record.BridgeUsage {
 	total := b.past
-	total.Bridge = b.number
+	total.Bridge, total.Counters = b.number, maps.Clone(total.Counters)
 	if b.child.running() {
 		now := b.child.usage()
 		total.CPUUS += now.CPUUS
@@ -69,6 +70,7 @@ func (b *localBridge) usage() record.BridgeUsage {
 			total.WireBytes += counts.WireBytes
 			total.FeedReceived += counts.FeedReceived
 			total.FeedDuplicates += counts.FeedDuplicates
+			total.Counters.Add(counts.Counters)
 		}
 	}
 	return total

@@ -137,10 +137,7 @@ func (c *child) usage() (used record.Usage) {
 	if !c.running() {
 		return used
 	}
-	// This is the clock that clock_getcpuclockid(3) names: exact, where /proc counts in ticks.
-	var cpu unix.Timespec
-	_ = unix.ClockGettime(int32(^c.process.Pid<<3|2), &cpu)
-	used.CPUUS, used.WireBytes = cpu.Nano()/1000, bridgenode.BytesRead(c.process.Pid)
+	used.CPUUS, used.WireBytes = c.cpuUS(), bridgenode.BytesRead(c.process.Pid)
 	if counts := c.counts.Load(); counts != nil {
 		used.WireBytes = counts.WireBytes
 	}
@@ -151,4 +148,13 @@ func (c *child) usage() (used record.Usage) {
 		used.OpenFiles = int64(files)
 	}
 	return used
+}
+
+// cpuUS reads the clock that clock_getcpuclockid(3) names: exact, where /proc counts in ticks.
+func (c *child) cpuUS() int64 {
+	var cpu unix.Timespec
+	if c.running() {
+		_ = unix.ClockGettime(int32(^c.process.Pid<<3|2), &cpu)
+	}
+	return cpu.Nano() / 1000
 }

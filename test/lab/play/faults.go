@@ -16,8 +16,6 @@ const (
 	// leaderLeadMS is how early the machines of a run look up bridge_of. All must have done so
 	// before the first acts, or a slow one would hit the successor too.
 	leaderLeadMS = 300
-	// crowd is the share of peers, as a divisor, whose coming or going is marked as a fault.
-	crowd = 100
 )
 
 // director carries out fault lines on this machine's processes.
@@ -46,7 +44,7 @@ func (m *machine) directFaults(ctx context.Context) error {
 				return err
 			}
 		}
-		if faultKinds[event.Op] != "" || len(event.Peers)*crowd > max(m.site.Peers, crowd) {
+		if m.plan.isFault(event) {
 			m.noteFault(record.Fault{At: event.AtMS, Op: string(event.Op), Bridges: bridges, Peers: len(event.Peers)})
 		}
 	}

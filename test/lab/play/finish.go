@@ -101,6 +101,9 @@ func (m *machine) collect(ctx context.Context, watcher *observer) (doubts []node
 	}) {
 		m.record.Peers = append(m.record.Peers, reply.Peers...)
 		m.record.Figures.Merge(reply.Figures)
+		for moment, counts := range reply.Totals {
+			m.record.Totals[moment].Add(counts)
+		}
 		m.record.Failures = append(m.record.Failures, reply.Failures...)
 		doubts = append(doubts, reply.Doubts...)
 	}

@@ -2,7 +2,11 @@ package play
 
 import (
 	"context"
+	"maps"
+	"math"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
@@ -11,42 +15,75 @@ import (
 const (
 	// meterLeadMS is how long before the clock starts the first reading begins, so that reading
 	// thousands of processes is over by then.
-	meterLeadMS      = 250
-	progressInterval = 10_000
+	meterLeadMS = 250
+	// readingInterval is how often sockets are read, and progress is shown.
+	readingInterval = 10_000
 )
 
 // reading is the totals of every process at about one moment.
 type reading struct {
-	atUS    int64
+	record.Totals
 	peers   []record.Usage
 	bridges map[int]record.BridgeUsage
 }
 
-func (m *machine) readAt(ctx context.Context, ms int64) reading {
-	_ = node.Sleep(ctx, m.stopwatch.Until(ms))
-	r := reading{atUS: m.stopwatch.NowUS(), bridges: map[int]record.BridgeUsage{}}
+// moments returns when the totals are taken.
+func (m *machine) moments() [record.Moments]int64 {
+	return [...]int64{
+		record.IdleBegins: -meterLeadMS - m.Idle.Milliseconds(), record.ClockStarts: -meterLeadMS,
+		record.CalmEnds: m.record.Run.CalmMS, record.ClockStops: m.plan.endMS,
+	}
+}
+
+func (m *machine) read(traffic *trafficMeter) reading {
+	r := reading{bridges: map[int]record.BridgeUsage{}}
+	r.AtUS, r.Ticks, r.BridgeCPUUS = m.stopwatch.NowUS(), machineTicks(), map[int]int64{}
+	processes := map[int]*child{}
 	m.mu.Lock()
 	for number, local := range m.bridges {
-		r.bridges[number] = local.usage()
+		r.bridges[number], processes[number] = local.usage(), local.child
+		r.BridgeCPUUS[number] = r.bridges[number].CPUUS
 	}
 	m.mu.Unlock()
-	for _, process := range m.peers {
+	for i, process := range m.peers {
 		r.peers = append(r.peers, process.usage())
+		r.PeerCPUUS += r.peers[i].CPUUS
 	}
+	traffic.read(m.peers, processes)
+	r.Traffic, r.BridgeWrites = traffic.peerFacing, maps.Clone(traffic.bridgeWrites)
 	return r
 }
 
-// meter measures what the nodes use while the clock runs, and shows progress meanwhile.
-func (m *machine) meter(ctx context.Context) (peers record.PeerUsage, bridges []record.BridgeUsage) {
-	var idle reading
-	if m.Idle > 0 {
-		idle = m.readAt(ctx, -meterLeadMS-m.Idle.Milliseconds())
+// meter records what the nodes use while the clock runs, and shows progress meanwhile.
+func (m *machine) meter(ctx context.Context) {
+	traffic := &trafficMeter{site: m.site, bridgeWrites: map[int]int64{}}
+	var readings [record.Moments]reading
+	moments, next := m.moments(), max(m.stopwatch.Now(), 0)/readingInterval*readingInterval+readingInterval
+	for moment, at := range moments {
+		if moment > 0 && at == moments[moment-1] {
+			readings[moment] = readings[moment-1]
+		} else {
+			for ; next < at && node.Sleep(ctx, m.stopwatch.Until(next)) == nil; next += readingInterval {
+				m.say("%d%% played", 100*next/m.plan.endMS)
+				m.read(traffic)
+			}
+			_ = node.Sleep(ctx, m.stopwatch.Until(at))
+			readings[moment] = m.read(traffic)
+		}
+		m.record.Totals[moment] = readings[moment].Totals
 	}
-	first := m.readAt(ctx, -meterLeadMS)
-	for at := max(m.stopwatch.Now(), 0)/progressInterval*progressInterval + progressInterval; at < m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += progressInterval {
-		m.say("%d%% played", 100*at/m.plan.endMS)
+	first, last := readings[record.ClockStarts], readings[record.ClockStops]
+	m.record.Usage = m.peerUsage(readings[record.IdleBegins], first, last)
+	for number := range m.site.Bridges {
+		if used, local := last.bridges[number]; local {
+			before := first.bridges[number]
+			used.CPUUS, used.WireBytes = max(used.CPUUS-before.CPUUS, 0), max(used.WireBytes-before.WireBytes, 0)
+			m.record.Bridges = append(m.record.Bridges, used)
+		}
 	}
-	last := m.readAt(ctx, m.plan.endMS)
+}
+
+func (m *machine) peerUsage(idle, first, last reading) (peers record.PeerUsage) {
 	for i, cast := range m.plan.casts[:len(m.peers)] {
 		count, before, after := int64(len(cast)), first.peers[i], last.peers[i]
 		cpu, wire := max(after.CPUUS-before.CPUUS, 0), max(after.WireBytes-before.WireBytes, 0)
@@ -63,16 +100,44 @@ func (m *machine) meter(ctx context.Context) (peers record.PeerUsage, bridges []
 			peers.IdleCPUUSPerS.Add(perSecond(before.CPUUS-idle.peers[i].CPUUS, idle, first)/count, count)
 		}
 	}
-	for number := range m.site.Bridges {
-		if used, local := last.bridges[number]; local {
-			before := first.bridges[number]
-			used.CPUUS, used.WireBytes = max(used.CPUUS-before.CPUUS, 0), max(used.WireBytes-before.WireBytes, 0)
-			bridges = append(bridges, used)
-		}
-	}
-	return peers, bridges
+	return peers
 }
 
 func perSecond(amount int64, from, to reading) int64 {
-	return amount * time.Second.Microseconds() / max(to.atUS-from.atUS, 1)
+	return amount * time.Second.Microseconds() / max(to.AtUS-from.AtUS, 1)
+}
+
+// machineTicks counts time that the machine's own host withheld as busy.
+func machineTicks() record.Ticks {
+	kernel, err := procfs.NewDefaultFS()
+	if err != nil {
+		return record.Ticks{}
+	}
+	stat, _ := kernel.Stat()
+	cpu := stat.CPUTotal
+	busy := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	return record.Ticks{Busy: int64(math.Round(100 * busy)), All: int64(math.Round(100 * (busy + cpu.Idle + cpu.Iowait)))}
+}
+
+// watchLoad records the load of the machine and of its busiest bridge in each step.
+func (m *machine) watchLoad(ctx context.Context) {
+	step, load := m.record.Figures.StepMS, &m.record.Load
+	var ticks record.Ticks
+	used := map[int]int64{}
+	for at := int64(0); at <= m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += step {
+		before, busiest := ticks, int64(0)
+		ticks = machineTicks()
+		m.mu.Lock()
+		for number, local := range m.bridges {
+			now := local.past.CPUUS + local.child.cpuUS()
+			busiest, used[number] = max(busiest, now-used[number]), now
+		}
+		m.mu.Unlock()
+		if at == 0 {
+			continue
+		}
+		if load.Busy = append(load.Busy, 1000*(ticks.Busy-before.Busy)/max(ticks.All-before.All, 1)); len(used) > 0 {
+			load.BridgeCores = append(load.BridgeCores, busiest/step)
+		}
+	}
 }

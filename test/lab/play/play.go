@@ -98,7 +98,8 @@ func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine,
 	m.record = record.Record{Machine: m.Index, Run: record.Run{Name: t.Network.Name, Seed: t.Network.Seed, DurationMS: m.plan.endMS,
 		Peers: t.Network.Peers, Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
 		Sends: m.plan.sends, Conditions: m.describe(unlimited)}}
-	m.record.Figures.StepMS = record.StepMS(m.plan.endMS)
+	m.record.Run.CalmMS, m.record.Cores = m.plan.calmUntil(m.Withhold > 0), runtime.NumCPU()
+	m.record.Figures = record.NewFigures(m.plan.endMS, m.record.Run.CalmMS)
 	m.rejoined = len(m.Hosts) > 0 && time.Now().After(m.Start)
 	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli()}.Start()
 	if m.ProfileDir != "" {
@@ -124,7 +125,7 @@ func (m *machine) setUpTime() time.Duration { return max(time.Until(m.Start), 0)
 // setup returns what every process is told first.
 func (m *machine) setup(name string, profiled bool) node.Setup {
 	setup := node.Setup{Site: *m.site, Conditions: m.conditions, Cuts: m.cuts, Clock: m.stopwatch.Clock,
-		DurationMS: m.plan.endMS, Dir: m.dataDir, Log: m.Log}
+		DurationMS: m.plan.endMS, Moments: m.moments(), Dir: m.dataDir, Log: m.Log}
 	if profiled && m.ProfileDir != "" {
 		setup.Profile = filepath.Join(m.ProfileDir, name+".prof")
 	}
@@ -258,7 +259,8 @@ func (m *machine) play(ctx context.Context) error {
 	}
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return m.directFaults(running) })
-	m.record.Usage, m.record.Bridges = m.meter(running)
+	tasks.Go(func() error { m.watchLoad(running); return nil })
+	m.meter(running)
 	return errors.Join(tasks.Wait(), ctx.Err())
 }
 

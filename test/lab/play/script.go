@@ -69,6 +69,26 @@ func newPlan(t *trace.Trace, layout *site.Site, options *Options) *plan {
 
 func (p *plan) withholdFrom() int64 { return p.endMS / 3 }
 
+// isFault reports whether the report marks a line as a fault: any but the coming and going of
+// under a hundredth of the peers.
+func (p *plan) isFault(event trace.Event) bool {
+	const crowd = 100
+	return faultKinds[event.Op] != "" || len(event.Peers)*crowd > max(p.Network.Peers, crowd)
+}
+
+// calmUntil returns the time before which no fault can have touched a post that was on time.
+func (p *plan) calmUntil(withholding bool) int64 {
+	const marginMS = 1_000
+	until := p.endMS
+	if first := slices.IndexFunc(p.faults, p.isFault); first >= 0 {
+		until = min(until, p.faults[first].AtMS-marginMS)
+	}
+	if withholding {
+		until = min(until, p.withholdFrom()-marginMS)
+	}
+	return max(until, 0)
+}
+
 func (p *plan) newPart(number int, peer trace.Peer, withholds bool) *part {
 	script := node.Script{Number: number, Reachable: peer.Reachable, Offline: peer.Offline, WithholdFrom: record.Never,
 		Channels: slices.SortedStableFunc(slices.Values(peer.Channels), func(a, b string) int { return p.members[a] - p.members[b] })}

@@ -8,39 +8,54 @@ const (
 	maxSlow  = 500
 )
 
-// StepMS returns the width of one step of a run's timeline: a second, or more for a long run.
-func StepMS(durationMS int64) int64 { return 1000 * (max(durationMS-1, 0)/(1000*maxSteps) + 1) }
+// NewFigures returns empty figures for a run. A step of its timeline is a second, or more if it is long.
+func NewFigures(durationMS, calmMS int64) Figures {
+	return Figures{StepMS: 1000 * (max(durationMS-1, 0)/(1000*maxSteps) + 1), CalmMS: calmMS}
+}
 
 // Figures are the timings and counts of some peers. Histograms of time are in microseconds.
 type Figures struct {
-	// StepMS must be set before anything is added.
-	StepMS int64
+	StepMS, CalmMS int64
 	// Deliveries counts every message that a subscription yielded, and InWindow those that came
 	// while the trace's clock ran.
 	Deliveries, InWindow int64
 	// BySize holds the times of deliveries to connected subscribers, keyed by the power of ten
 	// below the channel's members. ByStep holds them again, keyed by when their clock started.
 	BySize, ByStep Histograms
-	// Slow holds the deliveries that seemed to take over 5 s, in place of the two above. Only the
+	// CalmBySize is the part of BySize from before CalmMS. StayedByStep is the part of ByStep that
+	// passed between peers which the trace never takes away.
+	CalmBySize, StayedByStep Histograms
+	// Slow holds the deliveries that seemed to take over 5 s, in place of those above. Only the
 	// sender knows when their clock started. Overflow counts those that did not fit.
 	Slow     []Slow `json:",omitempty"`
 	Overflow int64  `json:",omitempty"`
 
-	Ack, CatchUp, History, Screenful Histogram
+	Ack, CalmAck, CatchUp, History, Screenful Histogram
+	// Start times a peer from its opening, and Join a join line, until it is subscribed.
+	Start, Join Histogram
 	// WhileCatchingUp times live deliveries to a peer that is still fetching other channels.
 	WhileCatchingUp Histogram
 	// Returns is keyed by the time at which peers came back.
-	Returns map[int64]Return `json:",omitempty"`
-	Copies  Copies
+	Returns  map[int64]Return `json:",omitempty"`
+	Copies   Copies
+	Counters Counters `json:",omitempty"`
+}
+
+// Kind is what decides under which headings a delivery counts.
+type Kind struct {
+	Members int
+	// Clock is the start as the message's key gave it.
+	Clock  int64
+	Stayed bool `json:",omitempty"`
 }
 
 // Slow is deliveries of one message at about the same time.
 type Slow struct {
 	Channel string
 	Seq     uint64
-	Members int
-	// Clock is the start as the message's key gave it. Arrived is rounded up to 100 ms.
-	Clock, Arrived, Count int64
+	Kind
+	// Arrived is rounded up to 100 ms.
+	Arrived, Count int64
 }
 
 // Return is what the peers that came back at one time had to fetch.
@@ -49,21 +64,35 @@ type Return struct{ Peers, Messages, Bytes, SlowestUS int64 }
 // Copies are the peers' own counts of payloads by source. They are costs, and decide no promise.
 type Copies struct{ Received, FromPeers, FromBridge uint64 }
 
-// AddDelivery counts deliveries whose clock started at the given time.
-func (f *Figures) AddDelivery(members int, clock, tookUS, count int64) {
-	class := int64(1)
-	for class*10 <= int64(members) {
+// AddDelivery counts deliveries.
+func (f *Figures) AddDelivery(kind Kind, tookUS, count int64) {
+	class, step := int64(1), kind.Clock/f.StepMS*f.StepMS
+	for class*10 <= int64(kind.Members) {
 		class *= 10
 	}
-	f.BySize.update(class, func(h *Histogram) { h.Add(tookUS, count) })
-	f.ByStep.update(clock/f.StepMS*f.StepMS, func(h *Histogram) { h.add(tookUS, count, coarseBits) })
+	fine, coarse := func(h *Histogram) { h.Add(tookUS, count) }, func(h *Histogram) { h.add(tookUS, count, coarseBits) }
+	f.BySize.update(class, fine)
+	f.ByStep.update(step, coarse)
+	if kind.Clock < f.CalmMS {
+		f.CalmBySize.update(class, fine)
+	}
+	if kind.Stayed {
+		f.StayedByStep.update(step, coarse)
+	}
+}
+
+// AddAck counts the acknowledgment of a post whose clock started at the given time.
+func (f *Figures) AddAck(clock, tookUS int64) {
+	if f.Ack.Add(tookUS, 1); clock < f.CalmMS {
+		f.CalmAck.Add(tookUS, 1)
+	}
 }
 
 // AddSlow notes deliveries for the checker to time.
 func (f *Figures) AddSlow(slow Slow) {
 	slow.Arrived = (slow.Arrived + 99) / 100 * 100
 	same := slices.IndexFunc(f.Slow, func(s Slow) bool {
-		return s.Seq == slow.Seq && s.Arrived == slow.Arrived && s.Channel == slow.Channel
+		return s.Seq == slow.Seq && s.Arrived == slow.Arrived && s.Stayed == slow.Stayed && s.Channel == slow.Channel
 	})
 	switch {
 	case same >= 0:
@@ -72,7 +101,7 @@ func (f *Figures) AddSlow(slow Slow) {
 		f.Slow = append(f.Slow, slow)
 	default:
 		f.Overflow += slow.Count
-		f.AddDelivery(slow.Members, slow.Clock, (slow.Arrived-slow.Clock)*1000, slow.Count)
+		f.AddDelivery(slow.Kind, (slow.Arrived-slow.Clock)*1000, slow.Count)
 	}
 }
 
@@ -93,10 +122,16 @@ func (f *Figures) Merge(other Figures) {
 	f.Overflow += other.Overflow
 	f.BySize.merge(other.BySize)
 	f.ByStep.merge(other.ByStep)
+	f.CalmBySize.merge(other.CalmBySize)
+	f.StayedByStep.merge(other.StayedByStep)
 	for _, slow := range other.Slow {
 		f.AddSlow(slow)
 	}
 	f.Ack.Merge(other.Ack)
+	f.CalmAck.Merge(other.CalmAck)
+	f.Start.Merge(other.Start)
+	f.Join.Merge(other.Join)
+	f.Counters.Add(other.Counters)
 	f.CatchUp.Merge(other.CatchUp)
 	f.History.Merge(other.History)
 	f.Screenful.Merge(other.Screenful)

@@ -79,3 +79,13 @@ func (family *Histograms) merge(other Histograms) {
 		family.update(key, func(h *Histogram) { h.Merge(histogram) })
 	}
 }
+
+// Between merges the histograms whose keys lie from one bound up to another.
+func (family *Histograms) Between(from, until int64) (all Histogram) {
+	for key, histogram := range *family {
+		if key >= from && key < until {
+			all.Merge(histogram)
+		}
+	}
+	return all
+}

@@ -21,11 +21,11 @@ const (
 
 // Record is one machine's share of a run.
 type Record struct {
-	Run       Run
-	Machine   int
-	Processes int
-	Peers     []Peer
-	Figures   Figures
+	Run              Run
+	Machine          int
+	Processes, Cores int
+	Peers            []Peer
+	Figures          Figures
 	// Backlog is the number of backlog messages in each channel that this machine posted.
 	Backlog map[string]uint64 `json:",omitempty"`
 	// Audits are whole histories, read after the run.
@@ -34,6 +34,8 @@ type Record struct {
 	Faults    []Fault
 	Bridges   []BridgeUsage
 	Usage     PeerUsage
+	Totals    [Moments]Totals
+	Load      Load
 	// JoinMS is how long the machine's peers took to start and subscribe.
 	JoinMS int64
 	// ClockOffsetUS is how far its clock was found to be behind that of bridge 0.
@@ -45,9 +47,11 @@ type Record struct {
 
 // Run is the part that all the records of one run share.
 type Run struct {
-	Name                             string
-	Seed                             int64
-	StartUnixMS, DurationMS          int64
+	Name                    string
+	Seed                    int64
+	StartUnixMS, DurationMS int64
+	// CalmMS is how long the run is free of faults.
+	CalmMS                           int64
 	Peers, Shards, Bridges, Machines int
 	Sends                            int
 	// Conditions says in words what the lab added to the trace.
@@ -167,6 +171,7 @@ type BridgeUsage struct {
 	Bridge int
 	Usage
 	FeedReceived, FeedDuplicates uint64
+	Counters                     Counters `json:",omitempty"`
 }
 
 // PeerUsage describes a machine's peer processes. The histograms hold one value for each peer: its

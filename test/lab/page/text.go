@@ -1,0 +1,65 @@
+package page
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/shardline/shardline/test/lab/check"
+)
+
+// Summarize writes a report's main figures for a terminal.
+func Summarize(out io.Writer, r *check.Report) {
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(out, "%-11s %s\n", name, fmt.Sprintf(format, args...))
+	}
+	times := func(name string, s check.Spread) {
+		if s.Count > 0 {
+			line(name, "%s", waits(s))
+		}
+	}
+	for _, text := range append(r.Notes, r.Findings...) {
+		fmt.Fprintln(out, text)
+	}
+	if r.Held {
+		line("promises", "all held")
+	} else {
+		line("promises", "BROKEN %+v", r.Broken)
+	}
+	line("start", "%d peers in %d ms, with %.1f dials of bridges each; the largest shard has %d", r.Peers, r.JoinMS, r.JoinDialsPerPeer, r.LargestShard)
+	line("sends", "%d offered, %d saved, %d refusals; %d deliveries", r.Sends.Offered, r.Sends.Saved, r.Sends.Refusals, r.Deliveries)
+	times("delivery", r.DeliveryMS)
+	times("stayed", r.StayedMS)
+	times("ack", r.AckMS)
+	times("join", r.JoinLiveMS)
+	times("catch-up", r.CatchUpMS)
+	for _, class := range r.Calm.BySize {
+		line("calm", "%d+ members: %s", class.MinMembers, waits(class.Spread))
+	}
+	for _, fault := range r.Faults[:min(len(r.Faults), listedFaults)] {
+		line("fault", "%s at %d ms: %s; stayed, max %.0f; later, max %.0f", fault.Fault, fault.At, waits(fault.DeliveryMS), fault.StayedMS.Max, fault.LaterMS.Max)
+	}
+	if worst := r.WorstHost; r.Machines > 1 {
+		line("worst host", "machine %d, %.0f%% busy: %s; %d late", worst.Machine, 100*worst.Busy, waits(worst.DeliveryMS), worst.Late)
+	}
+	rates := func(name string, rates check.Rates) {
+		if each := rates.PeerSecond; rates != (check.Rates{}) {
+			line(name, "a peer-second: %.0f µs, %.2f writes, %.2f segments, %.2f checks, %.3f + %.3f dials of bridges + peers; %.1f µs a delivery",
+				each.CPUUS, each.Writes, each.Segments, each.SignatureChecks, each.BridgeDials, each.PeerDials, rates.CPUUSPerDelivery)
+			line("", "a bridge: %.3f cores (most %.3f), %.0f writes a second to others (most %.0f); machines busy: bridges' %.0f%%, peers' %.0f%%",
+				rates.BridgeCores.Mean, rates.BridgeCores.Max, rates.BridgeWritesPerS.Mean, rates.BridgeWritesPerS.Max,
+				100*rates.BridgeHostsBusy.Mean, 100*rates.PeerHostsBusy.Mean)
+		}
+	}
+	if rates("idle", r.Idle); r.Calm.UntilMS > 0 && r.Calm.UntilMS < r.DurationMS {
+		rates("calm", r.Calm.Rates)
+	}
+	rates("whole run", r.Rates)
+	line("a delivery", "%.1f µs of CPU, %.0f bytes, %.3f copies; %.0f%% from peers",
+		r.Cost.CPUUSPerDelivery, r.Cost.WireBytesPerDelivery, r.Cost.CopiesPerDelivery, 100*r.Cost.PeerShare)
+}
+
+const listedFaults = 16
+
+func waits(s check.Spread) string {
+	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", s.P50, s.P99, s.Max)
+}
