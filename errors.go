@@ -3,6 +3,8 @@ package shardline
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/peer"
@@ -64,6 +66,21 @@ func (e *ExpiredError) Error() string {
 }
 
 func (e *ExpiredError) Unwrap() error { return ErrUnavailable }
+
+// PartialError names the channels that a call over many has no answer for. The others have theirs.
+type PartialError struct {
+	// Failed has a [*DeniedError] for each channel that no grant covers, and an [ErrUnavailable] or a
+	// [*RefusedError] for each that is worth asking for again.
+	Failed map[string]error
+}
+
+func (e *PartialError) Error() string {
+	first := slices.Min(slices.Collect(maps.Keys(e.Failed)))
+	return fmt.Sprintf("%d of the channels failed, among them %q: %v", len(e.Failed), first, e.Failed[first])
+}
+
+// Unwrap lets errors.Is and errors.As find each channel's error.
+func (e *PartialError) Unwrap() []error { return slices.Collect(maps.Values(e.Failed)) }
 
 func invalid(cause error) error { return fmt.Errorf("%w: %w", ErrInvalid, cause) }
 

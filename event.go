@@ -3,7 +3,7 @@ package shardline
 // EventKind says which fields of an [Event] are set.
 type EventKind string
 
-// The kinds of event. All but progress and status have a Channel, and a Cursor to store for it.
+// The kinds of event. All but progress and status have a Channel. All but those and stalled have a Cursor to store for it.
 const (
 	// EventMessage has the channel's next Message.
 	EventMessage EventKind = "message"
@@ -19,8 +19,13 @@ const (
 	EventExpired EventKind = "expired"
 	// EventStatus has the peer's new State.
 	EventStatus EventKind = "status"
-	// EventDenied says that the channel has been removed, because no grant covers it any more.
+	// EventDenied says that the channel has been removed, because no grant covers it.
 	EventDenied EventKind = "denied"
+	// EventStalled says that the channel's shard did not answer when it was added. The subscription
+	// keeps asking, and loses nothing meanwhile.
+	EventStalled EventKind = "stalled"
+	// EventResumed says that a stalled channel has found its place.
+	EventResumed EventKind = "resumed"
 )
 
 // Progress counts the messages of a catch-up, over all channels.
@@ -37,6 +42,6 @@ type Event struct {
 	Cursor   Cursor
 	State    State
 	Progress Progress
-	// Err is a [*DeniedError], with EventDenied.
+	// Err is a [*DeniedError] with EventDenied, and the cause with EventStalled.
 	Err error
 }

@@ -1,12 +1,18 @@
 package shardline
 
-import "github.com/shardline/shardline/internal/proto/wire"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
 
 // Position is where a subscription starts in a channel. The zero value is [Now].
 type Position struct {
 	cursor *Cursor
 	after  *ID
 	last   uint64
+	asOf   time.Time
 }
 
 // Now starts after the channel's newest message.
@@ -26,12 +32,24 @@ func AfterID(id ID) Position { return Position{after: &id} }
 // Last starts with the newest n messages.
 func Last(n int) Position { return Position{last: uint64(max(n, 0))} }
 
+// AsOf makes [Now] or [Last] count from where the channel stood at a time. It changes no other position.
+func (p Position) AsOf(at time.Time) Position {
+	p.asOf = at
+	return p
+}
+
+// countsFromHead reports whether its meaning moves on with the channel.
+func (p Position) countsFromHead() bool { return p.cursor == nil && p.after == nil && p.asOf.IsZero() }
+
 func (p Position) query(channel string) *wire.Query {
 	switch {
 	case p.cursor != nil:
 		return &wire.Query{Channel: channel, After: p.cursor.frame()}
 	case p.after != nil:
 		return &wire.Query{Channel: channel, AfterId: p.after[:]}
+	case !p.asOf.IsZero():
+		before := chain.FirstIDAt(p.asOf)
+		return &wire.Query{Channel: channel, Newest: true, Limit: &p.last, BeforeId: before[:]}
 	}
 	return &wire.Query{Channel: channel, Newest: true, Limit: &p.last}
 }

@@ -79,7 +79,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		_, err := shardline.Open(testnet.Context(t), options)
 		return err
 	}
-	_, denied := peer.Subscribe(t.Context(), map[string]shardline.Position{"open-a": shardline.Now(), "closed": shardline.Now()})
+	_, denied := peer.Subscribe(t.Context(), map[string]shardline.Position{"closed-too": shardline.Now(), "closed": shardline.Now()})
 	for want, err := range map[string]error{
 		"channel name is empty":    send("", 1),
 		"129 bytes":                send(strings.Repeat("x", 129), 1),

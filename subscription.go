@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/peer"
@@ -33,6 +34,8 @@ type Subscription struct {
 	begun []*catchUp
 	// state is the peer's newest state, if the reader has not been told it.
 	state State
+	// starts is the time of the last Add that left a channel unplaced, less stallReach.
+	starts time.Time
 }
 
 // lane is a subscription's place in one channel.
@@ -41,7 +44,8 @@ type lane struct {
 	// cursor is just after the last event yielded. Only the reader moves it.
 	cursor  atomic.Pointer[Cursor]
 	removed atomic.Bool
-	// placed, queued and denied are guarded by the peer's lock.
+	// from, placed, queued and denied are guarded by the peer's lock.
+	from           Position
 	placed, queued bool
 	denied         *wire.Problem
 
@@ -76,7 +80,8 @@ func (p *Peer) Subscribe(ctx context.Context, from map[string]Position) (*Subscr
 	return s, nil
 }
 
-// Add joins channels, all or none. Once it returns, no message acknowledged later is missed.
+// Add joins channels. Once it returns, no message acknowledged later is missed. It fails, and joins
+// none, only if none can be placed. Otherwise each that could not gets [EventDenied] or [EventStalled].
 func (s *Subscription) Add(ctx context.Context, from map[string]Position) error {
 	channels := slices.Sorted(maps.Keys(from))
 	if err := checkChannels(channels); err != nil {
@@ -87,7 +92,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 			return invalid(fmt.Errorf("the cursor for %q: %w", channel, c.check()))
 		}
 	}
-	lanes, err := s.open(channels)
+	lanes, err := s.open(channels, from)
 	if err != nil {
 		return err
 	}
@@ -98,18 +103,30 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 			early = new(peer.Early)
 		}
 	})
-	spans, err := s.peer.locate(ctx, channels, from, early)
+	began := time.Now()
+	spans, failed, err := s.peer.locate(ctx, channels, from, early)
 	s.peer.node.Locked(func(live *peer.Live) {
+		var stalled []*lane
+		if len(failed) > 0 {
+			s.starts = live.NetworkTime().Add(-time.Since(began) - stallReach)
+		}
 		for i, l := range lanes {
-			if err != nil {
+			switch {
+			case err != nil:
 				s.remove(live, l)
-			} else {
-				s.watchAgain(live, l)
-				s.place(live, l, from[l.channel], spans[i], early.Begun())
+			case spans[i] != nil:
+				s.place(live, l, spans[i], early.Begun())
+			case s.setAside(live, l, failed[l.channel]):
+				if stalled = append(stalled, l); l.from.countsFromHead() {
+					l.from = l.from.AsOf(s.starts)
+				}
 			}
 		}
 		if early.Begun() {
 			s.begun = append(s.begun, &catchUp{lanes: lanes, early: early})
+		}
+		if len(stalled) > 0 {
+			go s.awaitStalled(stalled)
 		}
 	})
 	return err
@@ -127,7 +144,7 @@ func (s *Subscription) watchAgain(live *peer.Live, l *lane) {
 func isScreenful(from map[string]Position) bool {
 	var total uint64
 	for _, p := range from {
-		if total += p.last; p.cursor != nil || p.after != nil || total > crowd.SmallRead {
+		if total += p.last; !p.countsFromHead() || total > crowd.SmallRead {
 			return false
 		}
 	}
@@ -135,7 +152,7 @@ func isScreenful(from map[string]Position) bool {
 }
 
 // open joins the meshes first, so that live delivery is ready by the time the positions are.
-func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
+func (s *Subscription) open(channels []string, from map[string]Position) (lanes []*lane, err error) {
 	s.peer.node.Locked(func(live *peer.Live) {
 		if s.ctx.Err() != nil {
 			err = ErrClosed
@@ -145,7 +162,7 @@ func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
 			err = invalid(err)
 		} else {
 			for _, channel := range channels {
-				s.lanes[channel] = &lane{channel: channel}
+				s.lanes[channel] = &lane{channel: channel, from: from[channel]}
 				lanes = append(lanes, s.lanes[channel])
 			}
 		}
@@ -153,15 +170,16 @@ func (s *Subscription) open(channels []string) (lanes []*lane, err error) {
 	return lanes, err
 }
 
-func (s *Subscription) place(live *peer.Live, l *lane, from Position, span *wire.Span, fetching bool) {
+func (s *Subscription) place(live *peer.Live, l *lane, span *wire.Span, fetching bool) {
+	s.watchAgain(live, l)
 	window, _ := live.Window(l.channel)
 	l.checked, l.checking, l.proof = window.Start, window.Start, follow.ProofOf(span)
-	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, span.Through, fetching
+	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, l.proof.Head.Seq(), fetching
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)
 	if len(events) > 0 {
-		start = from.untilTold(span)
+		start = l.from.untilTold(span)
 	}
 	l.cursor.Store(&start)
 	if !fetching {
@@ -211,13 +229,16 @@ func (s *Subscription) Close() {
 	})
 }
 
-// Cursors returns each channel's place, just after the last event that was yielded.
+// Cursors returns each channel's place, just after the last event that was yielded. A stalled
+// channel has one only if it was given one.
 func (s *Subscription) Cursors() map[string]Cursor {
 	cursors := map[string]Cursor{}
 	s.peer.node.Locked(func(*peer.Live) {
 		for channel, l := range s.lanes {
 			if l.placed {
 				cursors[channel] = *l.cursor.Load()
+			} else if l.from.cursor != nil {
+				cursors[channel] = *l.from.cursor
 			}
 		}
 	})

@@ -198,7 +198,7 @@ components:
       description: >
         Server-sent events. `ready` comes first, and nothing acknowledged after it is missed. The data of a
         `message` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
-        `expired` and `denied` is a Notice.
+        `expired`, `denied`, `stalled` and `resumed` is a Notice.
       content:
         text/event-stream:
           schema: { type: string }
@@ -274,11 +274,13 @@ components:
     Head:
       type: object
       additionalProperties: false
-      required: [channel, seq]
+      description: A channel that is denied or has no answer has a problem, and every other a seq.
+      required: [channel]
       properties:
         channel: { $ref: "#/components/schemas/Channel" }
         seq: { $ref: "#/components/schemas/Count" }
         id: { $ref: "#/components/schemas/ID" }
+        problem: { $ref: "#/components/schemas/Problem" }
     Cursor:
       type: object
       additionalProperties: false

@@ -59,10 +59,10 @@ func (t *tail) run(ctx context.Context) error {
 		err := t.follow(ctx)
 		problem, answered := errors.AsType[*httpapi.Problem](err)
 		if answered && problem.Code == httpapi.CodeDenied && t.place != "" {
-			if err = t.dropDenied(ctx, problem); err == nil {
-				continue
+			for _, channel := range t.query["channel"] {
+				t.note("%s has ended: no grant covers it", channel)
 			}
-			problem, answered = errors.AsType[*httpapi.Problem](err)
+			return errAllEnded
 		}
 		wait := reconnectTime
 		switch {
@@ -85,32 +85,6 @@ func (t *tail) run(ctx context.Context) error {
 			t.peer = peer
 		}
 	}
-}
-
-// dropDenied gives up the channels that the peer may no longer read, since one of them is enough
-// to have the whole stream denied.
-func (t *tail) dropDenied(ctx context.Context, denial error) (err error) {
-	channels := t.query["channel"]
-	var kept []string
-	for _, channel := range channels {
-		_, err := t.peer.Heads(ctx, channel)
-		if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.Code == httpapi.CodeDenied {
-			t.note("%s has ended: %s", channel, problem.Detail)
-		} else if err != nil {
-			return err
-		} else {
-			kept = append(kept, channel)
-		}
-	}
-	switch len(kept) {
-	case 0:
-		return errAllEnded
-	case len(channels):
-		return denial
-	}
-	t.query["channel"] = kept
-	t.place, err = httpapi.NarrowEventID(t.place, channels, kept)
-	return err
 }
 
 func (t *tail) follow(ctx context.Context) error {
@@ -164,6 +138,8 @@ func (t *tail) show(event apiclient.Event) error {
 		t.note("%s was reset: the messages after #%d are gone, and their numbers will be used again", notice.Channel, notice.Cursor.Seq)
 	case httpapi.EventExpired:
 		t.note("retention has removed %s up to #%d", notice.Channel, notice.Cursor.Seq)
+	case httpapi.EventStalled:
+		t.note("waiting for %s: %s", notice.Channel, notice.Detail)
 	case httpapi.EventDenied:
 		t.note("%s has ended: %s", notice.Channel, notice.Detail)
 		if t.live--; t.live == 0 {

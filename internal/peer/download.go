@@ -29,6 +29,8 @@ type Download struct {
 	Descending bool
 	// Patience is how long it may go without progress. Zero is for ever.
 	Patience time.Duration
+	// Stragglers, if set, is how long the other queries have once one has its range, besides round trips.
+	Stragglers time.Duration
 	// OutlastsDenial has a denied query tried again, as one whose home did not answer is.
 	OutlastsDenial bool
 	// Span gets each query's range, and what is left of it whenever the download resumes. A span with
@@ -72,6 +74,8 @@ type download struct {
 	parts    []*part
 	progress func()
 	wait     uplink.ReadWait
+	// located is whether any query has got its range.
+	located bool
 }
 
 // Fetch runs a download to its end.
@@ -96,6 +100,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		}
 		if d.parts = slices.DeleteFunc(d.parts, func(t *part) bool { return t.finished }); len(d.parts) == 0 {
 			break
+		}
+		if d.located && d.Stragglers > 0 {
+			deadline, d.Stragglers = time.Now().Add(d.Stragglers+4*p.roundTrip()), 0
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
@@ -125,6 +132,15 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	}
 	return nil
 }
+
+func (p *Peer) roundTrip() time.Duration {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.core.Uplink.RTT()
+}
+
+// NetworkTime returns the bridges' time.
+func (l *Live) NetworkTime() time.Time { return time.UnixMilli(l.peer.core.Uplink.NetworkMs(l.now)) }
 
 func (p *Peer) whyUnavailable(last error) error {
 	p.hub.Lock()
@@ -163,7 +179,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	if err == nil && setback != nil && d.SetAside != nil {
 		err = d.setAside(spans)
 	}
-	if err == nil && setback == nil && d.Run == nil && early != nil {
+	if err == nil && d.Run == nil && early != nil && !slices.ContainsFunc(spans, func(s *wire.Span) bool { return s.Problem != nil }) {
 		early.read = r
 	}
 	for err == nil && d.Run != nil {
@@ -209,7 +225,7 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		if err := d.Span(t.index, span); err != nil {
 			return nil, stopped{err}
 		}
-		if span.Problem != nil || d.Run == nil {
+		if d.located = d.located || span.Problem == nil; span.Problem != nil || d.Run == nil {
 			t.through = t.after
 		}
 		if err := d.finishIfWhole(t); err != nil {

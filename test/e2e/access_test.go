@@ -58,8 +58,13 @@ func TestAGrantAllowsOnlyWhatItNames(t *testing.T) {
 	for _, channel := range []string{"secret", "newsroom"} {
 		_, err := guest.Client.History(ctx, url.Values{"channel": {channel}}, func([]byte) error { return nil })
 		wantDenied(t, "history of "+channel, err)
-		_, err = guest.Client.Events(ctx, url.Values{"channel": {"news", channel}, "after": {"start"}}, "")
+		_, err = guest.Client.Events(ctx, url.Values{"channel": {channel}, "after": {"start"}}, "")
 		wantDenied(t, "events of "+channel, err)
+		mixed := cluster.NewReader(t, guest, url.Values{"channel": {"news", channel}, "after": {"start"}})
+		awaitDeliveries(t, mixed, 1)
+		if denied, got := mixed.Notices(httpapi.EventDenied), mixed.Deliveries(); len(denied) != 1 || denied[0].Channel != channel || len(got) != 1 || got[0].Channel != "news" {
+			t.Errorf("beside news, %s gave %+v and %+v", channel, denied, got)
+		}
 		_, err = guest.Client.Heads(ctx, channel)
 		wantDenied(t, "the head of "+channel, err)
 	}

@@ -103,6 +103,11 @@ func (c Client) Heads(ctx context.Context, channels ...string) ([]httpapi.Head, 
 	if err == nil {
 		err = decode(body, &answer)
 	}
+	for _, head := range answer.Heads {
+		if err == nil && head.Problem != nil {
+			err = head.Problem
+		}
+	}
 	return answer.Heads, err
 }
 

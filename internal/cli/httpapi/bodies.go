@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -52,6 +53,17 @@ type Head struct {
 	Channel string       `json:"channel"`
 	Seq     uint64       `json:"seq"`
 	ID      shardline.ID `json:"id,omitzero"`
+	// Problem stands in place of Seq and ID, if the channel is denied or has no answer.
+	Problem *Problem `json:"problem,omitempty"`
+}
+
+// MarshalJSON leaves out the seq of a head that failed, which could pass for an empty channel's.
+func (h Head) MarshalJSON() ([]byte, error) {
+	if h.Problem != nil {
+		return json.Marshal(map[string]any{"channel": h.Channel, "problem": h.Problem})
+	}
+	type plain Head
+	return json.Marshal(plain(h))
 }
 
 // EventsRequest is the body of POST /v1/events.
@@ -80,6 +92,8 @@ const (
 	EventExpired  = "expired"
 	EventStatus   = "status"
 	EventDenied   = "denied"
+	EventStalled  = "stalled"
+	EventResumed  = "resumed"
 )
 
 // Notice is the data of every event but a message. Each kind sets only some fields.

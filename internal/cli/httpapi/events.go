@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline"
 )
@@ -85,7 +86,11 @@ func startingPlaces(request EventsRequest, lastEventID string) (map[string]shard
 		return nil, nil, err
 	}
 	for i, channel := range mark.channels {
-		positions[channel] = shardline.At(mark.cursors[i])
+		if mark.unplaced[i] {
+			positions[channel] = positions[channel].AsOf(time.UnixMilli(mark.startsMs))
+		} else {
+			positions[channel] = shardline.At(mark.cursors[i])
+		}
 	}
 	return positions, mark, nil
 }
@@ -102,7 +107,7 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	defer subscription.Close()
 	out := openStream(w, mark, s.OnFullBatch)
 	defer out.close()
-	out.ready(subscription.Cursors())
+	out.ready(subscription.Cursors(), subscription.Starts())
 	open := len(positions)
 	for event, err := range subscription.Events(r.Context()) {
 		if err != nil {

@@ -4,6 +4,7 @@ package httpapi
 
 import (
 	"crypto/subtle"
+	"errors"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -123,12 +124,16 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	heads, err := s.peer.Heads(r.Context(), request.Channels)
-	if err != nil {
+	partial, some := errors.AsType[*shardline.PartialError](err)
+	if err != nil && !some {
 		return err
 	}
 	answer := Heads{Heads: make([]Head, len(heads))}
 	for i, head := range heads {
-		answer.Heads[i] = Head(head)
+		answer.Heads[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID}
+		if some && partial.Failed[head.Channel] != nil {
+			answer.Heads[i].Problem = problemOf(partial.Failed[head.Channel])
+		}
 	}
 	writeJSON(w, http.StatusOK, "application/json", answer)
 	return nil

@@ -51,12 +51,10 @@ func (s *stream) close() {
 }
 
 // ready carries an id, so that a client cut off before its first message still misses nothing.
-func (s *stream) ready(cursors map[string]shardline.Cursor) {
+func (s *stream) ready(cursors map[string]shardline.Cursor, starts time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for channel, cursor := range cursors {
-		s.mark.set(channel, cursor)
-	}
+	s.mark.begin(cursors, starts)
 	s.write(EventReady, true, Notice{Cursors: cursors})
 	s.flush()
 }
@@ -75,6 +73,11 @@ func (s *stream) event(event shardline.Event, more bool) {
 	case shardline.EventExpired:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventExpired, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
+	case shardline.EventResumed:
+		s.mark.set(channel, event.Cursor)
+		s.write(EventResumed, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
+	case shardline.EventStalled:
+		s.write(EventStalled, false, Notice{Channel: channel, Detail: event.Err.Error()})
 	case shardline.EventCaughtUp:
 		s.write(EventCaughtUp, false, Notice{Channel: channel})
 	case shardline.EventProgress:

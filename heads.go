@@ -1,0 +1,74 @@
+package shardline
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// stragglerTime is how long a call waits for its other channels once one has answered. Together with
+// the bridge's own wait it outlasts any one bridge's fault.
+const stragglerTime = 1500 * time.Millisecond
+
+// Head is a channel's newest message. Seq and ID are zero if it has none.
+type Head struct {
+	Channel string
+	Seq     uint64
+	ID      ID
+}
+
+// Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
+// If only some channels fail, it returns all the heads and a [*PartialError], which names those that are blank.
+func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
+	spans, failed, err := p.locate(ctx, channels, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	heads := make([]Head, len(channels))
+	for i, span := range spans {
+		id := chain.IDFromBytes(span.GetHeadId())
+		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id}
+	}
+	if len(failed) > 0 {
+		return heads, &PartialError{Failed: failed}
+	}
+	return heads, nil
+}
+
+// locate finds a position in each channel, and its head, as a quorum confirms them. A channel that
+// fails has an error in place of its span, unless all do.
+func (p *Peer) locate(ctx context.Context, channels []string, from map[string]Position, early *peer.Early) (spans []*wire.Span, failed map[string]error, err error) {
+	if err := checkChannels(channels); err != nil {
+		return nil, nil, err
+	}
+	spans, failed = make([]*wire.Span, len(channels)), map[string]error{}
+	var refusal error
+	found := false
+	request := peer.Download{Patience: readPatience, Stragglers: stragglerTime, Early: early, Span: func(i int, span *wire.Span) error {
+		if span.Problem == nil {
+			spans[i], found = span, true
+		} else {
+			failed[channels[i]] = publicError(span.Problem)
+			refusal = cmp.Or(refusal, failed[channels[i]])
+		}
+		return nil
+	}}
+	for _, channel := range channels {
+		request.Queries = append(request.Queries, from[channel].query(channel))
+	}
+	err = publicError(p.node.Fetch(ctx, request))
+	if err != nil && (ctx.Err() != nil || errors.Is(err, ErrClosed)) || !found {
+		return nil, nil, cmp.Or(err, refusal)
+	}
+	for i, channel := range channels {
+		if spans[i] == nil && failed[channel] == nil {
+			failed[channel] = err
+		}
+	}
+	return spans, failed, nil
+}

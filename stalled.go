@@ -1,0 +1,76 @@
+package shardline
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// stallReach is how far before its Add a stalled channel starts, if it was to count from its head. A
+// send may be stamped before a stall and acknowledged after it, but has its answer within this time.
+const stallReach = 15 * time.Second
+
+// Starts returns the time that stands for "now" in the channels that Add could not place, as in
+// [Position.AsOf]. Those that start from a cursor or an ID need none.
+func (s *Subscription) Starts() time.Time {
+	var at time.Time
+	s.peer.node.Locked(func(*peer.Live) { at = s.starts })
+	return at
+}
+
+// setAside tells the reader of a lane that Add could not place, and reports whether it stays.
+func (s *Subscription) setAside(live *peer.Live, l *lane, cause error) (stalled bool) {
+	event := Event{Kind: EventStalled, Channel: l.channel, Err: cause}
+	if l.from.cursor != nil {
+		event.Cursor = *l.from.cursor
+	}
+	if _, denied := errors.AsType[*DeniedError](cause); denied && !l.removed.Load() {
+		event.Kind = EventDenied
+		s.remove(live, l)
+	} else if l.removed.Load() {
+		return false
+	}
+	s.notices = append(s.notices, notice{Event: event})
+	s.signal()
+	return event.Kind == EventStalled
+}
+
+// awaitStalled places each lane once its home answers.
+func (s *Subscription) awaitStalled(lanes []*lane) {
+	for len(lanes) > 0 {
+		request := peer.Download{Patience: readPatience, Span: func(i int, span *wire.Span) error {
+			s.peer.node.Locked(func(live *peer.Live) { s.resume(live, lanes[i], span) })
+			return nil
+		}}
+		for _, l := range lanes {
+			request.Queries = append(request.Queries, l.from.query(l.channel))
+		}
+		err := s.peer.node.Fetch(s.ctx, request)
+		if s.ctx.Err() != nil || errors.Is(err, ErrClosed) {
+			return
+		}
+		problem, _ := errors.AsType[*wire.Problem](err)
+		s.peer.node.Locked(func(live *peer.Live) {
+			lanes = slices.DeleteFunc(lanes, func(l *lane) bool {
+				if problem.Permanent() && !l.placed {
+					s.resume(live, l, &wire.Span{Problem: problem})
+				}
+				return l.placed || l.removed.Load()
+			})
+		})
+		time.Sleep(problem.Retry())
+	}
+}
+
+func (s *Subscription) resume(live *peer.Live, l *lane, span *wire.Span) {
+	if span.Problem != nil {
+		s.setAside(live, l, &DeniedError{Reason: span.Problem.Detail})
+		return
+	}
+	at := len(s.notices)
+	s.place(live, l, span, false)
+	s.notices = slices.Insert(s.notices, at, notice{Event{Kind: EventResumed, Channel: l.channel, Cursor: *l.cursor.Load()}, l})
+}

@@ -1,0 +1,62 @@
+package shardline_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+func TestAStalledOrDeniedChannelHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		seats, healthy := n.Map.Shards[0].Seats, uint32(1)
+		for n.Map.HasSeat(seats[0], healthy) && n.Map.HasSeat(seats[1], healthy) {
+			healthy++
+		}
+		good, stalled := localnet.ChannelIn(n.Map, healthy, "open-good"), localnet.ChannelIn(n.Map, 0, "open-stalled")
+		peer := n.Peer(t, inShard(int(healthy)), func(o *shardline.Options) {
+			o.Grant = n.Grant("ada", access.Scope{Prefixes: []string{"open-"}}, time.Hour)
+		})
+		post(t, peer, good, 1, 2)
+		post(t, peer, stalled, 1, 3)
+		n.Cables.Cut(func(from, to string) bool {
+			return from == seats[0] || to == seats[0] || from == seats[1] || to == seats[1]
+		})
+		time.Sleep(20 * time.Second)
+
+		start := time.Now()
+		heads, err := peer.Heads(t.Context(), []string{stalled, good, "closed"})
+		partial, _ := errors.AsType[*shardline.PartialError](err)
+		if len(heads) != 3 || heads[1].Seq != 2 || partial == nil || len(partial.Failed) != 2 || time.Since(start) > 5*time.Second {
+			t.Fatalf("after %v: %+v, %v", time.Since(start), heads, err)
+		}
+		if _, denied := errors.AsType[*shardline.DeniedError](partial.Failed["closed"]); !denied || !errors.Is(partial.Failed[stalled], shardline.ErrUnavailable) {
+			t.Errorf("the failures are %v", partial.Failed)
+		}
+
+		start = time.Now()
+		s := must(peer.Subscribe(t.Context(), map[string]shardline.Position{good: shardline.Last(1), stalled: shardline.Last(1), "closed": shardline.Now()}))(t)
+		if took := time.Since(start); took > 5*time.Second {
+			t.Errorf("Subscribe took %v", took)
+		}
+		if a, b := next(t, s, shardline.EventDenied), next(t, s, shardline.EventStalled); a.Channel != "closed" || b.Channel != stalled {
+			t.Errorf("got %+v and %+v", a, b)
+		}
+		post(t, peer, good, 3, 3)
+		expect(t, s, good, 2, 3)
+
+		// These are saved as soon as the shard is back, before the subscription has found its place.
+		time.Sleep(30 * time.Second)
+		for seq := 4; seq <= 6; seq++ {
+			peer.SendAsync(stalled, payload(stalled, seq))
+		}
+		n.Cables.Heal()
+		next(t, s, shardline.EventResumed)
+		expect(t, s, stalled, 3, 6)
+	})
+}
