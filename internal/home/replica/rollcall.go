@@ -94,6 +94,7 @@ func (r *Replica) call(seat int) {
 // ownAnswer is true of the disk once the writes so far are done.
 func (r *Replica) ownAnswer() *savepb.Answer {
 	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Witnessed: r.witnessed.in(r.layout.Epoch)}
+	answer.Damaged = r.setAside
 	if r.hard.Epoch != r.layout.Epoch {
 		answer.Outdated = r.tail.Index > 0
 		return answer

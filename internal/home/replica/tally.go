@@ -16,6 +16,8 @@ type tally struct {
 	blank    bool
 	founding bool
 	outdated bool
+	// damaged is set if any seat has set data aside, which may be all that is left of the shard.
+	damaged bool
 	// onRecord is set if both others have this seat's holder down as active.
 	onRecord bool
 	// A newcomer has not been cleared since another took part in its seat, or its disk was lost.
@@ -35,6 +37,7 @@ func (r *Replica) tally() tally {
 	for seat, answer := range r.roll.answers {
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
 		everywhere, witnessed, longest = max(everywhere, answer.Everywhere), max(witnessed, answer.Witnessed), max(longest, answer.LastIndex)
+		t.damaged = t.damaged || answer.Damaged
 		for i, tenure := range answer.Seats {
 			rivals[i] = max(rivals[i], lastRival(tenure))
 		}
@@ -72,8 +75,8 @@ func (r *Replica) obstacle(t tally) string {
 		return "the survivor to begin the epoch"
 	case unfounded && r.tail.Index == 0 && t.outdated:
 		return "another survivor: this one holds nothing, and another seat does"
-	case unfounded && r.tail.Index == 0 && r.setAside:
-		return WaitingForOperator + "the survivor's data was damaged, so restore another copy, or delete damaged-N and restart it to begin empty"
+	case t.blank && r.tail.Index == 0 && t.damaged:
+		return WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or delete every damaged-N and restart those bridges"
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:

@@ -2,9 +2,13 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// restTime is how long no compaction begins after one has failed.
+const restTime = 5 * time.Second
 
 // compactions lets none begin until the database is open. Pebble flushes what it has replayed, and would
 // then also wait for the compaction that this sets off, which can rewrite hundreds of megabytes.
@@ -32,4 +36,27 @@ func (c *compactions) allow() {
 	if granted, grant := c.TrySchedule(); granted {
 		grant.Done()
 	}
+}
+
+func (c *compactions) rest() {
+	if c.allowed.Swap(false) {
+		time.AfterFunc(restTime, c.allow)
+	}
+}
+
+func (c *compactions) Register(goroutines int, db pebble.DBForCompaction) {
+	c.CompactionScheduler.Register(goroutines, heldBack{db, &c.allowed})
+}
+
+// heldBack keeps the end of one compaction from starting the next while none is allowed.
+type heldBack struct {
+	pebble.DBForCompaction
+	allowed *atomic.Bool
+}
+
+func (h heldBack) GetWaitingCompaction() (bool, pebble.WaitingCompaction) {
+	if !h.allowed.Load() {
+		return false, pebble.WaitingCompaction{}
+	}
+	return h.DBForCompaction.GetWaitingCompaction()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -16,6 +17,8 @@ type events struct {
 	dying  sync.Once
 	dead   chan struct{}
 	death  error
+
+	compactions *compactions
 }
 
 // check reports err if it is a sign of damage, and returns it.
@@ -30,6 +33,24 @@ func (e *events) check(err error) error {
 		}
 	}
 	return err
+}
+
+// flushEnded gives up on a flush that failed. Pebble would try it again at once, for ever.
+func (e *events) flushEnded(info pebble.FlushInfo) {
+	if _, ofDisk := errors.AsType[syscall.Errno](info.Err); ofDisk {
+		e.Fatalf("%v", info.Err)
+	}
+}
+
+// failedInBackground does the same for a compaction, unless it met damage, which is mended, or lacked room,
+// which the bridge can do without for a while.
+func (e *events) failedInBackground(err error) {
+	errno, ofDisk := errors.AsType[syscall.Errno](err)
+	if ofDisk && errno != syscall.ENOSPC && !pebble.IsCorruptionError(err) {
+		e.Fatalf("%v", err)
+	}
+	e.compactions.rest()
+	e.logger.Error("storage error", "error", e.check(err).Error())
 }
 
 func (e *events) Infof(format string, args ...any)  { e.logger.Debug(fmt.Sprintf(format, args...)) }

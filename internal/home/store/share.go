@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 	return d.watch(to, file, err)
 }
 
+// Link makes Pebble copy. A backup of hard links would share any damage with the live tables.
+func (d *sharedDisk) Link(string, string) error { return errors.ErrUnsupported }
+
 func (d *sharedDisk) Unwrap() vfs.FS { return d.FS }
 
 func (d *sharedDisk) watch(name string, file vfs.File, err error) (vfs.File, error) {
@@ -65,6 +69,9 @@ func (f logFile) Write(p []byte) (int, error) {
 	f.disk.logged.Add(int64(len(p)))
 	return f.File.Write(p)
 }
+
+// Preallocate does nothing. It makes syncs no faster, and would take a memtable's size for each of six logs.
+func (logFile) Preallocate(int64, int64) error { return nil }
 
 func (f logFile) SyncData() error {
 	began := time.Now()

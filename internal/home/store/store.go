@@ -53,12 +53,12 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
-	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{})}
+	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{}), compactions: newCompactions()}
 	options := tuned(f.fs, events)
+	options.MemTableSize = f.memTableBytes()
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
-	compactions := newCompactions()
-	options.Experimental.CompactionScheduler = compactions
+	options.Experimental.CompactionScheduler = events.compactions
 	var db *pebble.DB
 	opened := make(chan error, 1)
 	go func() {
@@ -76,7 +76,7 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
-	compactions.allow()
+	events.compactions.allow()
 	s := &Store{f, db, events}
 	if err = s.claim(network); err == nil && restored {
 		err = s.distrustBackup()
@@ -90,12 +90,13 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 func tuned(files vfs.FS, events *events) *pebble.Options {
 	options := &pebble.Options{
 		FS: &sharedDisk{FS: files}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: 384 << 20, MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4,
+		CacheSize: 384 << 20, MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: 1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = events.check(info.Details) },
-			BackgroundError: func(err error) { events.logger.Error("storage error", "error", events.check(err)) },
+			BackgroundError: events.failedInBackground,
+			FlushEnd:        events.flushEnded,
 		},
 	}
 	options.TargetFileSizes[0] = 16 << 20
@@ -103,6 +104,16 @@ func tuned(files vfs.FS, events *events) *pebble.Options {
 	// Payloads are opaque, and often encrypted.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
+}
+
+// memTableBytes keeps Pebble's logs, of which it reuses up to six, within a twentieth of a small disk.
+func (f *Folder) memTableBytes() uint64 {
+	const least, most = 4 << 20, 64 << 20
+	usage, err := f.fs.GetDiskUsage(f.dir)
+	if err != nil {
+		return most
+	}
+	return min(max(usage.TotalBytes/128, least), most)
 }
 
 // claim marks a new database as the network's, or checks that it is.

@@ -134,7 +134,10 @@ type Batch struct {
 	// Each is a shardline.v1.Send, without its signature and routing.
 	Sends [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
 	// The leader found none of the send keys saved, or earlier in its log, so no seat need look again.
-	KeysUnused    bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
+	KeysUnused bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
+	// As in Progress, while retention is on.
+	Aged          uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
+	SlowSince     uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,14 +200,32 @@ func (x *Batch) GetKeysUnused() bool {
 	return false
 }
 
+func (x *Batch) GetAged() uint64 {
+	if x != nil {
+		return x.Aged
+	}
+	return 0
+}
+
+func (x *Batch) GetSlowSince() uint64 {
+	if x != nil {
+		return x.SlowSince
+	}
+	return 0
+}
+
 // How far the log has been applied.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Committed group time. Every later message has a higher stamp.
-	Stamp         uint64 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Cutoff        uint64 `protobuf:"fixed64,4,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Stamp  uint64 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Cutoff uint64 `protobuf:"fixed64,4,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// The time by which messages age, which never leaps. It is zero while retention is off.
+	Aged uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
+	// The stamp since which group time has been ahead of the wall clocks and run at half speed, or zero.
+	SlowSince     uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +284,20 @@ func (x *Progress) GetStamp() uint64 {
 func (x *Progress) GetCutoff() uint64 {
 	if x != nil {
 		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Progress) GetAged() uint64 {
+	if x != nil {
+		return x.Aged
+	}
+	return 0
+}
+
+func (x *Progress) GetSlowSince() uint64 {
+	if x != nil {
+		return x.SlowSince
 	}
 	return 0
 }
@@ -479,6 +514,9 @@ type Packet struct {
 	//	*Packet_Marks
 	//	*Packet_Run
 	//	*Packet_End
+	//	*Packet_Stored
+	//	*Packet_Mend
+	//	*Packet_Pairs
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,6 +611,33 @@ func (x *Packet) GetEnd() *Progress {
 	return nil
 }
 
+func (x *Packet) GetStored() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Stored); ok {
+			return x.Stored
+		}
+	}
+	return 0
+}
+
+func (x *Packet) GetMend() *Mend {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Mend); ok {
+			return x.Mend
+		}
+	}
+	return nil
+}
+
+func (x *Packet) GetPairs() *Pairs {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Pairs); ok {
+			return x.Pairs
+		}
+	}
+	return nil
+}
+
 type isPacket_Kind interface {
 	isPacket_Kind()
 }
@@ -600,6 +665,20 @@ type Packet_End struct {
 	End *Progress `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
 }
 
+type Packet_Stored struct {
+	// The receiver has stored so many more bytes of runs or pairs.
+	Stored uint64 `protobuf:"varint,7,opt,name=stored,proto3,oneof"`
+}
+
+type Packet_Mend struct {
+	// Opens a link of its own, and asks for what a damaged table held. Pairs, marks and an end answer it.
+	Mend *Mend `protobuf:"bytes,8,opt,name=mend,proto3,oneof"`
+}
+
+type Packet_Pairs struct {
+	Pairs *Pairs `protobuf:"bytes,9,opt,name=pairs,proto3,oneof"`
+}
+
 func (*Packet_Envelope) isPacket_Kind() {}
 
 func (*Packet_Offer) isPacket_Kind() {}
@@ -609,6 +688,126 @@ func (*Packet_Marks) isPacket_Kind() {}
 func (*Packet_Run) isPacket_Kind() {}
 
 func (*Packet_End) isPacket_Kind() {}
+
+func (*Packet_Stored) isPacket_Kind() {}
+
+func (*Packet_Mend) isPacket_Kind() {}
+
+func (*Packet_Pairs) isPacket_Kind() {}
+
+// A range of the store's keys, within one kind and shard.
+type Mend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lower         []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper         []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mend) Reset() {
+	*x = Mend{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mend) ProtoMessage() {}
+
+func (x *Mend) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mend.ProtoReflect.Descriptor instead.
+func (*Mend) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Mend) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Mend) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *Mend) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+// Keys of the store in order, and their values.
+type Pairs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pairs) Reset() {
+	*x = Pairs{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pairs) ProtoMessage() {}
+
+func (x *Pairs) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
+func (*Pairs) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pairs) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Pairs) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
 
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -620,7 +819,9 @@ type Envelope struct {
 	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	Wall      uint64 `protobuf:"fixed64,5,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Group time, from the leader.
-	Stamp     uint64  `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The wall time that the leader trusts.
+	Trusted   uint64  `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	Cleared   bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	Fitness   Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
 	Space     Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
@@ -646,7 +847,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +859,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +872,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -712,6 +913,13 @@ func (x *Envelope) GetWall() uint64 {
 func (x *Envelope) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Envelope) GetTrusted() uint64 {
+	if x != nil {
+		return x.Trusted
 	}
 	return 0
 }
@@ -883,7 +1091,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1103,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1116,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -953,14 +1161,16 @@ type Answer struct {
 	Version   uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Seats     []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It still holds a log of an earlier epoch.
-	Outdated      bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// Data that it has set aside as damaged lies in its folder.
+	Damaged       bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1182,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1195,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1058,6 +1268,13 @@ func (x *Answer) GetOutdated() bool {
 	return false
 }
 
+func (x *Answer) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 // A channel's newest message, and the newest that retention has removed: each an ID and a chain hash.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,7 +1287,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1299,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1312,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1128,7 +1345,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1357,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1370,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1174,7 +1391,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1403,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1416,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1220,18 +1437,24 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"l\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\x9f\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
 	"\x05sends\x18\x03 \x03(\fR\x05sends\x12\x1f\n" +
 	"\vkeys_unused\x18\x04 \x01(\bR\n" +
-	"keysUnused\"b\n" +
+	"keysUnused\x12\x12\n" +
+	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
+	"\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\x95\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x16\n" +
-	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\"\xa6\x02\n" +
+	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\x12\x12\n" +
+	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
+	"\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\xa6\x02\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1255,15 +1478,25 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\factive_since\x18\x04 \x01(\x04R\vactiveSince\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\x04R\n" +
-	"superseded\"\x8d\x02\n" +
+	"superseded\"\x88\x03\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\x05offer\x120\n" +
 	"\x05marks\x18\x04 \x01(\v2\x18.shardline.save.v1.MarksH\x00R\x05marks\x12\x12\n" +
 	"\x03run\x18\x05 \x01(\fH\x00R\x03run\x12/\n" +
-	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03endB\x06\n" +
-	"\x04kind\"\xf4\x04\n" +
+	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03end\x12\x18\n" +
+	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
+	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
+	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairsB\x06\n" +
+	"\x04kind\"H\n" +
+	"\x04Mend\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x03 \x01(\fR\x05upper\"3\n" +
+	"\x05Pairs\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\x8e\x05\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1273,6 +1506,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x12\x18\n" +
+	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12\x18\n" +
 	"\acleared\x18\a \x01(\bR\acleared\x124\n" +
 	"\afitness\x18\b \x01(\x0e2\x1a.shardline.save.v1.FitnessR\afitness\x12.\n" +
 	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1d\n" +
@@ -1297,7 +1531,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xb8\x02\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xd2\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1313,7 +1547,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	" \x01(\x04R\twitnessed\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
-	"\boutdated\x18\b \x01(\bR\boutdated\"H\n" +
+	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\"H\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x12\n" +
@@ -1345,7 +1580,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),     // 0: shardline.save.v1.Fitness
 	(Space)(0),       // 1: shardline.save.v1.Space
@@ -1354,32 +1589,36 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Hard)(nil),     // 4: shardline.save.v1.Hard
 	(*Tenure)(nil),   // 5: shardline.save.v1.Tenure
 	(*Packet)(nil),   // 6: shardline.save.v1.Packet
-	(*Envelope)(nil), // 7: shardline.save.v1.Envelope
-	(*Call)(nil),     // 8: shardline.save.v1.Call
-	(*Answer)(nil),   // 9: shardline.save.v1.Answer
-	(*Mark)(nil),     // 10: shardline.save.v1.Mark
-	(*Marks)(nil),    // 11: shardline.save.v1.Marks
-	(*Manifest)(nil), // 12: shardline.save.v1.Manifest
+	(*Mend)(nil),     // 7: shardline.save.v1.Mend
+	(*Pairs)(nil),    // 8: shardline.save.v1.Pairs
+	(*Envelope)(nil), // 9: shardline.save.v1.Envelope
+	(*Call)(nil),     // 10: shardline.save.v1.Call
+	(*Answer)(nil),   // 11: shardline.save.v1.Answer
+	(*Mark)(nil),     // 12: shardline.save.v1.Mark
+	(*Marks)(nil),    // 13: shardline.save.v1.Marks
+	(*Manifest)(nil), // 14: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	5,  // 0: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	7,  // 1: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	7,  // 2: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	11, // 3: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	9,  // 1: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	9,  // 2: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	13, // 3: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 4: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	0,  // 5: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 6: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	8,  // 7: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	9,  // 8: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	5,  // 9: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	10, // 10: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 11: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	10, // 12: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 5: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	8,  // 6: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	0,  // 7: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 8: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	10, // 9: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	11, // 10: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	5,  // 11: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	12, // 12: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 13: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	12, // 14: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -1393,8 +1632,11 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Marks)(nil),
 		(*Packet_Run)(nil),
 		(*Packet_End)(nil),
+		(*Packet_Stored)(nil),
+		(*Packet_Mend)(nil),
+		(*Packet_Pairs)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[5].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[7].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -1408,7 +1650,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
