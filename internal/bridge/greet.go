@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"time"
@@ -17,6 +18,7 @@ const guestTime = 30 * time.Second
 func (b *Bridge) WebHandler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if l, err := link.AcceptWebSocket(b.hub.Context(), w, r, identity.Of(b.config.Key)); err == nil {
+			defer context.AfterFunc(b.hub.Context(), l.Close)()
 			b.greet(l)
 		}
 	})

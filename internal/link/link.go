@@ -36,6 +36,8 @@ type Link struct {
 	stream io.ReadWriter
 	socket *socket
 	header [headerBytes]byte
+	// wholeBytes is the most that the stream passes to the socket in one write.
+	wholeBytes int
 
 	mu       sync.Mutex
 	queued   *[]byte
@@ -44,7 +46,7 @@ type Link struct {
 }
 
 func newLink(stream io.ReadWriter, socket *socket) *Link {
-	return &Link{stream: stream, socket: socket, limit: DefaultQueueBytes}
+	return &Link{stream: stream, socket: socket, wholeBytes: recordBytes, limit: DefaultQueueBytes}
 }
 
 // Pipe returns the two ends of a link in memory, by which a node asks itself as it would another.
@@ -116,7 +118,7 @@ func (l *Link) write(frames []byte) error {
 		_, err := l.stream.Write(frames)
 		return err
 	}
-	if len(frames) > recordBytes {
+	if len(frames) > l.wholeBytes {
 		return l.socket.gather(write)
 	}
 	return write()
@@ -153,6 +155,7 @@ func (l *Link) Read() (*wire.Frame, error) {
 	body := make([]byte, size)
 	l.socket.frameBytes = int(size)
 	_, err := io.ReadFull(l.stream, body)
+	l.socket.trickle.whole()
 	if l.socket.frameBytes = 0; err != nil {
 		return nil, l.socket.cause(err)
 	}

@@ -45,6 +45,7 @@ type socket struct {
 	frameBytes int
 	ahead      *[]byte
 	unread     []byte
+	trickle    trickle
 
 	mu       sync.Mutex
 	gathered *[]byte
@@ -84,11 +85,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	return count, nil
 }
 
-func (s *socket) read(p []byte) (int, error) {
-	if s.direct == nil {
-		return s.Conn.Read(p)
+func (s *socket) read(p []byte) (count int, err error) {
+	if s.trickle.lacks(); s.direct == nil {
+		count, err = s.Conn.Read(p)
+	} else {
+		count, err = s.direct.read(p)
 	}
-	return s.direct.read(p)
+	s.trickle.got(count)
+	return count, err
 }
 
 // gather runs write, and passes all that it writes to the kernel at once.
@@ -166,7 +170,7 @@ func (s *socket) drained(ctx context.Context) error {
 	return s.cause(ctx.Err())
 }
 
-// fail closes the connection in the background, since closing a WebSocket can wait on the network.
+// fail closes the connection in the background, since closing one under ordinary TLS can wait on the network.
 func (s *socket) fail(reason error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 
@@ -13,15 +15,48 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// AcceptWebSocket upgrades a browser's request and has it prove its key. The link lasts until ctx ends.
+// messageBytes bounds a WebSocket message, of which a browser sees nothing until it is whole.
+const messageBytes = 8 << 10
+
+// messages is a stream of bytes over a WebSocket.
+type messages struct{ net.Conn }
+
+func (m messages) Write(p []byte) (int, error) {
+	for part := range slices.Chunk(p, messageBytes) {
+		if _, err := m.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// upgrade puts a socket under the WebSocket, as there is one under TLS.
+type upgrade struct {
+	http.ResponseWriter
+	socket *socket
+}
+
+func (u *upgrade) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffered, err := http.NewResponseController(u.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	u.socket = newSocket(conn)
+	buffered.Writer.Reset(u.socket)
+	return u.socket, buffered, nil
+}
+
+// AcceptWebSocket upgrades a browser's request and has it prove its key, unless ctx ends first.
 func AcceptWebSocket(ctx context.Context, w http.ResponseWriter, r *http.Request, bridge identity.Key) (*Link, error) {
+	upgraded := &upgrade{ResponseWriter: w}
 	// Any origin may connect: a link carries no cookie, only what its key and grants allow.
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	conn, err := websocket.Accept(upgraded, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
 	}
-	socket := newSocket(websocket.NetConn(ctx, conn, websocket.MessageBinary))
-	l := newLink(socket, socket)
+	l := newLink(messages{websocket.NetConn(context.Background(), conn, websocket.MessageBinary)}, upgraded.socket)
+	l.wholeBytes = 0
+	defer context.AfterFunc(ctx, l.Close)()
 	challenge := &wire.Challenge{Nonce: []byte(rand.Text()), Bridge: bridge[:]}
 	l.Send(challenge)
 	frame, err := l.ReadWithin(HandshakeTime)

@@ -194,6 +194,8 @@ func (h *Hub) Dial(open func(context.Context) (*link.Link, error), handle Handle
 // Serve reads a link until it ends.
 func (h *Hub) Serve(id wire.LinkID, l *link.Link, handle Handler) {
 	defer context.AfterFunc(h.ctx, l.Close)()
+	// Whatever ends the link will show again with the whole frame.
+	l.WatchSlowFrames(func() { _ = handle(id, wire.Arriving()) })
 	h.down(id, l.Serve(func(frame *wire.Frame) error { return handle(id, frame) }))
 }
 

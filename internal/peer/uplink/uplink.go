@@ -90,6 +90,7 @@ type Uplink struct {
 	// doubting is whether the primary was silent at the last Tick.
 	doubting bool
 	crowding crowding
+	slow     slowFrames
 	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
 	movedAt, restUntil time.Duration
 	rtt, lag           time.Duration
@@ -112,8 +113,8 @@ type conn struct {
 	awaited bool
 	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
 	answeredAt time.Duration
-	// paged is when its last page came. A Ping's answer may be queued behind more.
-	paged  time.Duration
+	// flowed is when it last carried a page or part of a large frame. A Ping or its answer may be queued behind more.
+	flowed time.Duration
 	rhythm rhythm
 	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.
 	rtt time.Duration
@@ -254,7 +255,9 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	case *wire.Frame_Welcome:
 		u.welcomed(now, c, kind.Welcome)
 	case *wire.Frame_Page:
-		c.paged = now
+		c.flowed = now
+	case nil, *wire.Frame_Progress:
+		u.noteSlowFrame(now, c, frame.GetProgress())
 	case *wire.Frame_Beat:
 		if c != &u.guest {
 			u.beat(now, c, kind.Beat)

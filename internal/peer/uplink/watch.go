@@ -41,7 +41,7 @@ func (u *Uplink) overdueAt(c *conn) time.Duration {
 	if !c.awaited {
 		return wire.Never
 	}
-	return max(c.pinged, c.paged) + pingTime + 2*min(u.rtt+u.Lag(), maxRTT)
+	return max(c.pinged, c.flowed) + pingTime + 2*min(u.rtt+u.Lag(), maxRTT)
 }
 
 // watchAt returns when the standby is to be asked or given up, and when the primary is.

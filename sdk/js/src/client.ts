@@ -79,7 +79,6 @@ export class Client {
       followsHome: (shard) => this.subscriptions.followsHome(shard),
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
-      reading: () => this.reads.busy,
       ignoredSince: (link) => this.reads.ignoredSince(link),
       wake,
     });
@@ -306,7 +305,6 @@ export class Client {
         return this.reads.takePage(frame.value, map);
       case "readEnd":
         this.reads.takeEnd(frame.value);
-        if (!this.reads.busy) this.uplink.watchdog.readsDone();
     }
   }
 }

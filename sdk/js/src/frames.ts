@@ -25,15 +25,43 @@ export function exactText<T>(decode: () => T): T {
   }
 }
 
-/** Reads one WebSocket message, which holds whole frames. */
-export function decodeFrames(message: Uint8Array): Incoming[] {
-  const frames: Incoming[] = [];
-  for (let rest = message; rest.length > 0; ) {
-    const size = rest.length < HEADER_BYTES ? Infinity : view(rest).getUint32(0);
-    if (size > Math.min(MAX_FRAME_BYTES, rest.length - HEADER_BYTES)) throw new Error("garbled frame");
-    const body = rest.subarray(HEADER_BYTES, HEADER_BYTES + size);
-    frames.push(exactText(() => fromBinary(FrameSchema, body)).kind);
-    rest = rest.subarray(HEADER_BYTES + size);
+/** Puts frames together from WebSocket messages, which may end anywhere. */
+export class FrameReader {
+  private parts: Uint8Array[] = [];
+  private held = 0;
+  private needed = HEADER_BYTES;
+
+  /** Whether a frame has begun and is not whole yet. */
+  get midFrame(): boolean {
+    return this.held > 0;
   }
+
+  /** Returns the frames that this message completes. */
+  take(message: Uint8Array): Incoming[] {
+    this.parts.push(message);
+    this.held += message.length;
+    if (this.held < this.needed) return [];
+    let rest = this.parts.length === 1 ? message : concat(...this.parts);
+    const frames: Incoming[] = [];
+    for (;;) {
+      const size = rest.length < HEADER_BYTES ? 0 : view(rest).getUint32(0);
+      if (size > MAX_FRAME_BYTES) throw new Error("garbled frame");
+      this.needed = HEADER_BYTES + size;
+      if (rest.length < this.needed) break;
+      const body = rest.subarray(HEADER_BYTES, this.needed);
+      frames.push(exactText(() => fromBinary(FrameSchema, body)).kind);
+      rest = rest.subarray(this.needed);
+    }
+    this.parts = rest.length > 0 ? [rest] : [];
+    this.held = rest.length;
+    return frames;
+  }
+}
+
+/** Reads bytes that hold whole frames. */
+export function decodeFrames(bytes: Uint8Array): Incoming[] {
+  const reader = new FrameReader();
+  const frames = reader.take(bytes);
+  if (reader.midFrame) throw new Error("garbled frame");
   return frames;
 }

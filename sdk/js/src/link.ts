@@ -1,6 +1,6 @@
 import { type Bytes, equal } from "./bytes.js";
 import { asError, ShardlineError } from "./errors.js";
-import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "./frames.js";
+import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "./frames.js";
 import type { Grant } from "./grants.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { proofStatement } from "./statements.js";
@@ -41,6 +41,10 @@ export class Link {
   readonly dialledAt = performance.now();
   heardAt = this.dialledAt;
   pingedAt = this.dialledAt;
+  /** When part of a large frame last crossed, either way. A ping or its answer may be queued behind the rest. */
+  flowedAt = -Infinity;
+  /** When the bridge last said that a large frame from here is still arriving. */
+  uploadingAt = -Infinity;
   /** When the oldest ping that has no answer yet was sent. */
   askedAt?: number;
   /** The least round trip of a ping, or a guess until one is answered. */
@@ -55,6 +59,7 @@ export class Link {
   grant?: Grant;
 
   private readonly socket: Socket;
+  private readonly reader = new FrameReader();
   private handling = Promise.resolve();
   private renewal?: { grant: Grant; at: number };
   private unreadBytes = 0;
@@ -109,6 +114,8 @@ export class Link {
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
     const frames = this.decode(message);
+    if (frames.some((frame) => frame.case === "progress")) this.flowedAt = this.uploadingAt = arrivedAt;
+    if (this.reader.midFrame) this.flowedAt = arrivedAt;
     for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
     this.enqueue(async () => {
       for (const frame of frames) {
@@ -121,7 +128,7 @@ export class Link {
   /** A garbled message ends the link in its turn. */
   private decode(message: Uint8Array): Incoming[] {
     try {
-      return decodeFrames(message);
+      return this.reader.take(message);
     } catch (thrown) {
       this.enqueue(() => this.close(asError(thrown)));
       return [];

@@ -46,10 +46,6 @@ export class Reads {
   private unhinderedAt = 0;
   private pagedAt = 0;
 
-  get busy(): boolean {
-    return this.open.size > 0;
-  }
-
   get urgent(): boolean {
     return this.count(true) > 0;
   }

@@ -24,7 +24,6 @@ export interface UplinkUser {
   followsHome(shard: number): boolean;
   /** Whether a request has waited for this home for longer than an election takes. */
   awaitsHome(shard: number): boolean;
-  reading(): boolean;
   ignoredSince(link: Link): number | undefined;
   /** Something happened that may let other work go on. */
   wake(): void;
@@ -198,7 +197,7 @@ export class Uplink implements LinkOwner {
   }
 
   private giveUp(link: Link, now: number): void {
-    if (link === this.primary) this.watchdog.gaveUp(now, this.client.reading() && this.watchdog.silent(link, now));
+    if (link === this.primary) this.watchdog.gaveUp(now);
     link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
   }
 

@@ -1,9 +1,8 @@
 import type { Link } from "./link.js";
 
-type Timings = Pick<Link, "heardAt" | "pingedAt" | "rttMs">;
+type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs">;
 
 const SILENCE_MS = 1300;
-const LONGEST_SILENCE_MS = 30_000;
 const GIVE_UP_MS = 10_000;
 const PROBE_GAP_MS = 500;
 const ANSWER_MS = 1000;
@@ -19,13 +18,11 @@ export class Watchdog {
   staleHomes: number[] = [];
   /** Since when the primary has ignored a read's ping. It may be heard and yet be deaf. */
   ignoredSince?: number;
-  private patienceMs = SILENCE_MS;
   private switchedAt = -Infinity;
 
   silent(primary: Timings, now: number): boolean {
-    const answerDue = (this.ignoredSince ?? Infinity) + ANSWER_MS + primary.rttMs;
-    const slack = this.patienceMs - SILENCE_MS + primary.rttMs;
-    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue) + slack;
+    const answerDue = Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + primary.rttMs;
+    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue) + primary.rttMs;
   }
 
   suspect(primary: Timings, now: number): boolean {
@@ -34,7 +31,7 @@ export class Watchdog {
 
   /** Whether to close a link that no standby has replaced. */
   dead(link: Timings, now: number): boolean {
-    return now - link.heardAt > GIVE_UP_MS + this.patienceMs;
+    return now - link.heardAt > GIVE_UP_MS + SILENCE_MS;
   }
 
   shouldProbe(primary: Timings, standby: Timings, now: number): boolean {
@@ -54,17 +51,7 @@ export class Watchdog {
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
   }
 
-  /**
-   * On a slow link one page can take longer than the usual patience, and a WebSocket shows nothing
-   * of a message until it is whole. So giving up during a read doubles the patience.
-   */
-  gaveUp(now: number, reading: boolean): void {
+  gaveUp(now: number): void {
     if (this.staleHomes.length > 0) this.switchedAt = now;
-    if (reading) this.patienceMs = Math.min(this.patienceMs * 2, LONGEST_SILENCE_MS);
-  }
-
-  /** A read has finished and none is left. */
-  readsDone(): void {
-    this.patienceMs = SILENCE_MS;
   }
 }

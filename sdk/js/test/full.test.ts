@@ -1,6 +1,6 @@
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { decodeFrames } from "../src/frames.js";
+import { decodeFrames, FrameReader } from "../src/frames.js";
 import type { Client } from "../src/index.js";
 import { Network } from "./support/network.js";
 import { listen, say } from "./support/talk.js";
@@ -27,8 +27,9 @@ test("a client that full bridges refused a standby gets one when its bridge fall
     constructor(url: string) {
       super(url);
       sockets.push(this);
+      const reader = new FrameReader();
       this.on("message", (data: ArrayBuffer) => {
-        for (const frame of decodeFrames(new Uint8Array(data)))
+        for (const frame of reader.take(new Uint8Array(data)))
           if (frame.case === "goodbye" && frame.value.retryMs >= STANDBY_WAIT_MS) refusers.add(url);
       });
     }

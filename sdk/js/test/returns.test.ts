@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import { decodeFrames, encodeFrame } from "../src/frames.js";
+import { decodeFrames, encodeFrame, FrameReader } from "../src/frames.js";
 import { Code } from "../src/gen/wire_pb.js";
 import type { Client } from "../src/index.js";
 import { Network } from "./support/network.js";
@@ -122,9 +122,11 @@ test("history that the primary cannot give comes from the standby, and a frozen 
 test("a span of another epoch than the map's confirms nothing", async () => {
   let [lagging, altered] = [true, 0];
   const Lagging = class extends WebSocket {
+    private readonly reader = new FrameReader();
+
     override emit(event: string, ...rest: unknown[]): boolean {
       if (event !== "message") return super.emit(event, ...rest);
-      for (const frame of decodeFrames(new Uint8Array(rest[0] as ArrayBuffer))) {
+      for (const frame of this.reader.take(new Uint8Array(rest[0] as ArrayBuffer))) {
         if (lagging && frame.case === "spans") for (const span of frame.value.spans) span.epoch = ++altered;
         super.emit(event, encodeFrame(frame), true);
       }

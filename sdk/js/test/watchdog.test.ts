@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Watchdog } from "../src/watchdog.js";
 
-const heardAt = (time: number) => ({ heardAt: time, pingedAt: 0, rttMs: 100 });
+const heardAt = (time: number) => ({ heardAt: time, flowedAt: -Infinity, pingedAt: 0, rttMs: 100 });
 
 test("a stale primary is left only for a fresher standby, and not twice in a row", () => {
   const watchdog = new Watchdog();
@@ -9,7 +9,7 @@ test("a stale primary is left only for a fresher standby, and not twice in a row
   watchdog.staleHomes = [2];
   expect(watchdog.shouldSwitch(heardAt(0), [2], 0)).toBe(false);
   expect(watchdog.shouldSwitch(heardAt(0), [3], 0)).toBe(true);
-  watchdog.gaveUp(0, false);
+  watchdog.gaveUp(0);
   expect([1000, 6000].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
 });
 
@@ -22,19 +22,18 @@ test("a home that is stale everywhere does not keep a client on a primary that h
 
 test("a new primary that turns out stale is left in time", () => {
   const watchdog = new Watchdog();
-  watchdog.gaveUp(0, false);
+  watchdog.gaveUp(0);
   watchdog.staleHomes = [2];
   expect(watchdog.shouldSwitch(heardAt(100), [], 100)).toBe(true);
-  watchdog.gaveUp(100, false);
+  watchdog.gaveUp(100);
   expect(watchdog.shouldSwitch(heardAt(2000), [], 2000)).toBe(true);
 });
 
-test("patience with silence grows when reads are cut off, until one finishes", () => {
+test("a ping that waits behind a large frame is overdue only once that has stopped coming", () => {
   const watchdog = new Watchdog();
-  const verdicts = () => [1300, 1500, 2800].map((now) => watchdog.silent(heardAt(0), now));
-  expect(verdicts()).toEqual([false, true, true]);
-  watchdog.gaveUp(0, true);
-  expect(verdicts()).toEqual([false, false, true]);
-  watchdog.readsDone();
-  expect(verdicts()).toEqual([false, true, true]);
+  watchdog.ignoredSince = 0;
+  const verdicts = (flowedAt: number) =>
+    [1100, 1300, 5300].map((now) => watchdog.silent({ ...heardAt(now), flowedAt }, now));
+  expect(verdicts(-Infinity)).toEqual([false, true, true]);
+  expect(verdicts(4000)).toEqual([false, false, true]);
 });

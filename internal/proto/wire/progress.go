@@ -1,0 +1,11 @@
+package wire
+
+import "time"
+
+// ProgressEvery is how often a frame that is slow to arrive is reported. It is shorter than the
+// wait before a sender repeats itself.
+const ProgressEvery = 150 * time.Millisecond
+
+// Arriving is what a link's handler gets for the bytes of a frame that is not whole yet. Like a
+// frame of an unknown kind, it shows only that the other end is there.
+func Arriving() *Frame { return &Frame{} }
