@@ -15,6 +15,7 @@ import { loadSha256 } from "./sha256.js";
 import type { Storage } from "./storage.js";
 import type { Handler, SubscribeOptions, Subscription } from "./subscription.js";
 import { type Progress, Subscriptions } from "./subscriptions.js";
+import { startTicker } from "./ticker.js";
 import { Uplink } from "./uplink.js";
 import { Writer } from "./writer.js";
 
@@ -46,7 +47,7 @@ export class Client {
   private readonly subscriptions: Subscriptions;
   private readonly posts: Outbox;
   private reported: Status = { state: "connecting" };
-  private timer?: ReturnType<typeof setInterval>;
+  private stopTicker?: () => void;
   private closing?: Promise<void>;
   private woken = false;
   /** Resolves when the user is known, or the first call of `grant` has failed to tell. */
@@ -128,7 +129,7 @@ export class Client {
   }
 
   private start(): void {
-    this.timer = setInterval(() => this.tick(), TICK_MS);
+    this.stopTicker = startTicker(() => this.tick(), TICK_MS);
     globalThis.addEventListener?.("online", this.backOnline);
     this.tick();
     this.uplink.grants.forLink().then(
@@ -221,7 +222,7 @@ export class Client {
   }
 
   private async shutDown(): Promise<void> {
-    clearInterval(this.timer);
+    this.stopTicker?.();
     globalThis.removeEventListener?.("online", this.backOnline);
     this.introduced.resolve();
     this.requests.failAll(this.refusal ?? closedError());
@@ -264,7 +265,7 @@ export class Client {
     }
   }
 
-  /** Frames also drive the clock, because a hidden tab's timers may fire only once a minute. */
+  /** Frames and calls drive the clock too, so that nothing waits for the next tick. */
   private wake(): void {
     if (this.woken) return;
     this.woken = true;
@@ -275,7 +276,7 @@ export class Client {
   }
 
   private tick(): void {
-    if (this.closing || !this.timer) return;
+    if (this.closing || !this.stopTicker) return;
     const now = performance.now();
     this.uplink.tick(now);
     this.posts.tick(now);

@@ -15,6 +15,8 @@ export interface Socket {
   addEventListener(type: "close" | "error", listener: () => void): void;
   send(data: Bytes): void;
   close(): void;
+  /** Ends the connection without waiting for the other end, where the socket can. */
+  terminate?(): void;
 }
 
 export type SocketClass = new (url: string) => Socket;
@@ -100,7 +102,9 @@ export class Link {
   close(reason: Error): void {
     if (this.closed) return;
     this.closed = true;
-    this.socket.close();
+    // A close waits for an answer, and in Node that keeps the process alive behind a frozen bridge.
+    if (this.socket.terminate) this.socket.terminate();
+    else this.socket.close();
     this.owner.closed(this, reason);
   }
 

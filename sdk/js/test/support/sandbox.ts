@@ -63,12 +63,16 @@ export class Sandbox<Module extends Exports> {
     });
   }
 
-  static async open<Module extends Exports>(module: string): Promise<Sandbox<Module>> {
-    return Sandbox.start(await mkdtemp(join(tmpdir(), "shardline-js-")), await serve(module));
+  static async open<Module extends Exports>(module: string, flags: string[] = []): Promise<Sandbox<Module>> {
+    return Sandbox.start(await mkdtemp(join(tmpdir(), "shardline-js-")), await serve(module), flags);
   }
 
-  private static async start<Module extends Exports>(dir: string, server: Server): Promise<Sandbox<Module>> {
-    const chromium = spawn(findChromium(), [...FLAGS, `--user-data-dir=${dir}`]);
+  private static async start<Module extends Exports>(
+    dir: string,
+    server: Server,
+    flags: string[] = [],
+  ): Promise<Sandbox<Module>> {
+    const chromium = spawn(findChromium(), [...FLAGS, ...flags, `--user-data-dir=${dir}`]);
     const url = await new Promise<string>((resolve, reject) => {
       createInterface(chromium.stderr).on("line", (line) => {
         if (line.startsWith("DevTools listening on ")) resolve(line.slice(line.indexOf("ws://")));
