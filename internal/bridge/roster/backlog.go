@@ -30,12 +30,12 @@ type repairs struct {
 	missed uint64
 }
 
-// Backlog returns how far the bridge is behind in serving its peers a home's channels.
+// Backlog returns how far the bridge's peers are behind in a home's channels. Its own lateness is no home's doing.
 func (r *Roster) Backlog(home uint32) time.Duration {
 	if r.tickedAt < r.swampedUntil[home] {
-		return max(r.lateness, swampedBacklog)
+		return swampedBacklog
 	}
-	return r.lateness
+	return 0
 }
 
 // Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.

@@ -130,6 +130,7 @@ func (o *Outbox) land(send *Send) {
 	if send.flying {
 		send.flying = false
 		o.flying -= send.bytes()
+		send.stake.flying -= send.bytes()
 	}
 }
 
@@ -150,7 +151,7 @@ func (o *Outbox) fill(now time.Duration, l *lane) (wantsRoom bool) {
 			return false
 		}
 		// A send in doubt cannot be refused, so it must not wait for room.
-		if o.flying >= o.limit && (len(send.open) == 0 || l.sent > 0 && !o.inDoubt(now, send)) {
+		if o.flying >= o.limit && send.stake.flying >= o.limit/8 && (len(send.open) == 0 || l.sent > 0 && !o.inDoubt(now, send)) {
 			return true
 		}
 		if l.sent == 0 {
@@ -161,6 +162,7 @@ func (o *Outbox) fill(now time.Duration, l *lane) (wantsRoom bool) {
 		}
 		send.flying = true
 		o.flying += send.bytes()
+		send.stake.flying += send.bytes()
 		l.sent++
 	}
 	return false

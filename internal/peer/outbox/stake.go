@@ -17,6 +17,8 @@ const (
 // doubt, and the next leader has to save it however overloaded it is.
 type stake struct {
 	unsettled int
+	// flying is its part of the flight. Some is kept for each home, or a stalled one would block the rest.
+	flying int
 	// movedAt is when the home last saved any of it, or was given the first.
 	movedAt time.Duration
 	saved   meter.Rate
