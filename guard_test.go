@@ -71,13 +71,11 @@ func TestAnOversizedQueryGoesNoFurtherThanItsBridge(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
 	l := bareLink(t, network, identity.Generate(), "ada")
-	query := &wire.Query{Channel: "club"}
+	query := &wire.Query{Channel: "club", AfterId: make([]byte, wire.MaxFrameBytes-64)}
 	for network.Map.HasSeat(network.Map.Bridges[0].Name, network.Map.Home(query.Channel)) {
 		query.Channel += "s"
 	}
-	read := &wire.Read{Queries: []*wire.Query{query}}
-	pad(read, query)
-	l.Send(read)
+	l.Send(&wire.Read{Queries: []*wire.Query{query}})
 	if end := answer(t, l, (*wire.Frame).GetReadEnd); end.Problem.GetCode() != wire.Code_CODE_INVALID {
 		t.Errorf("the query was passed on to its home, and ended with %v", end.Problem)
 	}

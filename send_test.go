@@ -92,7 +92,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		"in use by another peer":   open(func(o *shardline.Options) { o.Dir = dir }),
 		"there is no shard 7":      open(inShard(7)),
 		"missing port":             open(func(o *shardline.Options) { o.Bridges = []string{"localhost"} }),
-		"bad grant: token has inv": open(func(o *shardline.Options) { o.Grant = network.Grant("late", access.Everything(), -time.Hour) }),
+		"bad grant: it expired at": open(func(o *shardline.Options) { o.Grant = network.Grant("late", access.Everything(), -time.Hour) }),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want an error with %q, got %v", want, err)

@@ -39,6 +39,8 @@ type Status struct {
 	Bridge  string `json:"bridge"`
 	Standby string `json:"standby"`
 	State   State  `json:"state"`
+	// Warning is why a bridge has turned down a grant, or the peer's key, within the last minute.
+	Warning string `json:"warning,omitempty"`
 	// Links counts all connections, to bridges and to peers.
 	Links      int             `json:"links"`
 	Neighbours []Neighbour     `json:"neighbours"`
@@ -55,5 +57,6 @@ func (p *Peer) Status() (status Status) {
 		}
 		status.Bridge, status.Standby = core.Uplink.Bridges()
 	})
+	status.Warning = p.node.Warning()
 	return status
 }

@@ -3,9 +3,8 @@ package bridge
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -23,11 +22,11 @@ type strangeGrants struct {
 
 func (g *strangeGrants) parse(token string, m *netmap.Map, holder identity.Key, now time.Time) (*access.Grant, error) {
 	grant, err := access.ParseGrant(token, m, holder, now)
-	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+	if errors.Is(err, access.ErrUnknownIssuer) {
 		if len(g.tokens) == 0 {
 			g.to = m
 		}
-		g.tokens, g.bytes = append(g.tokens, token), g.bytes+len(token)
+		g.tokens, g.bytes = append(g.tokens, strings.Clone(token)), g.bytes+len(token)
 		for len(g.tokens) > access.MaxGrants || g.bytes > wire.MaxFrameBytes {
 			g.bytes -= len(g.tokens[0])
 			g.tokens = slices.Delete(g.tokens, 0, 1)
@@ -43,22 +42,34 @@ func (b *Bridge) networkTime() (time.Time, bool) {
 	return time.UnixMilli(b.feeds.NetworkMs(now)), b.feeds.KnowsTime()
 }
 
-// rightsOf checks a Hello's grants. One good grant is enough.
-func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time, strange *strangeGrants) (rights access.Rights, problem *wire.Problem) {
-	problem = wire.Problemf(wire.Code_CODE_DENIED, "the network is closed, and no grant was shown")
+// rightsOf checks a Hello's grants. One good grant is enough, and without one the rights name no user.
+func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time, strange *strangeGrants) (rights access.Rights, rejected []*wire.Rejected) {
 	for _, token := range tokens[max(len(tokens)-access.MaxGrants, 0):] {
 		grant, err := strange.parse(token, b.netmap.Load(), holder, now)
 		if err == nil {
 			rights, err = rights.With(grant, now.UnixMilli())
 		}
 		if err != nil {
-			problem = wire.Problemf(wire.Code_CODE_DENIED, "%v", err)
+			rejected = append(rejected, rejection(token, err))
 		}
 	}
-	if rights.User == "" {
-		return rights, problem
+	return rights, rejected
+}
+
+func rejection(token string, err error) *wire.Rejected {
+	return &wire.Rejected{Grant: access.Tag(token), Problem: wire.Problemf(wire.Code_CODE_DENIED, "%v", err)}
+}
+
+// shutOut is the answer to a Hello that has no good grant.
+func (s *session) shutOut(hello *wire.Hello, rejected []*wire.Rejected) *wire.Problem {
+	switch {
+	case len(rejected) == 0:
+		return wire.Problemf(wire.Code_CODE_DENIED, "the network is closed, and no grant was shown")
+	case len(s.strange.tokens) > 0 && s.mayBeOld(s.strange.to, hello.MapVersion):
+		// A denial would be final, though another bridge may know better.
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s does not know the grant's issuer, but its map may be old", s.name).WithRetry(startingWait)
 	}
-	return rights, nil
+	return rejected[len(rejected)-1].Problem
 }
 
 // mayBeOld reports whether a peer has a newer map than m, or no home could have passed one on.
@@ -72,13 +83,13 @@ func (b *Bridge) mayBeOld(m *netmap.Map, peersVersion uint64) bool {
 func (s *session) takeGrant(id wire.LinkID, token string) {
 	at, _ := s.networkTime()
 	grant, err := s.strange.parse(token, s.netmap.Load(), s.link.Remote, at)
+	now := s.hub.LockBehind()
+	defer s.hub.Unlock()
 	if err == nil {
-		now := s.hub.LockBehind()
 		err = s.roster.Grant(now, id, grant)
-		s.hub.Unlock()
 	}
 	if err != nil {
-		s.config.Logger.Debug("ignored a grant", "peer", s.link.Remote, "error", err)
+		s.roster.Reject(id, rejection(token, err))
 	}
 }
 

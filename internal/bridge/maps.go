@@ -70,5 +70,6 @@ func (b *Bridge) spread(m, old *netmap.Map) {
 		}
 	}
 	b.feeds.SetMap(m)
+	b.roster.SetIssuers(m.Issuers)
 	b.roster.SetMap(m)
 }

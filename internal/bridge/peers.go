@@ -44,8 +44,13 @@ type session struct {
 // servePeer needs the map that the link was greeted by.
 func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map) {
 	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY, joins: rate.NewLimiter(joinsPerSecond, joinBurst)}
-	arrival, problem := s.checkArrival(hello)
+	arrival, rejected, problem := s.checkArrival(hello)
 	if problem != nil {
+		if problem.Code == wire.Code_CODE_DENIED {
+			for _, one := range rejected {
+				l.Queue(one)
+			}
+		}
 		l.Refuse(problem)
 		return
 	}
@@ -58,26 +63,27 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 		b.hub.Send(id, wire.SignedMap(m.Signed))
 	}
 	b.roster.Admit(now, id, arrival, hello.Role == wire.Role_ROLE_PRIMARY)
+	for _, one := range rejected {
+		b.roster.Reject(id, one)
+	}
 	b.hub.Unlock()
 	b.hub.Serve(id, l, s.receive)
 }
 
-func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, problem *wire.Problem) {
+func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, rejected []*wire.Rejected, problem *wire.Problem) {
 	now, known := s.networkTime()
 	if !known {
-		return arrival, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
+		return arrival, nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
 	arrival.Key, arrival.Shard, arrival.Urgent = s.link.Remote, hello.Shard, hello.Urgent
-	arrival.Rights, problem = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange)
-	if problem != nil && len(s.strange.tokens) > 0 && s.mayBeOld(s.strange.to, hello.MapVersion) {
-		// A denial would be final, though another bridge may know better.
-		problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s does not know the grant's issuer, but its map may be old", s.name).WithRetry(startingWait)
+	if arrival.Rights, rejected = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange); arrival.Rights.User == "" {
+		return arrival, rejected, s.shutOut(hello, rejected)
 	}
-	arrival.Returning = problem == nil && s.checker.Pass(s.netmap.Load(), hello.Shard, arrival.Key, hello.Pass)
+	arrival.Returning = s.checker.Pass(s.netmap.Load(), hello.Shard, arrival.Key, hello.Pass)
 	if from, err := netip.ParseAddrPort(s.link.RemoteAddr().String()); err == nil {
 		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
 	}
-	return arrival, problem
+	return arrival, rejected, nil
 }
 
 func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {

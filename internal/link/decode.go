@@ -5,27 +5,24 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
-	// maxParts is more fields than any frame needs. An empty one has two bytes, and decodes to up to 200.
-	maxParts = 4 * wire.MaxChannels
+	// maxParts is more messages and list entries than any frame needs. An empty one has two bytes, and decodes to up to 200.
+	maxParts = 8 * wire.MaxChannels
+	// smallFrame is too small to be worth padding, and holds an ordinary message.
+	smallFrame = 2 << 10
 	// runOverhead is more than a Run has besides its records.
 	runOverhead = 1 << 10
 )
 
 // decode parses a frame's body, which it may keep, at a cost in memory that the sender cannot inflate.
 func decode(body []byte) (*wire.Frame, error) {
-	var err error
-	if len(body) > 2*maxParts {
-		err = checkParts(body)
-	}
-	frame := new(wire.Frame)
-	if err == nil {
-		err = frame.UnmarshalVTUnsafe(body)
-	}
+	frame, err := unmarshal(body)
 	if err != nil {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "garbled frame: %v", err)
 	}
@@ -41,29 +38,50 @@ func decode(body []byte) (*wire.Frame, error) {
 	return frame, nil
 }
 
-// checkParts bounds the fields of a frame together with those of its message. No list lies deeper.
-func checkParts(body []byte) error {
-	kinds, parts := (*wire.Frame)(nil).ProtoReflect().Descriptor().Fields(), 0
-	var walk func(fields []byte, top bool) error
-	walk = func(fields []byte, top bool) error {
-		for len(fields) > 0 {
-			number, form, size := protowire.ConsumeField(fields)
-			if size < 0 {
-				return protowire.ParseError(size)
+// unmarshal shares the body with the frame, unless it is padded with unknown fields or with ones
+// that later fields overwrite. Whoever kept the frame would keep those too, and count none of them.
+func unmarshal(body []byte) (*wire.Frame, error) {
+	frame := new(wire.Frame)
+	if len(body) <= smallFrame {
+		return frame, frame.UnmarshalVTUnsafe(body)
+	}
+	var found survey
+	if err := found.walk(body, frame.ProtoReflect().Descriptor()); err != nil {
+		return nil, err
+	}
+	if found.unknownBytes <= smallFrame {
+		if err := frame.UnmarshalVTUnsafe(body); err != nil || len(body) <= frame.SizeVT()+smallFrame {
+			return frame, err
+		}
+	}
+	return frame, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, frame)
+}
+
+// survey is what a frame holds, found without allocating.
+type survey struct{ parts, unknownBytes int }
+
+func (s *survey) walk(fields []byte, message protoreflect.MessageDescriptor) error {
+	for kinds := message.Fields(); len(fields) > 0; {
+		number, form, size := protowire.ConsumeField(fields)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		kind := kinds.ByNumber(number)
+		if kind == nil {
+			s.unknownBytes += size
+		} else if kind.IsList() || kind.Message() != nil {
+			if s.parts++; s.parts > maxParts {
+				return fmt.Errorf("it has over %d parts", maxParts)
 			}
-			if parts++; parts > maxParts {
-				return fmt.Errorf("it has over %d fields", maxParts)
-			}
-			if kind := kinds.ByNumber(number); top && form == protowire.BytesType && kind != nil && kind.Message() != nil {
+			if kind.Message() != nil && form == protowire.BytesType {
 				_, _, tag := protowire.ConsumeTag(fields)
-				message, _ := protowire.ConsumeBytes(fields[tag:])
-				if err := walk(message, false); err != nil {
+				inner, _ := protowire.ConsumeBytes(fields[tag:])
+				if err := s.walk(inner, kind.Message()); err != nil {
 					return err
 				}
 			}
-			fields = fields[size:]
 		}
-		return nil
+		fields = fields[size:]
 	}
-	return walk(body, true)
+	return nil
 }

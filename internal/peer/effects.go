@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/hub"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -92,7 +93,7 @@ func (r renewing) Probe(first, count int) {
 }
 
 func (r renewing) MayRead(now time.Duration, channel string) bool {
-	return r.grants.mayRead(channel, r.networkTime(now))
+	return r.grants.allow((*access.Grant).MayRead, channel, r.networkTime(now))
 }
 
 func (r renewing) Join(channels []string) {

@@ -8,10 +8,16 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// maxAdded leaves room on a link for the callback's grants, whose lives overlap.
-const maxAdded = access.MaxGrants - 4
+const (
+	// maxAdded leaves room on a link for the callback's grants, whose lives overlap.
+	maxAdded = access.MaxGrants - 4
+	// maxBytes is what a Hello has room for. Added grants get half, so that the callback's can grow.
+	maxBytes      = wire.MaxFrameBytes - 4<<10
+	maxAddedBytes = maxBytes / 2
+)
 
 // grants are the tokens that the peer shows: the callback's latest, and those added by hand.
 type grants struct {
@@ -23,34 +29,57 @@ type grants struct {
 
 // grant is a token and what it says, unchecked.
 type grant struct {
-	token, user string
-	expires     time.Time
-	read        access.Scope
+	token string
+	*access.Grant
 }
 
 func readGrant(token string) (grant, error) {
 	claims, err := access.Peek(token)
-	if err != nil {
-		return grant{}, err
-	}
-	return grant{token, claims.Subject, claims.ExpiresAt.Time, claims.Read}, nil
+	return grant{token, claims}, err
 }
 
 // checkUser keeps the peer one user: a new link belongs to whomever its first grant names.
 func (g *grants) checkUser(other grant) error {
-	if own := g.renewed.user; own != "" && other.user != own {
-		return fmt.Errorf("bad grant: it is for user %q, and the peer is %q's", other.user, own)
+	if own := g.renewed; own.Grant != nil && other.Subject != own.Subject {
+		return fmt.Errorf("bad grant: it is for user %q, and the peer is %q's", other.Subject, own.Subject)
+	}
+	return nil
+}
+
+// checkSize refuses a grant that, with the added ones, would be over a limit.
+func (g *grants) checkSize(other grant, limit int) error {
+	bytes := len(other.token)
+	for _, added := range g.added {
+		bytes += len(added.token)
+	}
+	if bytes > limit {
+		return fmt.Errorf("with this grant the peer's would take %d bytes, and a link has room for %d: name channels by prefixes or members", bytes, limit)
 	}
 	return nil
 }
 
 func (g *grants) dropVoid(at time.Time) {
-	g.added = slices.DeleteFunc(g.added, func(added grant) bool { return added.expires.Before(at) || g.checkUser(added) != nil })
+	g.added = slices.DeleteFunc(g.added, func(added grant) bool { return added.ExpiresAt.Before(at) || g.checkUser(added) != nil })
 }
 
-func (g *grants) mayRead(channel string, at time.Time) bool {
-	allows := func(one grant) bool { return one.expires.After(at) && one.read.Covers(channel) }
-	return allows(g.renewed) || slices.ContainsFunc(g.added, allows)
+// find returns the callback's grant if it matches, or else an added one, or the zero value.
+func (g *grants) find(matches func(grant) bool) grant {
+	if g.renewed.Grant != nil && matches(g.renewed) {
+		return g.renewed
+	}
+	if i := slices.IndexFunc(g.added, matches); i >= 0 {
+		return g.added[i]
+	}
+	return grant{}
+}
+
+func (g *grants) tagged(tag string) grant {
+	return g.find(func(one grant) bool { return one.Tag() == tag })
+}
+
+// allow reports whether an unexpired grant names a channel for a right.
+func (g *grants) allow(right func(*access.Grant, string) bool, channel string, at time.Time) bool {
+	return g.find(func(one grant) bool { return one.ExpiresAt.After(at) && right(one.Grant, channel) }).Grant != nil
 }
 
 func (g *grants) tokens() (tokens []string) {
@@ -81,6 +110,9 @@ func (p *Peer) AddGrant(token string) error {
 	case len(p.grants.added) >= maxAdded:
 		return fmt.Errorf("a peer holds %d added grants at most: issue one for several channels", maxAdded)
 	}
+	if err := p.grants.checkSize(added, min(maxAddedBytes, maxBytes-len(p.grants.renewed.token))); err != nil {
+		return err
+	}
 	p.grants.added = append(p.grants.added, added)
 	p.core.Uplink.SetGrants(p.grants.tokens())
 	p.renewal.Rejoin(now)
@@ -95,27 +127,31 @@ func (p *Peer) networkTime(now time.Duration) time.Time {
 }
 
 // callBackend runs the callback beside any earlier call that has yet to notice its cancellation.
+// Close does not wait for it, since the callback may be what calls Close.
 func (p *Peer) callBackend(limit time.Duration) {
 	wanted, abandon := context.WithCancel(p.hub.Context())
 	p.grants.abandon = abandon
-	p.hub.Go(func() {
+	go func() {
 		defer abandon()
 		renewed, err := p.fetchGrant(wanted, limit)
 		now := p.hub.Lock()
 		defer p.hub.Unlock()
+		if p.grants.dropVoid(p.networkTime(now)); err == nil {
+			err = p.grants.checkSize(renewed, maxBytes)
+		}
 		switch {
 		case wanted.Err() != nil:
 		case err != nil:
 			p.setTrouble(fmt.Errorf("getting a grant: %w", err), true)
 			p.renewal.Failed(now)
 		default:
-			p.renewal.Granted(now, renewed.expires, renewed.token != p.grants.renewed.token)
+			p.renewal.Granted(now, renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
 			p.grants.renewed = renewed
 			p.grants.dropVoid(p.networkTime(now))
 			p.core.Uplink.SetGrants(p.grants.tokens())
 			p.review(now)
 		}
-	})
+	}()
 }
 
 func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (grant, error) {

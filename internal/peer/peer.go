@@ -2,6 +2,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -68,6 +69,7 @@ type Peer struct {
 	// trouble is why the peer is not connected, and fatal whether waiting is unlikely to help.
 	trouble error
 	fatal   bool
+	warning warning
 	unsaved bool
 }
 
@@ -149,7 +151,7 @@ func (p *Peer) Close() {
 func (p *Peer) Refusal(frame *wire.Send) *wire.Problem {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	return p.core.Outbox.Refusal(now, frame)
+	return cmp.Or(p.lockedOut(now), p.core.Outbox.Refusal(now, frame))
 }
 
 // Send queues a signed message, unless admit, which runs under the lock, says no. done also runs
@@ -203,6 +205,7 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 		return nil
 	}
 	p.renewal.Heard(now, wallTime())
+	p.screen(now, frame)
 	p.core.Receive(now, id, frame)
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Welcome:

@@ -42,7 +42,7 @@ func (r *Roster) checkSeat(shard uint32) *wire.Problem {
 func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, primary bool) {
 	problem := r.checkSeat(arrival.Shard)
 	if older := r.byKey[arrival.Key]; problem == nil && older != nil {
-		r.dismiss(older, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the same identity has connected again").WithRetry(time.Second))
+		r.dismiss(older, wire.Problemf(wire.Code_CODE_KEY_IN_USE, "another device has connected with the same key: give each its own").WithRetry(time.Second))
 	}
 	if problem == nil {
 		problem = r.makeLinkRoom(primary || arrival.Urgent)

@@ -26,6 +26,19 @@ func (r *Renewal) appealing() bool { return r.appealedAt != wire.Never }
 // Appeal notes that bridges deny the peer, and has the backend asked until that is over.
 func (r *Renewal) Appeal(now time.Duration) {
 	if !r.appealing() {
+		r.appealAfresh(now)
+	}
+}
+
+// appealAfresh forgets what the backend has said, since the grant that it gave has stopped working.
+func (r *Renewal) appealAfresh(now time.Duration) {
+	clear(r.retriedAt)
+	r.appealed, r.appealedAt = false, wire.Never
+	r.appeal(now)
+}
+
+func (r *Renewal) appeal(now time.Duration) {
+	if !r.appealing() {
 		r.appealedAt = now
 		r.startAfresh(now)
 	}
@@ -52,7 +65,7 @@ func (r *Renewal) Review(now time.Duration) {
 	case r.held.Len() > 0 && r.backendHasSpoken(now):
 		r.settle(now)
 	case r.held.Len() > 0:
-		if r.Appeal(now); r.peer.Answering() {
+		if r.appeal(now); r.peer.Answering() {
 			r.check(now)
 		}
 	case r.appealing() && r.peer.Answering() && now < r.renewAt() && r.callIsOver(now):
@@ -64,7 +77,7 @@ func (r *Renewal) Review(now time.Duration) {
 // callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
 // ended sooner, each denial would begin a new one, and cancel the last one's call.
 func (r *Renewal) callIsOver(now time.Duration) bool {
-	return now < r.saidUntil || !r.calling && r.retry > firstRetry && now >= r.retryAt
+	return r.answered(now) || !r.calling && r.retry > firstRetry && now >= r.retryAt
 }
 
 // check tries a channel without waiting for the backend, if a grant names it. The denial may have
@@ -87,20 +100,32 @@ func (r *Renewal) retriedWithin(now time.Duration, channel string, span time.Dur
 	return retried && now < at+span
 }
 
-// ReadDenied takes a bridge's denial of a read, and reports whether that is final.
-func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
-	if now >= r.endAt() && !r.backendHasSpoken(now) {
-		r.Appeal(now)
+// RequestDenied takes a bridge's denial of a read or a send, and reports whether that is final.
+// named is whether a grant that the peer holds names the channel for it.
+func (r *Renewal) RequestDenied(now time.Duration, named bool) (final bool) {
+	if (now >= r.endAt() || r.rejected && named) && !r.backendHasSpoken(now) {
+		r.appeal(now)
 		return false
 	}
-	return now >= r.saidUntil || !r.peer.MayRead(now, channel)
+	// The denial may be older than a grant that has just come.
+	return now >= r.saidUntil || r.rejected || !named
 }
+
+// ReadDenied is RequestDenied for a read.
+func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
+	return r.RequestDenied(now, r.peer.MayRead(now, channel))
+}
+
+// Hopeless reports whether the latest grant is turned down, and the backend has had its say on that.
+func (r *Renewal) Hopeless(now time.Duration) bool { return r.rejected && r.backendHasSpoken(now) }
+
+func (r *Renewal) answered(now time.Duration) bool { return r.appealed && now < r.saidUntil }
 
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
 	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
 	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
-	return now < r.saidUntil || sawItEnd || r.heardAt-r.appealedAt >= appealTime
+	return r.answered(now) || sawItEnd || r.heardAt-r.appealedAt >= appealTime
 }
 
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.

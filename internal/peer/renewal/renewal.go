@@ -53,9 +53,12 @@ type Renewal struct {
 	grantedAt time.Duration
 	// lead is the share of that grant's life that is left when it is renewed.
 	lead float64
-	// saidUntil is how long that answer stands for the denials that follow it.
+	// saidUntil is how long that answer stands for the denials that follow it, if it answered an appeal.
 	saidUntil time.Duration
-	calling   bool
+	appealed  bool
+	// rejected is whether a bridge has turned that grant down, in whole or in part.
+	rejected bool
+	calling  bool
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -100,7 +103,7 @@ func (r *Renewal) callAt() time.Duration {
 	switch {
 	case r.calling:
 		return wire.Never
-	case r.appealing() || r.expiresMs == 0:
+	case r.appealing() || r.expiresMs == 0 || r.rejected:
 		return r.retryAt
 	}
 	return max(r.retryAt, r.renewAt())
@@ -124,11 +127,21 @@ func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
 	// A Duration holds less than a grant that never ends might say.
 	r.expiresMs = min(max(expires.UnixMilli(), 1), r.peer.NetworkMs(now)+(wire.Never/4).Milliseconds())
 	r.grantedAt, r.saidUntil, r.lead = now, now+sayTime, (2+r.rand.Float64())/8
-	if fresh && !r.appealing() {
+	if fresh && !r.appealing() && !r.rejected {
 		r.retry = firstRetry
 	}
+	r.appealed, r.rejected = r.appealing(), r.rejected && !fresh
 	clear(r.checked)
 	r.endCall(now)
+}
+
+// Rejected notes that a bridge does not honour the latest grant. If one had taken it, the backend's
+// answer is out of date, however recent.
+func (r *Renewal) Rejected(now time.Duration, withdrawn bool) {
+	if withdrawn && !r.rejected {
+		r.appealAfresh(now)
+	}
+	r.rejected = true
 }
 
 // Failed ends a call that brought no grant.

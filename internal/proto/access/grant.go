@@ -5,8 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -16,25 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// issuerSkew is how far an issuer's clock may run ahead of network time.
-const issuerSkew = 5 * time.Minute
-
-// Scope is a set of channels. The prefix "" covers them all.
-type Scope struct {
-	Channels []string `json:"channels,omitempty"`
-	Prefixes []string `json:"prefixes,omitempty"`
-}
-
-// Everything returns the scope of all channels.
-func Everything() Scope { return Scope{Prefixes: []string{""}} }
-
-// Covers reports whether the channel is in the scope.
-func (s Scope) Covers(channel string) bool {
-	return slices.Contains(s.Channels, channel) ||
-		slices.ContainsFunc(s.Prefixes, func(prefix string) bool { return strings.HasPrefix(channel, prefix) })
-}
-
-// Grant is the claims of a grant JWT. The subject is the user; iat and exp are required.
+// Grant is the claims of a grant JWT. The subject is the user; identity, iat and exp are required.
 type Grant struct {
 	jwt.RegisteredClaims
 	// Identity is the one key that may present the grant.
@@ -44,8 +24,9 @@ type Grant struct {
 	// Operator lets the holder inspect bridges.
 	Operator bool `json:"operator,omitempty"`
 
-	// signer is the issuer that ParseGrant found.
+	// signer and tag are the issuer that ParseGrant found, and the token's Tag.
 	signer identity.Key
+	tag    string
 }
 
 // Issue signs a grant for a user, valid from now for the given time.
@@ -58,46 +39,54 @@ func Issue(issuer ed25519.PrivateKey, user string, grant Grant, now time.Time, l
 }
 
 // ParseGrant checks that one of the map's issuers signed a grant for holder, and that it is current.
+// With an error it still returns a grant that an issuer signed, so that the denial can name the user.
 func ParseGrant(token string, m *netmap.Map, holder identity.Key, now time.Time) (*Grant, error) {
-	var grant Grant
-	err := jwt.ErrTokenSignatureInvalid
-	for i := 0; i < len(m.Issuers) && errors.Is(err, jwt.ErrTokenSignatureInvalid); i++ {
-		grant = Grant{signer: m.Issuers[i]}
-		_, err = jwt.ParseWithClaims(strings.TrimSpace(token), &grant, func(*jwt.Token) (any, error) { return grant.signer.Public(), nil },
-			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired(),
-			jwt.WithTimeFunc(func() time.Time { return now }))
+	grant := &Grant{tag: Tag(token)}
+	var err error
+	if grant.signer, err = verify(token, m, grant); err != nil {
+		return nil, fmt.Errorf("bad grant: %w", err)
 	}
 	switch {
-	case err != nil:
-	case grant.IssuedAt == nil:
-		err = errors.New("it has no iat claim")
-	case grant.IssuedAt.After(now.Add(issuerSkew)):
-		err = errors.New("it was issued in the future")
+	case grant.ExpiresAt == nil:
+		err = errors.New("it has no exp claim")
+	case !now.Before(grant.ExpiresAt.Time):
+		err = fmt.Errorf("it expired at %s", stamp(grant.ExpiresAt))
+	case grant.Identity.Weak():
+		err = errors.New("it needs an identity claim that is a device's key")
 	case grant.Identity != holder:
 		err = fmt.Errorf("it is for identity %s, not %s", grant.Identity, holder)
 	default:
-		err = chain.CheckName("user name (sub)", grant.Subject)
+		err = checkClaims(&grant.RegisteredClaims, m, now)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("bad grant: %w", err)
+		return grant, fmt.Errorf("bad grant: %w", err)
 	}
-	return &grant, nil
+	return grant, nil
 }
 
 // Peek reads a grant without checking it. Its holder uses that to renew in time.
 func Peek(token string) (*Grant, error) {
-	var grant Grant
-	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &grant); err != nil {
+	grant := &Grant{tag: Tag(token)}
+	if err := decode(token, &struct{}{}, grant); err != nil {
 		return nil, fmt.Errorf("bad grant: %w", err)
 	}
 	if grant.ExpiresAt == nil {
 		return nil, errors.New("bad grant: it has no exp claim")
 	}
-	return &grant, nil
+	return grant, nil
 }
+
+// Tag is that of the token that the grant was read from.
+func (g *Grant) Tag() string { return g.tag }
+
+// MayRead reports whether the grant names a channel for reading.
+func (g *Grant) MayRead(channel string) bool { return g.Read.Covers(g.Subject, channel) }
+
+// MayPost reports whether the grant names a channel for posting.
+func (g *Grant) MayPost(channel string) bool { return g.Post.Covers(g.Subject, channel) }
 
 // NamesForPosting reads whether a grant covers posts to a channel, without checking it.
 func NamesForPosting(token, channel string) bool {
 	grant, err := Peek(token)
-	return err == nil && grant.Post.Covers(channel)
+	return err == nil && grant.MayPost(channel)
 }

@@ -15,6 +15,8 @@ const MaxGrants = 64
 type Rights struct {
 	User   string
 	grants []*Grant
+	// rejection is why a grant was turned down or withdrawn, if none has been taken since. Denials repeat it.
+	rejection string
 }
 
 // With returns the rights with one more grant, less the expired ones. Past MaxGrants the oldest goes.
@@ -32,6 +34,25 @@ func (r Rights) Without(issuer identity.Key) Rights {
 	return r
 }
 
+// Rejecting returns the same rights, whose denials then say why a grant was turned down.
+func (r Rights) Rejecting(rejected *wire.Rejected) Rights {
+	r.rejection = rejected.Problem.Detail
+	return r
+}
+
+// SignedBy returns the rights less the grants of other issuers, and what to tell the peer of those.
+func (r Rights) SignedBy(issuers []identity.Key) (_ Rights, withdrawn []*wire.Rejected) {
+	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
+		dropped := !slices.Contains(issuers, g.signer)
+		if dropped {
+			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant's issuer has been dropped from the map")
+			withdrawn = append(withdrawn, &wire.Rejected{Grant: g.tag, Problem: problem, Withdrawn: true})
+		}
+		return dropped
+	})
+	return r, withdrawn
+}
+
 func (r Rights) until(allows func(*Grant) bool) (expiresMs int64) {
 	for _, grant := range r.grants {
 		if allows(grant) {
@@ -46,24 +67,32 @@ func (r Rights) Until() int64 { return r.until(func(*Grant) bool { return true }
 
 // ReadUntil returns when the right to read a channel ends.
 func (r Rights) ReadUntil(channel string) int64 {
-	return r.until(func(g *Grant) bool { return g.Read.Covers(channel) })
+	return r.until(func(g *Grant) bool { return g.MayRead(channel) })
 }
 
 // CheckRead returns nil if the channel may be read at the given time.
 func (r Rights) CheckRead(channel string, nowMs int64) *wire.Problem {
-	return check("reading", channel, r.ReadUntil(channel), nowMs)
+	return r.check("reading", channel, r.ReadUntil(channel), nowMs)
 }
 
 // CheckPost returns nil if the channel may be posted to at the given time.
 func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
-	return check("posting to", channel, r.until(func(g *Grant) bool { return g.Post.Covers(channel) }), nowMs)
+	return r.check("posting to", channel, r.until(func(g *Grant) bool { return g.MayPost(channel) }), nowMs)
 }
 
-func check(action, channel string, untilMs, nowMs int64) *wire.Problem {
+func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Problem {
 	if untilMs > nowMs {
 		return nil
 	}
-	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
+	return r.Deny(fmt.Sprintf("no current grant allows %s %q", action, channel))
+}
+
+// Deny returns a denial, with the reason why a grant was turned down if there is one.
+func (r Rights) Deny(what string) *wire.Problem {
+	if r.rejection != "" {
+		what += " (" + r.rejection + ")"
+	}
+	return wire.Problemf(wire.Code_CODE_DENIED, "%s", what)
 }
 
 // OperateUntil returns when the right to inspect bridges ends.

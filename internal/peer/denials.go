@@ -1,0 +1,81 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	renewalWait = 250 * time.Millisecond
+	// warningTime is how long Status shows a warning, and how often the log repeats one.
+	warningTime = time.Minute
+)
+
+// warning is the latest thing that a bridge has said, and that only a person can mend.
+type warning struct {
+	text               string
+	until, loggedUntil time.Duration
+}
+
+func (p *Peer) warn(now time.Duration, problem *wire.Problem) {
+	if w := &p.warning; problem.GetDetail() != w.text || now >= w.loggedUntil {
+		p.config.Logger.Warn("a bridge has turned the peer down", "reason", problem.GetDetail())
+		w.text, w.loggedUntil = problem.GetDetail(), now+warningTime
+	}
+	p.warning.until = now + warningTime
+}
+
+// Warning returns why a bridge has lately turned down a grant or the peer's key, or "".
+func (p *Peer) Warning() string {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	if now >= p.warning.until {
+		return ""
+	}
+	return p.warning.text
+}
+
+// screen takes what a bridge's frame says of the peer's rights, before the cores see it.
+func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
+	switch kind := frame.Kind.(type) {
+	case *wire.Frame_Rejected:
+		p.takeRejection(now, kind.Rejected)
+	case *wire.Frame_Goodbye:
+		if kind.Goodbye.Code == wire.Code_CODE_KEY_IN_USE {
+			p.warn(now, kind.Goodbye)
+		}
+	case *wire.Frame_Ack:
+		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && !p.denialEndsSend(now, ack.Attempt) {
+			ack.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
+		}
+	}
+}
+
+func (p *Peer) denialEndsSend(now time.Duration, attempt uint64) bool {
+	channel := p.core.Outbox.ChannelOf(attempt)
+	return channel == "" || p.renewal.RequestDenied(now, p.grants.allow((*access.Grant).MayPost, channel, p.networkTime(now)))
+}
+
+func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
+	held := p.grants.tagged(rejected.Grant)
+	if held.Grant == nil {
+		return
+	}
+	if held.token == p.grants.renewed.token {
+		p.renewal.Rejected(now, rejected.Withdrawn)
+	}
+	// A grant that ran out while the peer was away is nobody's fault.
+	if p.core.Uplink.Answering() || held.ExpiresAt.After(p.started.Add(now)) {
+		p.warn(now, rejected.Problem)
+	}
+}
+
+// lockedOut returns the bridges' denial of the peer, once its backend has had its say.
+func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
+	if refusal := p.core.Uplink.Refusal; refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() && p.renewal.Hopeless(now) {
+		return refusal
+	}
+	return nil
+}
