@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/test/lab/bridgenode"
+	"github.com/shardline/shardline/test/lab/floors"
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/trace"
 	"github.com/shardline/shardline/test/sim"
@@ -31,6 +32,9 @@ func execute(args []string) error {
 	if len(args) == 1 && args[0] == nodeArgument {
 		return node.Main(bridgenode.Run)
 	}
+	if len(args) == 1 && args[0] == floors.RelayArgument {
+		return floors.RunRelays()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	root := &cobra.Command{
@@ -40,7 +44,7 @@ func execute(args []string) error {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(trace.Command(), runCommand(), reportCommand(), sim.Command())
+	root.AddCommand(trace.Command(), runCommand(), reportCommand(), sim.Command(), floors.Command())
 	root.SetArgs(args)
 	err := root.ExecuteContext(ctx)
 	if err != nil && ctx.Err() != nil {

@@ -184,3 +184,10 @@ func TestInterruptLeavesNothingBehind(t *testing.T) {
 		t.Errorf("interrupted = %v, the command ended with %v, and it left %v", interrupted, err, left)
 	}
 }
+
+func TestFloorsAreAllMeasured(t *testing.T) {
+	out, err := lab(t, "floors", "--time", "1s", "--peers", "30", "--peers-per-process", "10", "--processes", "10").Output()
+	if text := string(out); err != nil || strings.Count(text, " µs\n") != 11 || strings.Contains(text, " 0.00 µs") {
+		t.Errorf("%v\n%s", err, text)
+	}
+}
