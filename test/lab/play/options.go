@@ -28,6 +28,7 @@ type Options struct {
 	Progress    io.Writer
 
 	PeersPerProcess int
+	ShardPeers      int
 	// Dir holds the nodes' data. If it is empty, a temporary folder does.
 	Dir, Log, ProfileDir string
 
@@ -70,7 +71,7 @@ func (o *Options) check() error {
 		return errors.New("--peers-per-process must be at least 1")
 	case o.Withhold < 0 || o.Withhold > 1:
 		return errors.New("--withhold is a share from 0 to 1")
-	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
+	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.ShardPeers < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
 		return errors.New("a time, rate or count cannot be negative")
 	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
 		return fmt.Errorf("--index %d is not the place of one of the %d --hosts", o.Index, len(o.Hosts))
@@ -85,7 +86,7 @@ func (o *Options) check() error {
 // layOut places the nodes. On one machine it holds their port until release is called, so that
 // another run picks a different one.
 func (o *Options) layOut(ctx context.Context, network trace.Network) (layout *site.Site, release func() error, err error) {
-	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, BridgeHosts: o.BridgeHosts, Port: o.Port,
+	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, ShardPeers: o.ShardPeers, BridgeHosts: o.BridgeHosts, Port: o.Port,
 		Secret: fmt.Sprint(o.Secret, " ", network.Seed, " ", o.Start.UnixMilli())}
 	if len(o.Hosts) == 0 {
 		layout.Secret = rand.Text()
@@ -116,6 +117,7 @@ func (o *Options) describe(unlimited bool) string {
 		}
 	}
 	add(o.PeersPerProcess > 1, "up to %d peers a process", o.PeersPerProcess)
+	add(o.ShardPeers > 0, "shards capped at %d peers", o.ShardPeers)
 	add(o.RoundTrip > 0, "%v added to every round trip", o.RoundTrip)
 	add(o.PeerMbits > 0, "peers' links capped at %g Mbit/s", o.PeerMbits)
 	add(o.Withhold > 0, "%g%% of relays withhold", 100*o.Withhold)

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -11,12 +12,13 @@ import (
 const outOfReach = 1 << 30
 
 // Map signs the run's map. It caps a shard at 1.25 times the mean, so that large channels span
-// shards at every size. With unlimited, no budget for users or channels binds.
+// shards at every size, unless the site has a cap of its own. With unlimited, no budget for users or channels binds.
 func (s *Site) Map(shards int, unlimited bool) (*netmap.Map, error) {
 	limits := netmap.DefaultLimits()
 	// The lab's own peers, an observer a machine and the backlog's senders, must fit even a full network.
 	needed := (min(s.Peers, shards*limits.ShardPeers)+s.Machines()+Loaders)/shards + 1
 	limits.ShardPeers = max(min((5*s.Peers+4*shards-1)/(4*shards), limits.ShardPeers), needed)
+	limits.ShardPeers = cmp.Or(s.ShardPeers, limits.ShardPeers)
 	if unlimited {
 		limits.UserMessageRate, limits.UserMessageBurst = outOfReach, outOfReach
 		limits.ChannelMessageRate, limits.ChannelMessageBurst = outOfReach, outOfReach

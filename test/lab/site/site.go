@@ -49,6 +49,7 @@ func (n Node) String() string {
 type Site struct {
 	Secret         string
 	Peers, Bridges int
+	ShardPeers     int
 	// Hosts is empty for a run on one machine.
 	Hosts []netip.Addr
 	// BridgeHosts is how many of the first hosts carry the bridges and no peers. With 0, every

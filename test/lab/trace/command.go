@@ -40,6 +40,8 @@ func Command() *cobra.Command {
 	flags.Float64Var(&spec.Exponent, "exponent", defaultExponent, "a channel's rate grows as its members to this power")
 	flags.Float64Var(&spec.RateFactor, "rate-factor", 1, "multiplies every post rate")
 	flags.Float64Var(&spec.Rate, "rate", 0, "posts a second, for one-channel and saving")
+	flags.Float64Var(&spec.JoinShare, "joins", 0, "the `SHARE` of peers that join a channel each second (default: the scenario's own)")
+	flags.IntVar(&spec.PeerHosts, "peer-hosts", 0, "round a partition of the last fifth to whole hosts, of `N` that carry peers")
 	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the 0.1% of peers that reconnect each second")
 	return command
 }

@@ -42,7 +42,7 @@ func heavyChurn(g *generator) {
 func standIn(g *generator) {
 	g.killBridge(0.2, 0.3, DiskKept)
 	g.freezeBridge(0.45, 0.55)
-	g.add(0.65, Event{Op: OpPartition, Peers: numbered(g.spec.Peers*4/5, g.spec.Peers)})
+	g.add(0.65, Event{Op: OpPartition, Peers: g.lastFifth()})
 	g.add(0.8, Event{Op: OpHeal})
 }
 
@@ -118,6 +118,15 @@ func (g *generator) takeAway(peers []int, leave, comeBack Op, begins, ends float
 	g.markAway(peers, period{g.at(begins), g.at(ends)})
 	g.add(begins, Event{Op: leave, Peers: peers})
 	g.add(ends, Event{Op: comeBack, Peers: peers})
+}
+
+// takeAwayPosting takes peers offline that go on posting, and so come back with those posts queued.
+func (g *generator) takeAwayPosting(peers []int, begins, ends float64) {
+	if len(peers) > 0 {
+		g.markPostingAway(peers, period{g.at(begins), g.at(ends)})
+		g.add(begins, Event{Op: OpOffline, Peers: peers})
+		g.add(ends, Event{Op: OpOnline, Peers: peers})
+	}
 }
 
 // returnAt makes peers start offline and come back together.

@@ -34,7 +34,7 @@ func Generate(spec Spec) (*Trace, error) {
 		spec:     spec,
 		random:   rand.New(rand.NewPCG(uint64(spec.Seed), 0)),
 		trace:    Trace{Network: spec.network(), Peers: make([]Peer, spec.Peers)},
-		absences: map[int][]period{},
+		absences: map[int][]absence{},
 		faulted:  map[int]bool{},
 	}
 	scenario.build(&g)
@@ -47,13 +47,20 @@ func Generate(spec Spec) (*Trace, error) {
 
 type period struct{ fromMS, toMS int64 }
 
+func (p period) overlaps(other period) bool { return p.fromMS <= other.toMS && other.fromMS <= p.toMS }
+
+// absence is a period for which a peer is away. If it goes on posting, those posts wait for its return.
+type absence struct {
+	period
+	posting bool
+}
+
 type generator struct {
 	spec     Spec
 	random   *rand.Rand
 	trace    Trace
 	channels []channel
-	// absences say when a peer cannot post.
-	absences map[int][]period
+	absences map[int][]absence
 	// faulted peers are named by the scenario, so churn leaves them alone.
 	faulted map[int]bool
 	posts   int
@@ -111,14 +118,22 @@ func (g *generator) populate(channels []channel) {
 // markAway keeps peers from posting in a period.
 func (g *generator) markAway(peers []int, away period) {
 	for _, peer := range peers {
-		g.absences[peer] = append(g.absences[peer], period{away.fromMS - quietBeforeLeavingMS, away.toMS})
+		g.absences[peer] = append(g.absences[peer], absence{period: period{away.fromMS - quietBeforeLeavingMS, away.toMS}})
+	}
+}
+
+func (g *generator) markPostingAway(peers []int, away period) {
+	for _, peer := range peers {
+		g.absences[peer] = append(g.absences[peer], absence{away, true})
 	}
 }
 
 func (g *generator) isAway(peer int, during period) bool {
-	return slices.ContainsFunc(g.absences[peer], func(away period) bool {
-		return away.fromMS <= during.toMS && during.fromMS <= away.toMS
-	})
+	return slices.ContainsFunc(g.absences[peer], func(away absence) bool { return away.overlaps(during) })
+}
+
+func (g *generator) mayPost(peer int, atMS int64) bool {
+	return !slices.ContainsFunc(g.absences[peer], func(away absence) bool { return !away.posting && away.overlaps(period{atMS, atMS}) })
 }
 
 // chat adds the churn and the posts of every channel. It comes after a scenario's faults.
@@ -129,6 +144,23 @@ func (g *generator) chat() {
 	for i := range g.channels {
 		g.talk(&g.channels[i], 1, period{0, g.at(1)}, false)
 	}
+	if g.spec.JoinShare > 0 {
+		g.joinChannels()
+	}
+}
+
+// joinChannels has peers join one more channel now and then, the larger ones most often.
+func (g *generator) joinChannels() {
+	for range g.round(g.spec.JoinShare * float64(g.spec.Peers) * g.spec.Duration.Seconds()) {
+		peer, name, atMS := g.random.IntN(g.spec.Peers), g.channels[g.zipf(len(g.channels))].name, g.random.Int64N(g.at(1))
+		if !g.isAway(peer, period{atMS, atMS}) && !slices.Contains(g.trace.Peers[peer].Channels, name) {
+			g.trace.Events = append(g.trace.Events, Event{AtMS: atMS, Op: OpJoin, Peer: peer, Channel: name})
+		}
+	}
+}
+
+func (g *generator) payloadBytes() int {
+	return min(max(int(meanPayloadBytes*lognormal(g.random, payloadSigma)), minPayloadBytes), chain.MaxPayloadBytes)
 }
 
 func (g *generator) churn() {
@@ -158,10 +190,8 @@ func (g *generator) talk(in *channel, multiple float64, during period, noRetry b
 		}
 		atMS := during.fromMS + offsetMS
 		if sender, found := g.sender(in, atMS); found {
-			size := int(meanPayloadBytes * lognormal(g.random, payloadSigma))
 			g.trace.Events = append(g.trace.Events, Event{
-				AtMS: atMS, Op: OpSend, Peer: sender, Channel: in.name, NoRetry: noRetry,
-				Bytes: min(max(size, minPayloadBytes), chain.MaxPayloadBytes),
+				AtMS: atMS, Op: OpSend, Peer: sender, Channel: in.name, NoRetry: noRetry, Bytes: g.payloadBytes(),
 			})
 		}
 	}
@@ -170,7 +200,7 @@ func (g *generator) talk(in *channel, multiple float64, during period, noRetry b
 func (g *generator) sender(in *channel, atMS int64) (peer int, found bool) {
 	first := g.zipf(len(in.members))
 	for step := range in.members {
-		if peer := in.members[(first+step)%len(in.members)]; !g.isAway(peer, period{atMS, atMS}) {
+		if peer := in.members[(first+step)%len(in.members)]; g.mayPost(peer, atMS) {
 			return peer, true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -132,6 +133,9 @@ func TestEveryScenarioIsRepeatableAndPlayable(t *testing.T) {
 	}
 }
 
+// queuesPosts matches the scenarios in which a crowd goes on posting while it is away.
+var queuesPosts = regexp.MustCompile("^million|^slice|returning crowd")
+
 func checkAbsentPeersDoNothing(t *testing.T, trace *Trace) {
 	t.Helper()
 	away := make([]bool, len(trace.Peers))
@@ -140,7 +144,8 @@ func checkAbsentPeersDoNothing(t *testing.T, trace *Trace) {
 	}
 	for _, event := range trace.Events {
 		leaves, returns := event.Op == OpOffline || event.Op == OpPause, event.Op == OpOnline || event.Op == OpResume
-		if event.AtMS > trace.Network.DurationMS || event.Channel != "" && away[event.Peer] {
+		queues := event.Op == OpSend && queuesPosts.MatchString(trace.Network.Name)
+		if event.AtMS > trace.Network.DurationMS || event.Channel != "" && away[event.Peer] && !queues {
 			t.Fatalf("%s: %+v is after the end, or by an absent peer", trace.Network.Name, event)
 		}
 		for _, peer := range event.Peers {

@@ -13,6 +13,11 @@ type Scenario struct {
 	build    func(*generator)
 }
 
+var (
+	millionSpec = Spec{Peers: fullPeers, Duration: (60 + leaderKilled) * time.Second, JoinShare: 0.0001}
+	sliceSpec   = Spec{Peers: fullPeers, Duration: (15 + leaderKilled) * time.Second, JoinShare: 0.0001}
+)
+
 // Scenarios lists what Generate can make. The first is the default.
 var Scenarios = []Scenario{
 	{"steady", "peak traffic with no fault", Spec{}, modelWith(func(*generator) {})},
@@ -28,6 +33,13 @@ var Scenarios = []Scenario{
 	{"overload-channel", "ten times the posts in the town square, for the middle third", Spec{}, overload(1)},
 	{"stand-in", "in turn: a bridge killed, a bridge frozen, the last fifth of the peers cut off", Spec{Peers: 50_000}, modelWith(standIn)},
 	{"every-op", "peak traffic with every op of the format", Spec{Peers: 300}, modelWith(everyOp)},
+	{"mixed", "a new mix of crowds, churn, partitions and bridge faults for each seed", Spec{}, mixed},
+	{"fifth-cut-off", "the last fifth of the peers are cut off for 20 s", Spec{Duration: 50 * time.Second}, modelWith(fifthCutOff)},
+	{"million", "calm, a bridge killed, a bridge frozen, then a fifth of the peers away for 20 s", millionSpec, modelWith(millionFaults)},
+	{"million-frozen", "the same, and a bridge frozen in mid-storm", millionSpec, modelWith(millionFrozenInStorm)},
+	{"slice", "the million's bridges, posts and faults, with twelve shards' peers", sliceSpec, sliceOf(modelWith(millionFaults))},
+	{"slice-frozen", "the same, and a bridge frozen in mid-storm", sliceSpec, sliceOf(modelWith(millionFrozenInStorm))},
+	{"shard-faults", "full-shard, with a bridge killed, restarted and frozen in turn", Spec{Peers: 10_000, Shards: 1, Bridges: 3, Duration: 50 * time.Second}, shardFaults},
 	{"full-shard", "one shard of the full network, with all the posts that its bridges carry", Spec{Peers: 10_000, Shards: 1, Bridges: 3}, fullShard},
 	{"one-channel", "every peer in one channel, 20 even posts a second", Spec{Peers: 500, Shards: 1, Bridges: 3, Rate: 20}, oneChannel},
 	{"saving", "3,000 even posts a second over 40,000 channels, with no subscriber", Spec{Peers: 200, Rate: fullPostRate}, saving},

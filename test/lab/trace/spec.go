@@ -31,6 +31,10 @@ type Spec struct {
 	Rate float64
 	// NoChurn leaves out the 0.1% of peers that reconnect each second.
 	NoChurn bool
+	// JoinShare is the share of peers that join a channel each second.
+	JoinShare float64
+	// PeerHosts, if set, rounds a partition of the last fifth to whole hosts of that many.
+	PeerHosts int
 }
 
 // resolve fills in a spec's defaults, checks it, and returns its scenario.
@@ -55,11 +59,14 @@ func (s *Spec) resolve() (*Scenario, error) {
 	s.Bridges = cmp.Or(s.Bridges, defaults.Bridges, sized(s.Peers, 4, 12, 192))
 	s.Exponent = cmp.Or(s.Exponent, defaultExponent)
 	s.RateFactor = cmp.Or(s.RateFactor, 1)
+	s.JoinShare = cmp.Or(s.JoinShare, defaults.JoinShare)
 	s.Rate = cmp.Or(s.Rate, defaults.Rate)
 	return scenario, cmp.Or(s.network().check(),
 		within("the duration in seconds", s.Duration.Seconds(), 1, 86_400),
 		within("the exponent", s.Exponent, 0, 2),
 		within("the rate factor", s.RateFactor, 0, 1_000),
+		within("the share that joins", s.JoinShare, 0, 1),
+		within("the number of hosts", s.PeerHosts, 0, s.Peers),
 		within("the rate", s.Rate, 0, 999_999))
 }
 
