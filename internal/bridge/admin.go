@@ -27,6 +27,8 @@ func (b *Bridge) AdminHandler() http.Handler {
 		for _, seat := range status.Shards {
 			if !seat.Cleared {
 				fmt.Fprintf(w, "shard %d: %s\n", seat.Shard, seat.Waiting)
+			} else if seat.OutOfTouch {
+				fmt.Fprintf(w, "shard %d: out of touch with a quorum\n", seat.Shard)
 			}
 		}
 	})

@@ -11,9 +11,13 @@ import (
 type Status struct {
 	Name       string `json:"name"`
 	MapVersion uint64 `json:"map_version"`
-	// Ready is whether it is cleared in all its shards.
+	// Ready is whether it is cleared, and in touch with a quorum, in all its shards.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
+	// Unlinked names the bridges that share a shard with it and do not answer it.
+	Unlinked []string `json:"unlinked,omitempty"`
+	// Kept lists the shards whose seat it has lost, and whose data it still has.
+	Kept []uint32 `json:"kept,omitempty"`
 	// Feeds has an entry for every shard of the network.
 	Feeds []FeedStatus `json:"feeds"`
 	// Links counts the peers' links, standbys included, and CatchUps the large reads in progress.
@@ -69,7 +73,7 @@ type Counters struct {
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
-	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}}
+	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}
@@ -80,7 +84,7 @@ func (b *Bridge) Status(channel string) Status {
 	status.Ready = b.feeds.KnowsTime() && len(seats) == len(m.ShardsOf(b.name)) && b.failed.Err() == nil
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
-		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members}), status.Ready && seat.Cleared
+		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members}), status.Ready && seat.Cleared && !seat.OutOfTouch
 	}
 	stale := b.feeds.Stale(now)
 	for shard := range uint32(len(m.Shards)) {

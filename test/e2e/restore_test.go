@@ -97,7 +97,7 @@ func TestAShardThatHasLostAllThreeDisksWaitsToBeForced(t *testing.T) {
 				bridge.Launch()
 			}
 			awaitStall(t, c, "has begun before")
-			c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--yes")
+			c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--empty", "--yes")
 			wantResetBy(t, c.Peers[0], reader, 1, 0)
 		})
 	}
@@ -212,7 +212,7 @@ func TestUpSaysThatEmptiedBridgesNeedAForce(t *testing.T) {
 		bridge.Wipe()
 	}
 	wantFailure(t, cluster.Try(t, "", "up", "--dir", c.Dir), "has begun before")
-	c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--yes")
+	c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--empty", "--yes")
 	c.Start()
 	if post := cluster.NewLedger(t).Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != 1 {
 		t.Errorf("the first post got %+v", post.Ack)

@@ -119,7 +119,8 @@ func forceCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	survivors := flags.StringSlice("survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the first seated in it")
-	replacements := flags.StringToString("replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
+	replacements := flags.StringToString("replace", nil, "also give a bridge's seats in these shards to another, as `OLD=NEW`")
+	empty := flags.Bool("empty", false, "begin a shard with no messages if its survivor holds nothing of it")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
@@ -131,8 +132,11 @@ func forceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		edit := forceEdit(shards, *survivors, *replacements)
+		edit := forceEdit(shards, *survivors, *replacements, *empty)
 		draft, err := network.Preview(edit)
+		if err == nil {
+			err = survey.CheckSurvivors(draft, shards)
+		}
 		if err != nil {
 			return err
 		}
@@ -167,11 +171,9 @@ func parseShards(m *netmap.Map, args []string) (shards []uint32, err error) {
 	return shards, nil
 }
 
-func forceEdit(shards []uint32, survivors []string, replacements map[string]string) operate.Edit {
+// forceEdit moves seats first, so that a survivor can be given back the seat that its backup is from.
+func forceEdit(shards []uint32, survivors []string, replacements map[string]string, empty bool) operate.Edit {
 	return func(m *netmap.Map) error {
-		if err := operate.Force(shards, survivors)(m); err != nil {
-			return err
-		}
 		for _, old := range slices.Sorted(maps.Keys(replacements)) {
 			seats := slices.DeleteFunc(m.ShardsOf(old), func(shard uint32) bool { return !slices.Contains(shards, shard) })
 			if len(seats) == 0 || slices.Contains(survivors, old) {
@@ -183,6 +185,12 @@ func forceEdit(shards []uint32, survivors []string, replacements map[string]stri
 				}
 			}
 		}
+		if err := operate.Force(shards, survivors)(m); err != nil {
+			return err
+		}
+		for _, shard := range shards {
+			m.Shards[shard].Empty = empty
+		}
 		return nil
 	}
 }
@@ -190,6 +198,9 @@ func forceEdit(shards []uint32, survivors []string, replacements map[string]stri
 func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard) {
 	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
 	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
+	if next.Empty {
+		say("  If that disk holds nothing of the shard, it begins with no messages.")
+	}
 	for _, name := range m.Shards[shard].Seats {
 		if seat := survey.Of(name).Seat(shard); seat != nil {
 			say(fmt.Sprintf("  %s has applied the log up to entry %d.", name, seat.Applied))

@@ -1,17 +1,13 @@
 package operate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
-
-const pollTime = 200 * time.Millisecond
 
 // Change signs and publishes the next map, unless that could stall a shard or lose a message, and
 // waits until each bridge that gains a seat is cleared. It tells say how it is getting on.
@@ -38,7 +34,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	if err := n.enact(ctx, edit, say); err != nil {
 		return err
 	}
-	return n.awaitMoves(ctx, moves, say)
+	return n.awaitMoves(ctx, survey, moves, say)
 }
 
 // enact is Impose, and fails if no bridge has taken the map.
@@ -87,71 +83,4 @@ func (n *Network) checkAddresses(ctx context.Context, survey Survey, draft *netm
 		}
 	}
 	return err
-}
-
-func movesBetween(old, next *netmap.Map) (moves []Move) {
-	for shard := range uint32(len(old.Shards)) {
-		for seat, from := range old.Shards[shard].Seats {
-			if to := next.Shards[shard].Seats[seat]; to != from {
-				moves = append(moves, Move{Shard: shard, From: from, To: to})
-			}
-		}
-	}
-	return moves
-}
-
-// checkMoves needs both of the seats that stay, since the newcomer recovers from them and they are
-// the quorum until it has. One that only waits for the dead seat's answer gets the newcomer's.
-func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
-	var reasons []error
-	note := func(reason string) {
-		if reason != "" && !slices.ContainsFunc(reasons, func(err error) bool { return err.Error() == reason }) {
-			reasons = append(reasons, errors.New(reason))
-		}
-	}
-	for i, move := range moves {
-		if i > 0 && moves[i-1].Shard == move.Shard {
-			note(fmt.Sprintf("two seats of shard %d would move at once", move.Shard))
-		}
-		note(survey.Absent(m, move.To))
-		for _, name := range m.Shards[move.Shard].Seats {
-			if name != move.From && !survey.heldUpBy(m, name, move.Shard, move.From) {
-				note(survey.Uncleared(m, name, move.Shard))
-			}
-		}
-	}
-	if len(reasons) > 0 {
-		return fmt.Errorf("nothing was changed: a seat moves only to a running bridge, and while its shard's other two are cleared:\n%w",
-			errors.Join(reasons...))
-	}
-	return nil
-}
-
-func (n *Network) awaitMoves(ctx context.Context, moves []Move, say func(string)) error {
-	for _, move := range moves {
-		for said := ""; ; time.Sleep(pollTime) {
-			seated := n.Map.Seated(move.Shard)
-			survey, err := n.visitAll(ctx, []netmap.Bridge{*seated[0], *seated[1], *seated[2]}, visit{publish: true})
-			// A `network check` may sign a newer map meanwhile, which moves nothing.
-			if err = cmp.Or(err, n.learnFrom(survey)); err == nil && !n.Map.HasSeat(move.To, move.Shard) {
-				err = errors.New("another command has changed the map")
-			}
-			if err != nil {
-				return fmt.Errorf("the seats go on moving, and `shardline status` shows how far they are: %w", err)
-			}
-			var reason string
-			for _, bridge := range seated {
-				reason = cmp.Or(reason, survey.Uncleared(n.Map, bridge.Name, move.Shard))
-			}
-			if reason == "" {
-				break
-			}
-			if reason != said {
-				said = reason
-				say("waiting: " + reason)
-			}
-		}
-		say(fmt.Sprintf("shard %d: %s has taken over from %s", move.Shard, move.To, move.From))
-	}
-	return nil
 }

@@ -121,10 +121,11 @@ func Force(shards []uint32, survivors []string) Edit {
 			}
 			first := slices.IndexFunc(survivors, func(name string) bool { return m.HasSeat(name, shard) })
 			if first < 0 {
-				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q", shard, m.Shards[shard].Seats)
+				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q: "+
+					"if a survivor has had a seat there, give it back with --replace HOLDER=SURVIVOR", shard, m.Shards[shard].Seats)
 			}
 			m.Shards[shard].Epoch++
-			m.Shards[shard].Survivor, m.Shards[shard].Seen = survivors[first], 0
+			m.Shards[shard].Survivor, m.Shards[shard].Seen, m.Shards[shard].Empty = survivors[first], 0, false
 		}
 		return nil
 	}

@@ -2,8 +2,8 @@ package operate
 
 import (
 	"fmt"
+	"slices"
 
-	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -31,15 +31,26 @@ func (s Survey) Uncleared(m *netmap.Map, name string, shard uint32) string {
 	return ""
 }
 
+// Unready is Uncleared, and also says if the seat does not keep up with its shard.
+func (s Survey) Unready(m *netmap.Map, name string, shard uint32) string {
+	reason := s.Uncleared(m, name, shard)
+	if reason == "" && s.Of(name).Seat(shard).OutOfTouch {
+		return fmt.Sprintf("%s is out of touch with the quorum of shard %d", name, shard)
+	}
+	return reason
+}
+
+// unlinked says that one running bridge does not reach another, or returns "".
+func (s Survey) unlinked(from, to string) string {
+	if status := s.Of(from).Status; status != nil && s.Of(to).Status != nil && slices.Contains(status.Unlinked, to) {
+		return fmt.Sprintf("%s has no link to %s", from, to)
+	}
+	return ""
+}
+
 // unbegun reports whether a seat is cleared but has applied nothing.
 func (s Survey) unbegun(m *netmap.Map, name string, shard uint32) bool {
 	return s.Uncleared(m, name, shard) == "" && s.Of(name).Seat(shard).Applied == 0
-}
-
-// heldUpBy reports whether a seat is uncleared because it has restarted while another is down.
-func (s Survey) heldUpBy(m *netmap.Map, name string, shard uint32, down string) bool {
-	seat := s.Of(name).Seat(shard)
-	return s.Of(down).Status == nil && s.Absent(m, name) == "" && seat != nil && seat.Waiting == replica.WaitingForAnswers
 }
 
 // Leader returns the bridge that leads a shard by its own account, or "".
@@ -62,7 +73,7 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 		}
 		diskLow := false
 		for _, shard := range m.ShardsOf(bridge.Name) {
-			if reason := s.Uncleared(m, bridge.Name, shard); reason != "" {
+			if reason := s.Unready(m, bridge.Name, shard); reason != "" {
 				faults = append(faults, reason)
 			}
 			seat := s.Of(bridge.Name).Seat(shard)
@@ -70,6 +81,12 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 		}
 		if diskLow {
 			faults = append(faults, bridge.Name+" is short of disk")
+		}
+		// Two seats that hear only the leader stall their shard when it restarts.
+		for _, other := range s.Of(bridge.Name).Status.Unlinked {
+			if reason := s.unlinked(bridge.Name, other); reason != "" {
+				faults = append(faults, reason)
+			}
 		}
 	}
 	for shard := range uint32(len(m.Shards)) {

@@ -48,6 +48,8 @@ type Host struct {
 	// leftovers are as of the arranged map. Both belong to the supervisor.
 	arranged  *netmap.Map
 	leftovers []uint32
+	// kept is replaced, never changed.
+	kept atomic.Pointer[[]uint32]
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -317,19 +319,4 @@ func (h *Host) HandOver(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// Backup writes a consistent copy of the data into a new folder, which can later serve as a bridge's Dir.
-func (h *Host) Backup(dir string) error {
-	h.storeMu.RLock()
-	defer h.storeMu.RUnlock()
-	if h.store == nil || h.ctx.Err() != nil {
-		return errors.New("the store is closed")
-	}
-	for _, seat := range h.Status() {
-		if !seat.Cleared {
-			return fmt.Errorf("the copy could lack any message of shard %d, whose seat here waits for %s", seat.Shard, seat.Waiting)
-		}
-	}
-	return h.store.Backup(dir)
 }

@@ -15,6 +15,8 @@ import (
 // findLeftovers lists the shards that lack only the second proof.
 func (h *Host) findLeftovers(m *netmap.Map) error {
 	h.arranged, h.leftovers = m, nil
+	var kept []uint32
+	defer h.kept.Store(&kept)
 	for shard := range uint32(len(m.Shards)) {
 		if keys := replica.LayoutOf(m, shard).Keys; slices.Contains(keys[:], h.self) {
 			continue
@@ -26,6 +28,8 @@ func (h *Host) findLeftovers(m *netmap.Map) error {
 			h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", epoch)
 		case held && m.Shards[shard].Settled():
 			h.leftovers = append(h.leftovers, shard)
+		case held:
+			kept = append(kept, shard)
 		}
 	}
 	return nil
@@ -43,3 +47,6 @@ func (h *Host) discardLeftover() error {
 	h.config.Logger.Info("deleting a former seat's data, which its three holders have", "shard", shard)
 	return h.store.Discard(shard)
 }
+
+// Kept returns the shards whose seat this bridge has lost and could be given back, with its data.
+func (h *Host) Kept() []uint32 { return *h.kept.Load() }

@@ -51,6 +51,7 @@ type seat struct {
 	waiting   []admit.Request
 	waiters   []waiter
 	unflushed []*link.Link
+	contact   contact
 	// disarmPulses is nil unless the seat led at its last tick.
 	disarmPulses func()
 
@@ -254,6 +255,7 @@ func (s *seat) show() {
 		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: core.Waiting,
 		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: core.Leader == s.index,
 	}
+	status.OutOfTouch, status.Newcomer = !s.keepContact() && core.Cleared, core.Newcomer
 	if core.Leader != replica.Nobody {
 		status.Leader = s.netmap.Shards[s.shard].Seats[core.Leader]
 	}

@@ -64,6 +64,10 @@ type Status struct {
 	Applied uint64 `json:"applied"`
 	// Waiting says what keeps the seat from being cleared.
 	Waiting string `json:"waiting,omitempty"`
+	// OutOfTouch is set on a cleared seat that has not kept up with a quorum in the last few seconds.
+	OutOfTouch bool `json:"out_of_touch,omitempty"`
+	// Newcomer is set while the seat calls the roll, until it knows that its own data counts.
+	Newcomer bool `json:"newcomer,omitempty"`
 	// DiskLow is set while free disk is below its first mark.
 	DiskLow bool `json:"disk_low,omitempty"`
 

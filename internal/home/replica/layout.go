@@ -17,9 +17,10 @@ type Layout struct {
 	Version uint64
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
-	// Since and Begun are as in netmap.Shard.
+	// Since, Begun and Empty are as in netmap.Shard.
 	Since [netmap.Seats]uint64
 	Begun bool
+	Empty bool
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
@@ -33,6 +34,7 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		Epoch:     m.Shards[shard].Epoch,
 		Since:     m.Shards[shard].Since,
 		Begun:     m.Shards[shard].Begun(),
+		Empty:     m.Shards[shard].Empty,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}

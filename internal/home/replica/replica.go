@@ -74,7 +74,9 @@ type Status struct {
 	Cleared bool
 	// Waiting says what keeps the seat from being cleared.
 	Waiting string
-	Space   savepb.Space
+	// Newcomer is set during a roll call that a second newcomer could stall.
+	Newcomer bool
+	Space    savepb.Space
 	// Settled is set on a leader that has applied all that earlier leaders committed.
 	Settled bool
 	// Open is set on a settled leader that is not handing over. It takes proposals.
@@ -182,6 +184,7 @@ func (r *Replica) Take() Output {
 // Status describes the seat.
 func (r *Replica) Status() Status {
 	status := Status{Epoch: r.layout.Epoch, Term: r.hard.Term, Leader: Nobody, Cleared: r.roll.cleared, Waiting: r.roll.waiting, Space: r.space}
+	status.Newcomer = r.roll.calling && r.mayBeNewcomer()
 	if r.node != nil {
 		raftStatus := r.node.BasicStatus()
 		status.Term, status.Leader = raftStatus.GetTerm(), seatOf(raftStatus.Lead)

@@ -65,6 +65,17 @@ func (r *Replica) tally() tally {
 	return t
 }
 
+// mayBeNewcomer reports whether a second newcomer could stall this seat's roll call, by the answers so far.
+func (r *Replica) mayBeNewcomer() bool {
+	for _, seat := range r.others() {
+		if answer := r.roll.answers[seat]; answer != nil {
+			rival := max(lastRival(r.hard.Seats[r.config.Seat]), lastRival(answer.Seats[r.config.Seat]))
+			return answer.LastIndex > 0 && !answer.Founding && r.ownAnswer().ClearedAt <= rival
+		}
+	}
+	return true
+}
+
 // obstacle says what the seat must wait for, if the answers do not let it start.
 func (r *Replica) obstacle(t tally) string {
 	unfounded := t.blank && r.layout.Epoch > 0
@@ -77,6 +88,9 @@ func (r *Replica) obstacle(t tally) string {
 		return "another survivor: this one holds nothing, and another seat does"
 	case t.blank && r.tail.Index == 0 && t.damaged:
 		return WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or delete every damaged-N and restart those bridges"
+	case unfounded && r.tail.Index == 0 && !r.layout.Empty:
+		// The messages may be in the backup of a former holder, where no seat can see them.
+		return WaitingForOperator + "the survivor holds nothing of this shard, so restore a copy there, or force the shard from a bridge that has one, or with --empty"
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:

@@ -56,6 +56,8 @@ type Shard struct {
 	Epoch uint32 `json:"epoch"`
 	// Survivor is the bridge from whose disk this epoch starts. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
+	// Empty lets this epoch start from a survivor that holds nothing.
+	Empty bool `json:"empty,omitempty"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`

@@ -29,7 +29,7 @@ func (w *world) wantOperator(cause string, survivor int) {
 	if !slices.ContainsFunc(w.seated(), func(b *bridge) bool { return strings.Contains(b.status().Waiting, cause) }) {
 		w.must(0, "a seat to say: "+cause, func() bool { return false })
 	}
-	w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Begun = l.Epoch+1, survivor, false })
+	w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Begun, l.Empty = l.Epoch+1, survivor, false, true })
 }
 
 func TestThreeEmptiedFoldersDoNotBeginTheEpochAgain(t *testing.T) {

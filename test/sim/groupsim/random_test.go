@@ -291,7 +291,7 @@ func (s *storm) force() {
 	survivor := s.rand.IntN(3)
 	s.carryOver(s.seated()[survivor])
 	s.publish(func(l *replica.Layout) {
-		l.Epoch, l.Survivor = l.Epoch+1, survivor
+		l.Epoch, l.Survivor, l.Empty = l.Epoch+1, survivor, true
 		for seat := range l.Keys {
 			if seat != survivor && s.chance(0.5) {
 				l.Keys[seat] = s.spare(l).key

@@ -304,7 +304,7 @@ func TestAnEmptySurvivorDestroysNothing(t *testing.T) {
 	script(t, fair, func(w *world, a, _, c *bridge) {
 		w.carryOver(a)
 		c.rollBack(0)
-		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 1, 2 })
+		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor, l.Empty = 1, 2, true })
 		w.spreadMap()
 		w.never(20*time.Second, "the epoch began from nothing", func() bool { return w.leader() != nil })
 		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 2, 0 })

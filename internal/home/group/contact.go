@@ -1,0 +1,41 @@
+package group
+
+import "time"
+
+const (
+	contactEvery = 500 * time.Millisecond
+	// contactTime outlasts an election, so that one does not make every bridge of a shard unready.
+	contactTime = 3 * time.Second
+)
+
+// contact is a seat's standing proof that it keeps up with a quorum. A seat stays cleared when it
+// is cut off, and one that is only mute even goes on hearing its leader.
+type contact struct {
+	// request is the confirmed read that is awaited, or 0.
+	request uint64
+	askedAt time.Duration
+	// until is when the last proof runs out.
+	until time.Duration
+}
+
+// keepContact reports whether the seat has lately had all that its group had committed.
+func (s *seat) keepContact() bool {
+	c, now := &s.contact, time.Since(s.host.started)
+	if c.request != 0 && s.core.Confirmed() >= c.request {
+		c.request, c.until = 0, c.askedAt+s.core.Stretch(contactTime)
+	}
+	if c.request == 0 && (now >= c.until || now-c.askedAt >= contactEvery) {
+		c.request, c.askedAt = s.core.Confirm(), now
+	}
+	return now < c.until
+}
+
+// Unlinked returns the bridges that share a shard with this one and do not answer its pings.
+func (h *Host) Unlinked() (names []string) {
+	for _, bridge := range h.netmap.Load().Bridges {
+		if p := h.links.partner(bridge.Key); p != nil && p.out.Load() == nil {
+			names = append(names, bridge.Name)
+		}
+	}
+	return names
+}

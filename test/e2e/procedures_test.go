@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func backUp(t *testing.T, c *cluster.Cluster, bridge *cluster.Node) (backup string, result cluster.Result) {
+	backup = filepath.Join(t.TempDir(), "backup")
+	return backup, cluster.Try(t, "", "backup", "--admin", bridge.Admin, "--key", filepath.Join(c.Dir, "config", bridge.Name+".pem"), backup)
+}
+
+func mustBackUp(t *testing.T, c *cluster.Cluster, bridge *cluster.Node) string {
+	t.Helper()
+	backup, result := backUp(t, c, bridge)
+	if result.Err != nil {
+		t.Fatal(result.Stderr)
+	}
+	return backup
+}
+
+// putBack stops and empties every bridge, and gives some of them a backup.
+func putBack(c *cluster.Cluster, backups map[*cluster.Node]string) {
+	for _, bridge := range c.Bridges {
+		bridge.Kill()
+		if bridge.Wipe(); backups[bridge] != "" {
+			must(os.CopyFS(bridge.Dir, os.DirFS(backups[bridge])))
+		}
+	}
+}
+
+func startWithTheMap(c *cluster.Cluster) {
+	for _, bridge := range c.Bridges {
+		c.CopyMapTo(bridge)
+		bridge.Launch()
+	}
+}
+
+func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	former, holder := c.Bridges[0], c.AddBridge("spare")
+	for range 50 {
+		ledger.Post(c.Peers[0], "talk")
+	}
+	backups := map[*cluster.Node]string{former: mustBackUp(t, c, former), holder: mustBackUp(t, c, holder)}
+	c.Operate("network", "move", "0", former.Name, holder.Name)
+	putBack(c, backups)
+	force := []string{"network", "force", "all", "--survivor", former.Name, "--yes", "--dir", c.Dir}
+	cluster.Run(t, append(force, "--survivor", holder.Name)...)
+	startWithTheMap(c)
+	cluster.Eventually(t, func() error {
+		if cluster.Try(t, "", "network", "check", "--dir", c.Dir).Err == nil {
+			history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
+			t.Fatalf("the check passes, and history is whole with %d of 50 messages", len(history))
+		}
+		return containing(cluster.Try(t, "", "status", "--dir", c.Dir).Stdout, "the survivor holds nothing")
+	})
+	wantFailure(t, cluster.Try(t, "", append(force, "--survivor", holder.Name)...), "spare holds nothing of shard 0")
+	wantFailure(t, cluster.Try(t, "", force...), "--replace HOLDER=SURVIVOR")
+
+	cluster.Run(t, append(force, "--replace", holder.Name+"="+former.Name)...)
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+}
+
+func TestABackupIsRestoredOnTheBridgeThatReplacedItsOwn(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	ledger.Post(c.Peers[0], "talk")
+	dead, successor := c.Bridges[0], c.AddBridge("spare")
+	backup := mustBackUp(t, c, dead)
+	dead.Kill()
+	c.Operate("network", "replace", dead.Name, successor.Name)
+	c.Bridges = c.Bridges[1:]
+	putBack(c, map[*cluster.Node]string{successor: backup})
+	c.Operate("network", "force", "all", "--survivor", successor.Name, "--yes")
+	startWithTheMap(c)
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+}
+
+func TestABridgeThatIsCutOffIsNotReadyAndMakesNoBackup(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	spare := c.AddBridge("spare")
+	c.AllowCuts(cluster.Build(t, cluster.AuditProgram))
+	victim := c.Bridges[2]
+	c.Cut(victim, cluster.Cut{Mute: true, Deaf: true, Bridges: 3, Peers: true})
+	ledger.Post(c.Peers[0], "talk")
+	if _, result := backUp(t, c, victim); result.Err == nil {
+		t.Error("it made a backup that lacks an acknowledged message")
+	}
+	cluster.Eventually(t, func() error {
+		if _, err := victim.Get("/readyz"); err != nil {
+			return containing(err.Error(), "shard 0: out of touch")
+		}
+		return errors.New("it is still ready")
+	})
+
+	// The operator reaches it, and the other bridges do not.
+	c.Cut(victim, cluster.Cut{Mute: true, Deaf: true, Bridges: 3})
+	wantFailure(t, cluster.Try(t, "", "network", "check", "--dir", c.Dir), victim.Name+" is out of touch")
+	wantFailure(t, cluster.Try(t, "", "network", "move", "0", c.Bridges[0].Name, spare.Name, "--dir", c.Dir), "has no link to")
+	c.Cut(victim, cluster.Cut{Bridges: 3})
+	c.AwaitHealthy()
+}
+
+// Both hear the leader, so both are ready. A restart of the leader would stall the shard.
+func TestTheCheckFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AllowCuts(cluster.Build(t, cluster.AuditProgram))
+	// A cut is from the first bridges of the list, and the first seat leads.
+	first := c.Map().Shards[0].Seats[0]
+	cluster.Eventually(t, func() error { return containing(c.Leader(0).Name, first) })
+	c.Bridges = append(c.Bridges[1:], c.Bridges[0])
+	c.Cut(c.Bridges[0], cluster.Cut{Mute: true, Deaf: true, Bridges: 1})
+	cluster.Eventually(t, func() error {
+		return containing(cluster.Try(t, "", "network", "check", "--dir", c.Dir).Stderr, c.Bridges[0].Name+" has no link to "+c.Bridges[1].Name)
+	})
+}
+
+func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	former, dead, walled, spare := c.Bridges[0], c.Bridges[1], c.AddBridge("walled"), c.AddBridge("spare")
+	c.AllowCuts(cluster.Build(t, cluster.AuditProgram))
+	c.Cut(walled, cluster.Cut{Mute: true, Deaf: true, Bridges: 3})
+	// `network move` would wait for the newcomer.
+	must(c.Network().Sign(operate.Move{From: former.Name, To: walled.Name}.Apply))
+	c.Operate("network", "publish")
+	ledger.Post(c.Peers[0], "talk")
+	dead.Kill()
+	c.Bridges = append([]*cluster.Node{former}, c.Bridges[2:]...)
+	c.Cut(walled, cluster.Cut{Bridges: 3})
+
+	// The last seat takes a moment to give up the lead.
+	wayBack := fmt.Sprint("network move 0 walled ", former.Name)
+	cluster.Eventually(t, func() error {
+		result := cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--dir", c.Dir)
+		wantFailure(t, result, "nothing was changed")
+		return containing(result.Stderr, wayBack)
+	})
+	wantText(t, c.Operate("network", "move", "0", walled.Name, former.Name), "now start or replace "+dead.Name)
+	cluster.Eventually(t, func() error {
+		return cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--dir", c.Dir).Err
+	})
+	c.AwaitHealthy()
+	if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != 0 {
+		t.Errorf("the shard went on in epoch %d", post.Ack.ID.Epoch())
+	}
+	ledger.Check(c.Peers...)
+}
