@@ -1277,10 +1277,12 @@ func (x *Answer) GetDamaged() bool {
 
 // A channel's newest message, and the newest that retention has removed: each an ID and a chain hash.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Head          []byte                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	Gone          []byte                 `protobuf:"bytes,3,opt,name=gone,proto3" json:"gone,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Head    []byte                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Gone    []byte                 `protobuf:"bytes,3,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The newest that an unfinished snapshot has brought, if that is past the head.
+	Staged        []byte `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *Mark) GetHead() []byte {
 func (x *Mark) GetGone() []byte {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *Mark) GetStaged() []byte {
+	if x != nil {
+		return x.Staged
 	}
 	return nil
 }
@@ -1548,11 +1557,12 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\"H\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\"`\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x12\n" +
-	"\x04gone\x18\x03 \x01(\fR\x04gone\"6\n" +
+	"\x04gone\x18\x03 \x01(\fR\x04gone\x12\x16\n" +
+	"\x06staged\x18\x04 \x01(\fR\x06staged\"6\n" +
 	"\x05Marks\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"r\n" +
 	"\bManifest\x127\n" +
