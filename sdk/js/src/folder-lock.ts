@@ -1,46 +1,70 @@
+// Node has no file locks, and a process ID means nothing in another container. These locks are the kernel's,
+// so each ends with its process, and with nothing else.
 import { randomUUID } from "node:crypto";
-import { readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { once } from "node:events";
+import { constants, existsSync } from "node:fs";
+import { open, readdir, rm } from "node:fs/promises";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { ShardlineError } from "./errors.js";
 
-const OWN_PREFIX = `lock_${process.pid}_${performance.timeOrigin}_`;
+type Unlock = () => Promise<void>;
 
-const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
+const PREFIX = "lock_";
+/** The flag with which `open` takes a file for itself: libuv's on Windows, and O_EXLOCK on macOS and the BSDs. */
+const EXCLUSIVE = process.platform === "win32" ? 0x1000_0000 : 0x20 | constants.O_NONBLOCK;
 
-/** When a process began, in ticks since the boot, or "" where the system does not say. */
-async function startOf(pid: number): Promise<string> {
-  const stat = await textOf(`/proc/${pid}/stat`);
-  return stat.slice(stat.lastIndexOf(")")).split(" ")[20] ?? "";
-}
+const lockedError = (dir: string) => new ShardlineError("locked", `${dir} is open elsewhere`);
 
-async function isHeld(dir: string, name: string, pid: number): Promise<boolean> {
-  // A restarted container or machine gives a new process the old one's ID.
-  if (pid === process.pid) return name.startsWith(OWN_PREFIX);
-  const [then, now] = await Promise.all([textOf(join(dir, name)), startOf(pid)]);
-  if (then && now && then !== now) return false;
+/** A frozen holder's socket still takes connections, or else has a full queue. */
+async function listens(path: string): Promise<boolean> {
+  const probe = connect(path);
   try {
-    return pid > 0 && process.kill(pid, 0);
+    await once(probe, "connect");
+    return true;
   } catch (error) {
-    return (error as NodeJS.ErrnoException).code === "EPERM";
+    return !["ECONNREFUSED", "ENOENT"].includes((error as NodeJS.ErrnoException).code ?? "");
+  } finally {
+    probe.destroy();
   }
 }
 
 /**
- * Returns the function that unlocks. Node has no file locks, so each taker leaves a file that names
- * its process, and then looks for another's. With one shared file, two could each replace a dead holder.
+ * Each taker listens on a socket of its own in the folder, and then looks for another's.
+ * With one shared name, two could each replace a dead holder.
  */
-export async function lockFolder(dir: string): Promise<() => Promise<void>> {
-  const own = OWN_PREFIX + randomUUID();
-  const remove = (name: string) => rm(join(dir, name), { force: true });
-  await writeFile(join(dir, own), await startOf(process.pid));
-  for (const name of await readdir(dir)) {
-    const [kind, pid] = name.split("_");
-    if (kind !== "lock" || name === own) continue;
-    if (await isHeld(dir, name, Number(pid))) {
-      await remove(own);
-      throw new ShardlineError("locked", `${dir} is held by process ${pid}`);
+async function lockBySocket(dir: string): Promise<Unlock> {
+  const folder = await open(dir);
+  // A socket's path may have only 107 bytes.
+  const pathOf = (name: string) => `/proc/self/fd/${folder.fd}/${name}`;
+  const own = PREFIX + randomUUID();
+  const server = createServer((probe) => probe.destroy()).unref();
+  const unlock = async () => {
+    await new Promise((resolve) => server.close(resolve));
+    await folder.close();
+  };
+  try {
+    await once(server.listen({ path: pathOf(own), exclusive: true, writableAll: true }), "listening");
+    for (const name of await readdir(dir)) {
+      if (!name.startsWith(PREFIX) || name === own) continue;
+      if (await listens(pathOf(name))) throw lockedError(dir);
+      await rm(pathOf(name), { force: true });
     }
-    await remove(name);
+    // A rival that came before this socket listened has taken it for a dead holder's.
+    if (!existsSync(pathOf(own))) throw lockedError(dir);
+    return unlock;
+  } catch (error) {
+    await unlock();
+    throw error;
   }
-  return () => remove(own);
 }
+
+async function lockByFlag(dir: string): Promise<Unlock> {
+  const file = await open(join(dir, "lock"), constants.O_CREAT | constants.O_RDWR | EXCLUSIVE).catch((error) => {
+    throw ["EAGAIN", "EBUSY"].includes(error.code) ? lockedError(dir) : error;
+  });
+  return () => file.close();
+}
+
+/** Returns the function that unlocks. */
+export const lockFolder = process.platform === "linux" ? lockBySocket : lockByFlag;

@@ -1,81 +1,86 @@
-import { type FileHandle, open, rename } from "node:fs/promises";
-import { dirname } from "node:path";
-import { LogEncoder, MARK_AT } from "./log-format.js";
+import { type FileHandle, open } from "node:fs/promises";
+import { type Batch, type End, encodeBatch, encodeMark, MARK_AT, type Source } from "./log-format.js";
 import type { Change } from "./storage.js";
 
-const SLACK_BYTES = 1 << 20;
+const READ_AHEAD_BYTES = 1 << 20;
 
-async function syncFolder(path: string): Promise<void> {
-  const folder = await open(path);
-  await folder.sync().finally(() => folder.close());
+export async function withFile<T>(path: string, flags: string, use: (file: FileHandle) => Promise<T>): Promise<T> {
+  const file = await open(path, flags, 0o600);
+  return use(file).finally(() => file.close());
 }
 
-/** A log that is open for writing. */
+export async function writeAt(file: FileHandle, at: number, bytes: Uint8Array): Promise<void> {
+  for (let done = 0; done < bytes.length; ) {
+    done += (await file.write(bytes, done, bytes.length - done, at + done)).bytesWritten;
+  }
+}
+
+/** What lies beyond the file's end is left as zeros. */
+export async function readAt(file: FileHandle, at: number, length: number): Promise<Buffer> {
+  const bytes = Buffer.alloc(length);
+  for (let done = 0, got = -1; done < length && got !== 0; done += got) {
+    got = (await file.read(bytes, done, length - done, at + done)).bytesRead;
+  }
+  return bytes;
+}
+
+/** For reading a file from start to end. */
+export async function sourceOf(file: FileHandle, path: string): Promise<Source> {
+  const { size } = await file.stat();
+  let [start, ahead]: [number, Buffer] = [0, Buffer.alloc(0)];
+  const read = async (at: number, length: number) => {
+    if (at < start || Math.min(at + length, size) > start + ahead.length) {
+      [start, ahead] = [at, await readAt(file, at, Math.min(Math.max(length, READ_AHEAD_BYTES), size - at))];
+    }
+    return ahead.subarray(at - start, at - start + length);
+  };
+  return { path, size, read };
+}
+
+/** The log that takes the writes. */
 export class LogFile {
-  private readonly limitBytes: number;
-  private syncedBytes: number;
-  private failed = false;
+  /** What it has appended since the last sync, which a disk that fails may drop without another word. */
+  private unsynced: { at: number; bytes: Uint8Array }[] = [];
 
-  private constructor(
-    private readonly file: FileHandle,
-    private readonly encoder: LogEncoder,
-  ) {
-    this.syncedBytes = encoder.bytes;
-    this.limitBytes = 2 * encoder.bytes + SLACK_BYTES;
+  constructor(
+    readonly file: FileHandle,
+    public end: End,
+    /** It must take no more: half a batch would hide every later one. */
+    public spent = false,
+  ) {}
+
+  async append(changes: readonly Change[], sync: boolean): Promise<Batch> {
+    const { bytes, body, at, end } = encodeBatch(this.end, changes);
+    this.spent = true;
+    await writeAt(this.file, this.end.bytes, bytes);
+    if (sync) await this.sync(end);
+    else this.unsynced.push({ at: this.end.bytes, bytes });
+    this.spent = false;
+    this.end = end;
+    return { changes, body, at };
   }
 
-  /** Replaces any log at the path, in one step, with one that holds these values. */
-  static async create(path: string, values: ReadonlyMap<string, Uint8Array>): Promise<LogFile> {
-    const encoder = new LogEncoder();
-    const batches = [...values].map(([put, value]) => encoder.batch([{ put, value }]));
-    const draft = `${path}.new`;
-    const log = new LogFile(await open(draft, "w", 0o600), encoder);
-    try {
-      await log.writeAt(0, Buffer.concat([encoder.header(), ...batches]));
-      await log.file.sync();
-      await rename(draft, path);
-      await syncFolder(dirname(path));
-    } catch (error) {
-      await log.file.close();
-      throw error;
-    }
-    return log;
-  }
-
-  /** It has outgrown its content, or a write has failed, and half a batch would hide every later one. */
-  get spent(): boolean {
-    return this.failed || this.encoder.bytes >= this.limitBytes;
-  }
-
-  async append(changes: readonly Change[], sync: boolean): Promise<void> {
-    try {
-      await this.writeAt(this.encoder.bytes, this.encoder.batch(changes));
-      if (sync) await this.sync();
-    } catch (error) {
-      this.failed = true;
-      throw error;
-    }
+  /** Puts every batch that was taken on the disk, so that a later log can build on them. */
+  async seal(): Promise<void> {
+    if (this.spent) for (const { at, bytes } of this.unsynced) await writeAt(this.file, at, bytes);
+    this.spent = true;
+    await this.file.datasync();
+    this.unsynced = [];
   }
 
   async close(): Promise<void> {
     try {
-      if (!this.failed && this.syncedBytes < this.encoder.bytes) await this.sync();
+      if (this.unsynced.length > 0) await (this.spent ? this.seal() : this.sync(this.end));
     } finally {
       await this.file.close();
     }
   }
 
   /** With one sync for both, the mark could reach the disk first, and a power cut would pass for damage. */
-  private async sync(): Promise<void> {
+  private async sync(end: End): Promise<void> {
     await this.file.datasync();
-    await this.writeAt(MARK_AT, this.encoder.mark());
+    this.unsynced = [];
+    await writeAt(this.file, MARK_AT, encodeMark(end.bytes));
     await this.file.datasync();
-    this.syncedBytes = this.encoder.bytes;
-  }
-
-  private async writeAt(position: number, bytes: Uint8Array): Promise<void> {
-    for (let done = 0; done < bytes.length; ) {
-      done += (await this.file.write(bytes, done, bytes.length - done, position + done)).bytesWritten;
-    }
   }
 }

@@ -1,28 +1,25 @@
-import { mkdir, readFile } from "node:fs/promises";
-import { join } from "node:path";
+import { mkdir } from "node:fs/promises";
 import { ShardlineError } from "./errors.js";
 import { lockFolder } from "./folder-lock.js";
-import { LogFile } from "./log-file.js";
-import { decodeLog } from "./log-format.js";
-import { type Change, MemoryStorage } from "./storage.js";
+import { LogFolder } from "./log-folder.js";
+import type { Change, Entry, KeyRange, Storage } from "./storage.js";
 
-/** Storage for Node: a log in a directory, with all of its content also in memory. */
-export class FileStorage extends MemoryStorage {
-  private log?: LogFile;
-  private closed = false;
+/** Storage for Node: logs in a directory. */
+export class FileStorage implements Storage {
+  private busy: Promise<unknown> = Promise.resolve();
+  private closing?: Promise<void>;
 
   private constructor(
-    private readonly path: string,
+    private readonly logs: LogFolder,
     private readonly unlock: () => Promise<void>,
-  ) {
-    super();
-  }
+  ) {}
 
-  static async open(dir: string): Promise<FileStorage> {
+  /** `logBytes` is the size at which a log is full. A write needs about that much memory and free disk. */
+  static async open(dir: string, { logBytes = 16 << 20 } = {}): Promise<FileStorage> {
     await mkdir(dir, { recursive: true, mode: 0o700 });
-    const storage = new FileStorage(join(dir, "log"), await lockFolder(dir));
+    const storage = new FileStorage(new LogFolder(dir, logBytes), await lockFolder(dir));
     try {
-      await storage.load();
+      await storage.logs.load();
     } catch (error) {
       await storage.close();
       throw error;
@@ -30,38 +27,31 @@ export class FileStorage extends MemoryStorage {
     return storage;
   }
 
-  override async write(changes: readonly Change[], sync: boolean): Promise<void> {
-    // The directory may have another user by now, whose log a rewrite would replace.
-    if (this.closed) throw new ShardlineError("closed", "the storage is closed");
-    const log = this.log && !this.log.spent ? this.log : await this.rewrite();
-    await log.append(changes, sync);
-    this.apply(changes);
-  }
-
-  override async close(): Promise<void> {
-    if (this.closed) return;
-    this.closed = true;
-    try {
-      await this.log?.close();
-    } finally {
-      await this.unlock();
-    }
-  }
-
-  private async load(): Promise<void> {
-    const log = await readFile(this.path).catch((error: NodeJS.ErrnoException) => {
-      if (error.code !== "ENOENT") throw error;
+  get(key: string): Promise<Uint8Array | undefined> {
+    return this.inTurn(async () => {
+      const spot = this.logs.index.spots.get(key);
+      return spot && (await this.logs.read([[key, spot]]))[0]?.[1];
     });
-    if (log) for (const changes of decodeLog(log, this.path)) this.apply(changes);
-    else await this.rewrite();
   }
 
-  /** Replaces the log with one that holds only what is current. */
-  private async rewrite(): Promise<LogFile> {
-    const old = this.log;
-    this.log = undefined;
-    await old?.close();
-    this.log = await LogFile.create(this.path, this.values);
-    return this.log;
+  last(range: KeyRange, limit: number): Promise<Entry[]> {
+    return this.inTurn(() => this.logs.read(this.logs.index.spots.last(range, limit)));
+  }
+
+  write(changes: readonly Change[], sync: boolean): Promise<void> {
+    return this.inTurn(() => this.logs.write(changes, sync));
+  }
+
+  close(): Promise<void> {
+    this.closing ??= this.inTurn(() => this.logs.close().finally(this.unlock));
+    return this.closing;
+  }
+
+  private async inTurn<T>(work: () => Promise<T>): Promise<T> {
+    // The directory may have another user by now.
+    if (this.closing) throw new ShardlineError("closed", "the storage is closed");
+    const done = this.busy.then(work);
+    this.busy = done.catch(() => {});
+    return done;
   }
 }

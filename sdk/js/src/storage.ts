@@ -1,3 +1,5 @@
+import { SortedMap } from "./sorted-map.js";
+
 /** Keys from `from` up to but not including `to`. Keys are ASCII. */
 export interface KeyRange {
   readonly from: string;
@@ -27,48 +29,28 @@ export const under = (prefix: string): KeyRange => ({ from: prefix, to: `${prefi
 /** A number as part of a key, so that keys sort as the numbers do. */
 export const sortable = (count: number): string => String(count).padStart(16, "0");
 
+/** The keys that a change takes out. */
+export const clearedBy = (change: Exclude<Change, { put: string }>): KeyRange =>
+  "clear" in change ? change.clear : { from: change.remove, to: `${change.remove}\0` };
+
 /** Storage that lasts as long as the object does. */
 export class MemoryStorage implements Storage {
-  protected readonly values = new Map<string, Uint8Array>();
-  private readonly keys: string[] = [];
+  private readonly values = new SortedMap<Uint8Array>();
 
   async get(key: string): Promise<Uint8Array | undefined> {
     return this.values.get(key);
   }
 
-  async last({ from, to }: KeyRange, limit: number): Promise<Entry[]> {
-    const end = this.rank(to);
-    const keys = this.keys.slice(Math.max(this.rank(from), end - limit), end);
-    return keys.map((key) => [key, this.values.get(key) as Uint8Array]);
+  async last(range: KeyRange, limit: number): Promise<Entry[]> {
+    return this.values.last(range, limit);
   }
 
   async write(changes: readonly Change[], _sync?: boolean): Promise<void> {
-    this.apply(changes);
+    for (const change of changes) {
+      if ("put" in change) this.values.set(change.put, change.value);
+      else this.values.clear(clearedBy(change));
+    }
   }
 
   async close(): Promise<void> {}
-
-  protected apply(changes: readonly Change[]): void {
-    for (const change of changes) {
-      if ("put" in change) {
-        if (!this.values.has(change.put)) this.keys.splice(this.rank(change.put), 0, change.put);
-        this.values.set(change.put, change.value);
-        continue;
-      }
-      const { from, to } = "clear" in change ? change.clear : { from: change.remove, to: `${change.remove}\0` };
-      const start = this.rank(from);
-      for (const key of this.keys.splice(start, this.rank(to) - start)) this.values.delete(key);
-    }
-  }
-
-  /** How many keys sort before this one. */
-  private rank(key: string): number {
-    let low = 0;
-    for (let high = this.keys.length; low < high; ) {
-      const middle = (low + high) >>> 1;
-      if ((this.keys[middle] as string) < key) low = middle + 1;
-      else high = middle;
-    }
-    return low;
-  }
 }

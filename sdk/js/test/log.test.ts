@@ -1,22 +1,26 @@
 import { expect, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
 import { type Change, MemoryStorage, type Storage, under } from "../src/storage.js";
-import { ForgetfulDisk } from "./support/forgetful-disk.js";
+import { type Files, ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
-const LOG = "device/log";
+const DIR = "device";
 /** These found holes in the rule for a torn mark. */
 const KEPT_SEEDS = [46, 1247];
 const SEEDS = [
   ...new Set([...KEPT_SEEDS, ...Array.from({ length: Number(process.env.SEEDS ?? 50) }, (_, i) => i + 1)]),
 ];
+/** With small logs, a trial has several files and moves entries between them. */
+const CASES = SEEDS.flatMap((seed) => [16 << 20, 500].map((logBytes) => ({ seed, logBytes })));
 
 let disk: ForgetfulDisk;
 vi.mock("../src/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
 vi.mock("node:fs/promises", () => ({
   mkdir: async () => {},
-  open: (path: string, flags?: string) => disk.open(path, flags),
-  readFile: (path: string) => disk.readFile(path),
+  open: (path: string, flags: string) => disk.open(path, flags),
+  readdir: () => disk.readdir(),
+  rm: (path: string) => disk.rm(path),
+  statfs: async () => ({ bavail: Infinity, bsize: 1 }),
   rename: (from: string, to: string) => disk.rename(from, to),
 }));
 
@@ -25,16 +29,19 @@ const contentOf = async (storage: Storage) =>
     .map(([key, value]) => `${key}=${Buffer.from(value).toString("hex")}`)
     .join();
 
-/** A log as some moment left it, and the contents that it may open with: the last synced one and all later. */
+/** A folder as some moment left it, and the contents that it may open with: the last synced one and all later. */
 interface Remains {
-  log: Buffer | undefined;
+  files: Files;
   allowed: string[];
 }
 
 class Trial {
   private readonly random: () => number;
 
-  constructor(seed: number) {
+  constructor(
+    seed: number,
+    private readonly logBytes: number,
+  ) {
     this.random = seeded(seed);
   }
 
@@ -44,16 +51,16 @@ class Trial {
     const done: Change[] = [];
     let allowed = [""];
     let mayFail = false;
-    disk = new ForgetfulDisk(this.random);
+    disk = new ForgetfulDisk(this.random, DIR);
     const note = () => {
-      for (const log of [disk.content(LOG), disk.afterPowerCut(LOG), disk.afterPowerCut(LOG)])
-        remains.push({ log, allowed });
+      for (const files of [disk.content(), disk.afterPowerCut(), disk.afterPowerCut()])
+        remains.push({ files, allowed });
     };
     disk.afterStep = () => {
       note();
       if (mayFail && this.random() < 0.03) throw new Error("the disk failed");
     };
-    let storage = await FileStorage.open("device");
+    let storage = await this.reopen();
     for (let step = 0; step < 20; step++) {
       const [changes, sync] = [this.changes(), this.random() < 0.4];
       const model = new MemoryStorage();
@@ -68,15 +75,23 @@ class Trial {
       mayFail = false;
       if (written) done.push(...changes);
       const reopen = written && this.random() < 0.1;
-      if (reopen) storage = await storage.close().then(() => FileStorage.open("device"));
+      if (reopen) storage = await storage.close().then(() => this.reopen());
       if (written && (sync || reopen)) allowed = [next];
       note();
     }
     return remains;
   }
 
+  /** One log is harmed, or one of several is lost. */
+  damage(files: Files): Files {
+    const names = Object.keys(files).filter((name) => !name.endsWith(".next"));
+    const name = names[this.below(names.length)] as string;
+    const { [name]: log, ...others } = files;
+    return names.length > 1 && this.random() < 0.1 ? others : { ...others, [name]: this.harm(log as Buffer) };
+  }
+
   /** One stretch of the log is flipped, zeroed, overwritten from elsewhere or cut out, or its end is lost. */
-  damage(log: Buffer): Buffer {
+  private harm(log: Buffer): Buffer {
     const copy = Buffer.from(log);
     const from = this.below([32, log.length, log.length][this.below(3)] as number) % log.length;
     const to = Math.min(from + ([1, 8, 512, 4096, Infinity][this.below(5)] as number), log.length);
@@ -94,9 +109,13 @@ class Trial {
     }
   }
 
-  async open(log: Buffer | undefined): Promise<FileStorage> {
-    disk = new ForgetfulDisk(this.random, { [LOG]: log });
-    return FileStorage.open("device");
+  async open(files: Files): Promise<FileStorage> {
+    disk = new ForgetfulDisk(this.random, DIR, files);
+    return this.reopen();
+  }
+
+  private reopen(): Promise<FileStorage> {
+    return FileStorage.open(DIR, { logBytes: this.logBytes });
   }
 
   /** Half of the values are zeros, which look like sectors that were never written. */
@@ -113,22 +132,23 @@ class Trial {
   }
 }
 
-test.each(SEEDS)("a crash at any moment keeps all that was synced, and the log takes more: seed %i", async (seed) => {
-  const trial = new Trial(seed);
-  for (const { log, allowed } of await trial.live()) {
-    const storage = await trial.open(log);
+test.each(CASES)("a crash at any moment keeps all that was synced, and the log takes more: %o", async (of) => {
+  const trial = new Trial(of.seed, of.logBytes);
+  for (const { files, allowed } of await trial.live()) {
+    const storage = await trial.open(files);
     expect(allowed).toContain(await contentOf(storage));
     await storage.write([{ put: "more", value: new Uint8Array(1) }], true);
-    expect(await contentOf(await trial.open(disk.afterPowerCut(LOG)))).toBe(await contentOf(storage));
+    const written = await contentOf(storage);
+    expect(await contentOf(await trial.open(disk.afterPowerCut()))).toBe(written);
   }
 });
 
-test.each(SEEDS)("damage is reported, or costs nothing that was synced: seed %i", async (seed) => {
-  const trial = new Trial(seed);
+test.each(CASES)("damage is reported, or costs nothing that was synced: %o", async (of) => {
+  const trial = new Trial(of.seed, of.logBytes);
   let reported = 0;
-  for (const { log, allowed } of await trial.live()) {
-    if (!log) continue;
-    const outcome = await trial.open(trial.damage(log)).then(contentOf, (error) => error.code);
+  for (const { files, allowed } of await trial.live()) {
+    if (!files.log) continue;
+    const outcome = await trial.open(trial.damage(files)).then(contentOf, (error) => error.code);
     if (outcome === "damaged") reported++;
     else expect(allowed).toContain(outcome);
   }

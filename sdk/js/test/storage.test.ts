@@ -1,13 +1,13 @@
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { copyFile, mkdtemp, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
+import { copyFile, cp, mkdtemp, readdir, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
+import { type KeyRange, sortable } from "../src/storage.js";
 import { Sandbox } from "./support/sandbox.js";
 import * as contract from "./support/storage-contract.js";
+import { seeded } from "./support/talk.js";
 
 let dir: string;
 beforeEach(async () => {
@@ -184,19 +184,40 @@ test("sectors that a power cut left empty end the log", async () => {
   }
 });
 
-test.runIf(process.platform === "linux")("a lock does not pass to a process that got its holder's ID", async () => {
-  const storage = await FileStorage.open(dir);
-  const lock = (await readdir(dir)).find((name) => name.startsWith("lock_")) ?? "";
-  await rename(join(dir, lock), join(dir, lock.replace(`_${process.pid}_`, `_${process.ppid}_`)));
-  await storage.close();
-  await (await FileStorage.open(dir)).close();
-  expect(await readdir(dir)).toEqual(["log"]);
+test("files keep the contract over many logs, which stay in proportion", async () => {
+  expect(await contract.exercise(() => FileStorage.open(dir, { logBytes: 20_000 }), 2000)).toBe(200);
+  const sizes = await Promise.all((await readdir(dir)).map(async (name) => (await stat(join(dir, name))).size));
+  expect(sizes.length).toBeGreaterThan(1);
+  expect(sizes.reduce((sum, size) => sum + size)).toBeLessThan(3 * 40 * 2000);
 });
 
-test("a directory that another process has open is locked", async () => {
-  const script = `await (await import("./src/node.ts")).FileStorage.open(process.argv[1]); console.log(); process.stdin.resume()`;
-  const holder = spawn(process.execPath, ["--import=tsx", "--input-type=module", "--eval", script, dir]);
-  onTestFinished(() => void holder.kill());
-  await once(holder.stdout, "data");
-  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
+test("memory keeps the order of thousands of keys", async () => {
+  const [storage, random, model] = [new MemoryStorage(), seeded(1), new Set<string>()];
+  const key = () => sortable(Math.floor(random() * 20_000));
+  const within = ({ from, to }: KeyRange) => [...model].filter((key) => from <= key && key < to).sort();
+  for (let round = 0; round < 20; round++) {
+    const puts = Array.from({ length: 2000 }, () => ({ put: key(), value: new Uint8Array() }));
+    const [clear, asked] = [0, 1].map(() => ({ from: key(), to: key() })) as [KeyRange, KeyRange];
+    await storage.write([...puts, { clear }]);
+    for (const { put } of puts) model.add(put);
+    for (const gone of within(clear)) model.delete(gone);
+    expect((await storage.last(asked, 1500)).map(([key]) => key)).toEqual(within(asked).slice(-1500));
+  }
+});
+
+test.each([16 << 20, 1])("a log of format 1 takes more, with logs of %i bytes", async (logBytes) => {
+  await copyFile(new URL("data/sample-log", import.meta.url), join(dir, "log"));
+  const before = await FileStorage.open(dir, { logBytes });
+  await before.write([{ put: "more", value: new Uint8Array([9]) }], true);
+  await before.close();
+  const storage = await FileStorage.open(dir);
+  expect((await storage.last({ from: "a", to: "z" }, 9)).join(" ")).toBe("kept,1,2 more,9 unsynced,5");
+  await storage.close();
+});
+
+test("the sample folder of format 2 is read as it was written", async () => {
+  await cp(new URL("data/sample-folder-2", import.meta.url), dir, { recursive: true });
+  const storage = await FileStorage.open(dir);
+  expect((await storage.last({ from: "a", to: "z" }, 9)).join(" ")).toBe("kept,1,2 newest,4 replaced,3");
+  await storage.close();
 });

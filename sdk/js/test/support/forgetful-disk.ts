@@ -1,7 +1,12 @@
+import { basename } from "node:path";
+
 interface File {
   now: Buffer;
   synced: Buffer;
 }
+
+/** A folder's files by name. */
+export type Files = Record<string, Buffer>;
 
 const failure = (code: string) => Object.assign(new Error(code), { code });
 
@@ -10,50 +15,57 @@ export class ForgetfulDisk {
   /** Called after each step that changes the disk. It may throw, as a failing disk does. */
   afterStep = () => {};
   private readonly names = new Map<string, File>();
-  private syncedNames = new Map<string, File>();
+  /** The folder at its last sync, and after each change since. */
+  private listings: Map<string, File>[];
 
   constructor(
     private readonly random: () => number,
-    files: Record<string, Buffer | undefined> = {},
+    private readonly folder: string,
+    files: Files = {},
   ) {
-    for (const [path, now] of Object.entries(files)) if (now) this.names.set(path, { now, synced: now });
-    this.syncedNames = new Map(this.names);
+    for (const [name, now] of Object.entries(files)) this.names.set(name, { now, synced: now });
+    this.listings = [new Map(this.names)];
   }
 
   /** What a killed process leaves. */
-  content(path: string): Buffer | undefined {
-    return this.names.get(path)?.now;
+  content(): Files {
+    return Object.fromEntries([...this.names].map(([name, { now }]) => [name, now]));
   }
 
-  /** What a power cut may leave: any of the unsynced bytes, with zeros or rubbish for new ones that were lost. */
-  afterPowerCut(path: string): Buffer | undefined {
-    const file = (this.random() < 0.5 ? this.names : this.syncedNames).get(path);
-    if (!file) return undefined;
-    const { now, synced } = file;
-    const left = Buffer.alloc(
-      this.random() < 0.5 ? now.length : synced.length + this.below(now.length - synced.length + 1),
-    );
-    const [grain, rubbish] = [[1, 5, 512, 4096][this.below(4)] as number, this.below(2) * this.below(256)];
-    left.fill(rubbish).set(synced);
-    for (let at = 0; at < left.length; at += grain) if (this.random() < 0.7) now.copy(left, at, at, at + grain);
-    return left;
+  /** What a power cut may leave: some of the changes to names, and any of the unsynced bytes. */
+  afterPowerCut(): Files {
+    const listing = this.listings[this.below(this.listings.length)] ?? [];
+    return Object.fromEntries([...listing].map(([name, file]) => [name, this.remainsOf(file)]));
   }
 
-  async readFile(path: string): Promise<Buffer> {
-    return this.content(path) ?? Promise.reject(failure("ENOENT"));
+  async readdir(): Promise<string[]> {
+    return [...this.names.keys()];
   }
 
   async rename(from: string, to: string): Promise<void> {
-    this.names.set(to, this.names.get(from) as File);
-    this.names.delete(from);
+    const file = this.names.get(basename(from));
+    if (!file) throw failure("ENOENT");
+    // A rename that fails has not happened.
+    this.afterStep();
+    this.names.set(basename(to), file).delete(basename(from));
+    this.listings.push(new Map(this.names));
+  }
+
+  async rm(path: string): Promise<void> {
+    this.names.delete(basename(path));
+    this.listings.push(new Map(this.names));
     this.afterStep();
   }
 
-  async open(path: string, flags?: string) {
+  async open(path: string, flags: string) {
     const close = async () => {};
-    if (flags !== "w") return { close, sync: async () => this.syncNames() };
-    const file: File = { now: Buffer.alloc(0), synced: Buffer.alloc(0) };
-    this.names.set(path, file);
+    if (path === this.folder) return { close, sync: async () => this.syncNames() };
+    if (flags.startsWith("w")) {
+      this.names.set(basename(path), { now: Buffer.alloc(0), synced: Buffer.alloc(0) });
+      this.listings.push(new Map(this.names));
+    }
+    const file = this.names.get(basename(path));
+    if (!file) throw failure("ENOENT");
     const sync = async () => {
       file.synced = file.now;
       this.afterStep();
@@ -65,11 +77,26 @@ export class ForgetfulDisk {
       this.afterStep();
       return { bytesWritten };
     };
-    return { close, sync, datasync: sync, write };
+    const read = async (into: Buffer, offset: number, length: number, position: number) => ({
+      bytesRead: file.now.subarray(position, position + length).copy(into, offset),
+    });
+    return { close, sync, datasync: sync, write, read, stat: async () => ({ size: file.now.length }) };
+  }
+
+  /** New bytes that were lost are zeros or rubbish. */
+  private remainsOf({ now, synced }: File): Buffer {
+    if (now === synced) return now;
+    const left = Buffer.alloc(
+      this.random() < 0.5 ? now.length : synced.length + this.below(now.length - synced.length + 1),
+    );
+    const [grain, rubbish] = [[1, 5, 512, 4096][this.below(4)] as number, this.below(2) * this.below(256)];
+    left.fill(rubbish).set(synced);
+    for (let at = 0; at < left.length; at += grain) if (this.random() < 0.7) now.copy(left, at, at, at + grain);
+    return left;
   }
 
   private syncNames(): void {
-    this.syncedNames = new Map(this.names);
+    this.listings = [new Map(this.names)];
     this.afterStep();
   }
 

@@ -1,0 +1,78 @@
+// A FileStorage's folder as other processes see it.
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readdir, rm, stat } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
+import { FileStorage } from "../src/node.js";
+import { sortable } from "../src/storage.js";
+
+/** A container's view of processes and of the network. Each program in one is process 1. */
+const CONTAINER = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"];
+const hasContainers = spawnSync("unshare", [...CONTAINER.slice(1), "true"]).status === 0;
+
+let dir: string;
+beforeEach(async () => {
+  dir = await mkdtemp(join(tmpdir(), "shardline-js-"));
+});
+afterEach(() => rm(dir, { recursive: true }));
+
+/** Opens the folder in another process, which prints the code of the error or else what `then` gives, and stays. */
+async function openElsewhere(wrapper: string[], folder: string, then = '"opened"') {
+  const script = `
+    const { FileStorage } = await import("./src/node.ts");
+    const peakBefore = process.resourceUsage().maxRSS;
+    console.log(await FileStorage.open(process.argv[1]).then(async (storage) => ${then}, (error) => error.code));
+    process.stdin.resume();`;
+  const [program = "", ...args] = [...wrapper, process.execPath, "--import=tsx", "--input-type=module", "--eval"];
+  const child = spawn(program, [...args, script, folder]);
+  onTestFinished(() => void child.kill("SIGKILL"));
+  const [answer] = await once(createInterface(child.stdout), "line");
+  const crash = () => {
+    child.kill("SIGKILL");
+    return once(child, "close");
+  };
+  return { answer, child, crash };
+}
+
+test("a process holds its folder while it is frozen, and no longer once it is killed", async () => {
+  const folder = join(dir, "a long name ".repeat(15));
+  const holder = await openElsewhere([], folder);
+  await expect(FileStorage.open(folder)).rejects.toMatchObject({ code: "locked" });
+  holder.child.kill("SIGSTOP");
+  await expect(FileStorage.open(folder)).rejects.toMatchObject({ code: "locked" });
+  await holder.crash();
+  await (await FileStorage.open(folder)).close();
+  expect(await readdir(folder)).toEqual(["log"]);
+});
+
+test.runIf(hasContainers)(
+  "of two containers on one volume the second is locked out, until the first dies",
+  async () => {
+    const first = await openElsewhere(CONTAINER, dir);
+    const second = await openElsewhere(CONTAINER, dir);
+    expect([first.answer, second.answer]).toEqual(["opened", "locked"]);
+    await first.crash();
+    expect((await openElsewhere(CONTAINER, dir)).answer).toBe("opened");
+  },
+);
+
+test("opening a large storage and writing to it needs little memory, and copies little", async () => {
+  const [storedMiB, value] = [256, new Uint8Array(1 << 20).fill(7)];
+  const storage = await FileStorage.open(dir);
+  for (let i = 0; i < storedMiB; i++) await storage.write([{ put: sortable(i), value }], false);
+  await storage.close();
+  const files = async () => Promise.all((await readdir(dir)).map((name) => stat(join(dir, name))));
+  const before = new Set((await files()).map(({ ino }) => ino));
+  const { answer } = await openElsewhere(
+    [],
+    dir,
+    `storage.write([{ put: "more", value: new Uint8Array(1) }], true)
+      .then(() => String((process.resourceUsage().maxRSS - peakBefore) / 1024))`,
+  );
+  expect(Number(answer)).toBeLessThan(storedMiB / 2);
+  const copied = (await files()).filter(({ ino }) => !before.has(ino)).reduce((sum, { size }) => sum + size, 0);
+  expect(copied).toBeLessThan(16 << 20);
+});
