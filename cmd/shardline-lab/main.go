@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/base/slack"
 	"github.com/shardline/shardline/test/lab/bridgenode"
 	"github.com/shardline/shardline/test/lab/floors"
 	"github.com/shardline/shardline/test/lab/node"
@@ -20,6 +22,12 @@ import (
 // nodeArgument makes the program one of a run's child processes.
 const nodeArgument = "node"
 
+func init() {
+	if slices.Equal(os.Args[1:], []string{nodeArgument, "bridge"}) {
+		slack.Loosen()
+	}
+}
+
 func main() {
 	if err := execute(os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "shardline-lab:", err)
@@ -29,7 +37,7 @@ func main() {
 
 func execute(args []string) error {
 	// A child skips the signal handler, whose threads would count against it thousands of times.
-	if len(args) == 1 && args[0] == nodeArgument {
+	if len(args) > 0 && args[0] == nodeArgument {
 		return node.Main(bridgenode.Run)
 	}
 	if len(args) == 1 && args[0] == floors.RelayArgument {

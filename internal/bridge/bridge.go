@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/files"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/roster"
@@ -30,13 +31,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	// handshakesPerCore keeps a storm's handshakes to about a third of the processors.
-	handshakesPerCore = 300
-	maxHandshakes     = 1024
-	maxCallBacks      = 256
-	drainPoll         = 50 * time.Millisecond
-)
+const drainPoll = 50 * time.Millisecond
 
 // Config is what a bridge starts from.
 type Config struct {
@@ -68,12 +63,15 @@ type Bridge struct {
 	notary    access.Notary
 	checker   access.Checker
 	endpoint  *link.Endpoint
+	door      *link.Door
 	host      *group.Host
 	sources   []source
 	history   *history.Server
 	metrics   *metrics
 	rollbacks *rollbackSigns
 	callBacks chan struct{}
+	// peerLinks is how many links of peers the open files allow.
+	peerLinks int
 	// checkers leaves a quarter of the processors free of signature checks.
 	checkers chan struct{}
 	// sendTally counts the sends of all links.
@@ -104,15 +102,18 @@ func Start(config Config) (*Bridge, error) {
 	if err != nil {
 		return nil, err
 	}
+	endpoint.IsBridge = true
+	shares := shareFiles(files.Limit(), len(config.Map.Bridges))
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
-		checker: access.NewChecker(), sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, maxCallBacks),
+		checker: access.NewChecker(), sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, shares.callBacks),
 		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), stays: map[uint32]*stay{},
 		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
+	b.door, b.peerLinks = b.newDoor(shares), shares.peerLinks
 	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
 	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})
 	b.roster = roster.New(roster.Config{
@@ -133,8 +134,8 @@ func Start(config Config) (*Bridge, error) {
 	b.closeOnce = sync.OnceValue(b.close)
 	b.hub.Lock()
 	defer b.hub.Unlock()
-	rate := handshakesPerCore * min(runtime.GOMAXPROCS(0), 16)
-	b.hub.Accept(config.Listener, endpoint, hub.Door{PerSecond: rate, Burst: rate / 8, Handshakes: maxHandshakes}, b.greet)
+	b.hub.PutTimerFirst()
+	b.hub.AcceptAt(config.Listener, endpoint, b.door, b.greet)
 	return b, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -54,6 +55,15 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	for _, feed := range status.Feeds {
 		emit(gauge, "feed_lag_seconds", "Time since the bridge last had all that a home had saved.", float64(feed.LagMs)/1000, shard(feed.Shard))
+	}
+	door := m.bridge.door.Counts()
+	emit(gauge, "callers_waiting", "Connections that wait at the door for their handshake.", float64(door.Waiting), nil)
+	callers := map[string]uint64{"gave_up": door.GaveUp, "turned_away": door.TurnedAway}
+	for lane, count := range door.Admitted {
+		callers[link.Lane(lane).String()] = count
+	}
+	for outcome, count := range callers {
+		emit(counter, "callers_total", "Connections by the lane in which they were let in, or why they were not.", float64(count), prometheus.Labels{"outcome": outcome})
 	}
 	c := status.Counters
 	c.Problems["saved"] = c.Saved

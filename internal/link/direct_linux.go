@@ -49,7 +49,7 @@ func newDirect(conn net.Conn) *direct {
 		return d.in.errno != syscall.EAGAIN
 	}
 	d.doWrite = func(fd uintptr) bool {
-		d.out.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
+		d.out.call(unix.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
 		return true
 	}
 	return d

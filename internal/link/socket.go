@@ -1,8 +1,10 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -46,6 +48,8 @@ type socket struct {
 	ahead      *[]byte
 	unread     []byte
 	trickle    trickle
+	// noticed is set until a dial has had more than notices from the door.
+	noticed func()
 
 	mu       sync.Mutex
 	gathered *[]byte
@@ -56,14 +60,37 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		// It fails only on a socket that has ended, which the first read reports.
-		_ = tcp.SetKeepAlivePeriod(idleProbeTime)
+	plain := conn
+	if caller := callerOf(conn); caller != nil {
+		plain = caller.Conn
 	}
-	return &socket{Conn: conn, direct: newDirect(conn)}
+	if tcp, ok := plain.(*net.TCPConn); ok {
+		// It fails only on a socket that has ended, which the first read reports.
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idleProbeTime, Count: -1})
+		capBackOff(tcp)
+	}
+	if _, secured := conn.(*tls.Conn); secured {
+		return &socket{Conn: conn}
+	}
+	return &socket{Conn: conn, direct: newDirect(plain)}
+}
+
+// readPastNotices returns the first bytes that are not notices.
+func (s *socket) readPastNotices(p []byte) (int, error) {
+	for {
+		count, err := s.read(p)
+		if rest := bytes.TrimLeft(p[:count], string(rune(noticeByte))); len(rest) > 0 || err != nil {
+			s.noticed = nil
+			return copy(p, rest), err
+		}
+		s.noticed()
+	}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.noticed != nil {
+		return s.readPastNotices(p)
+	}
 	if len(s.unread) == 0 && s.frameBytes > recordBytes {
 		size := min(s.frameBytes, readAheadBytes)
 		if s.ahead = takeBuffer(); cap(*s.ahead) < size {

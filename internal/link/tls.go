@@ -10,22 +10,22 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// HandshakeTime bounds a dial, a handshake, and the wait for a link's first frame.
+// HandshakeTime bounds a handshake, apart from a wait at the door, and the wait for a link's first frame.
 const HandshakeTime = 10 * time.Second
 
-// connectTime is short because a new attempt finds a healed path sooner than TCP's own retries.
-const connectTime = 2 * time.Second
-
-// DialFunc opens a TCP connection to a host and port.
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+var errSlowHandshake = fmt.Errorf("it took over %v: %w", HandshakeTime, context.DeadlineExceeded)
 
 // Endpoint makes links under one identity.
 type Endpoint struct {
+	// IsBridge has its dials pass the crowd at a door.
+	IsBridge bool
+
 	config *tls.Config
 	dial   DialFunc
 }
@@ -38,9 +38,7 @@ func NewEndpoint(key ed25519.PrivateKey, dial DialFunc) (*Endpoint, error) {
 		return nil, err
 	}
 	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		dial = (&dialler{resolve: net.DefaultResolver.LookupNetIP, connect: connectTCP, known: map[string][]netip.Addr{}}).dial
 	}
 	return &Endpoint{dial: dial, config: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -57,15 +55,20 @@ func NewEndpoint(key ed25519.PrivateKey, dial DialFunc) (*Endpoint, error) {
 
 // Dial opens a link to the holder of a key. The zero key accepts whoever answers.
 func (e *Endpoint) Dial(ctx context.Context, address string, want identity.Key) (*Link, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
-	defer cancel()
-	connecting, connected := context.WithTimeout(ctx, connectTime)
-	conn, err := e.dial(connecting, address)
-	connected()
+	conn, err := e.dial.within(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	l, err := e.handshake(ctx, conn, tls.Client)
+	h, call, config := startHandshake(conn), callOf(ctx), e.config.Clone()
+	if e.IsBridge {
+		call.lane = LaneBridge
+	}
+	config.NextProtos = []string{call.lane.protocol()}
+	h.socket.noticed = func() {
+		h.limit.Reset(HandshakeTime)
+		call.inLine()
+	}
+	l, err := h.finish(ctx, tls.Client(h.socket, config))
 	if err == nil && want != (identity.Key{}) && l.Remote != want {
 		l.Close()
 		return nil, fmt.Errorf("%s has key %s, not %s", address, l.Remote, want)
@@ -73,25 +76,49 @@ func (e *Endpoint) Dial(ctx context.Context, address string, want identity.Key) 
 	return l, err
 }
 
-// Accept makes a link of an inbound connection, which it closes if that fails.
+// Accept makes a link of an inbound connection, which it closes if that fails. One from a Door
+// first waits for its turn.
 func (e *Endpoint) Accept(ctx context.Context, conn net.Conn) (*Link, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
-	defer cancel()
-	return e.handshake(ctx, conn, tls.Server)
+	h, caller := startHandshake(conn), callerOf(conn)
+	awaitTurn := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		h.limit.Stop()
+		defer h.limit.Reset(HandshakeTime)
+		lane, named := laneNamed(hello.SupportedProtos)
+		return e.config, caller.wait(ctx, lane, func() {
+			if named {
+				_, _ = h.socket.Write([]byte{noticeByte})
+			}
+		})
+	}
+	l, err := h.finish(ctx, tls.Server(h.socket, &tls.Config{GetConfigForClient: awaitTurn, SessionTicketsDisabled: true}))
+	if err == nil {
+		caller.proved()
+	}
+	return l, err
 }
 
-func (e *Endpoint) handshake(ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*Link, error) {
+type handshake struct {
+	socket *socket
+	limit  *time.Timer
+}
+
+func startHandshake(conn net.Conn) handshake {
 	socket := newSocket(conn)
-	secured := side(socket, e.config)
-	err := secured.HandshakeContext(ctx)
+	return handshake{socket, time.AfterFunc(HandshakeTime, func() { socket.fail(errSlowHandshake) })}
+}
+
+func (h handshake) finish(ctx context.Context, secured *tls.Conn) (*Link, error) {
+	defer h.limit.Stop()
+	defer context.AfterFunc(ctx, func() { h.socket.fail(ctx.Err()) })()
+	err := secured.HandshakeContext(context.Background())
 	if err == nil {
-		if key, ok := secured.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			l := newLink(secured, socket)
+		if key, ok := secured.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok && !identity.Key(key).Weak() {
+			l := newLink(secured, h.socket)
 			l.Remote = identity.Key(key)
 			return l, nil
 		}
-		err = errors.New("its certificate has no Ed25519 key")
+		err = errors.New("its certificate has no sound Ed25519 key")
 	}
-	socket.fail(err)
-	return nil, fmt.Errorf("handshake with %s: %w", conn.RemoteAddr(), err)
+	h.socket.fail(err)
+	return nil, fmt.Errorf("handshake with %s: %w", h.socket.RemoteAddr(), h.socket.cause(err))
 }

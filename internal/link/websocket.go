@@ -66,6 +66,7 @@ func AcceptWebSocket(ctx context.Context, w http.ResponseWriter, r *http.Request
 		return nil, errors.Join(errors.New("the WebSocket client did not prove its key"), err)
 	}
 	l.Remote = key
+	callerOf(upgraded.socket.Conn).proved()
 	return l, nil
 }
 

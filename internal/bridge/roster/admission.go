@@ -26,6 +26,8 @@ type Arrival struct {
 	Returning bool
 	// Urgent is set on a standby that the peer is likely to promote at once.
 	Urgent bool
+	// MaxLinks, if set, is all that the bridge's open files allow, where the map would allow more.
+	MaxLinks int
 }
 
 func (r *Roster) checkSeat(shard uint32) *wire.Problem {
@@ -45,7 +47,7 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 		r.dismiss(older, wire.Problemf(wire.Code_CODE_KEY_IN_USE, "another device has connected with the same key: give each its own").WithRetry(time.Second))
 	}
 	if problem == nil {
-		problem = r.makeLinkRoom(primary || arrival.Urgent)
+		problem = r.makeLinkRoom(primary || arrival.Urgent, arrival.MaxLinks)
 	}
 	if problem != nil {
 		r.Effects.Close(link, problem)
@@ -63,10 +65,14 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 }
 
 // makeLinkRoom sheds a standby if a needed link does not fit, or says why there is no room.
-func (r *Roster) makeLinkRoom(needed bool) *wire.Problem {
-	limit := r.netmap.Limits.BridgeLinks
+func (r *Roster) makeLinkRoom(needed bool, maxLinks int) *wire.Problem {
+	limits := r.netmap.Limits
+	if maxLinks > 0 {
+		limits.BridgeLinks = min(limits.BridgeLinks, maxLinks)
+	}
+	limit := limits.BridgeLinks
 	if !needed {
-		limit = r.netmap.Limits.SpareLinks()
+		limit = limits.SpareLinks()
 	}
 	if len(r.members) < limit {
 		return nil

@@ -84,15 +84,20 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 	return config, err
 }
 
-func (f bridgeFlags) webListener() (net.Listener, error) {
+// webListener returns the plain listener, and the TLS to put on it if there is any.
+func (f bridgeFlags) webListener() (net.Listener, *tls.Config, error) {
 	web, err := cli.Listen("web", f.web)
 	switch {
 	case err != nil || f.webCert == "":
-		return web, err
+		return web, nil, err
 	case web == nil:
-		return nil, errors.New("--web-cert needs --web")
+		return nil, nil, errors.New("--web-cert needs --web")
 	}
-	return withTLS(web, f.webCert, f.webKey)
+	certificate, err := tls.LoadX509KeyPair(f.webCert, f.webKey)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--web-cert and --web-key: %w", err)
+	}
+	return web, &tls.Config{Certificates: []tls.Certificate{certificate}}, nil
 }
 
 func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
@@ -101,7 +106,7 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	web, err := f.webListener()
+	web, webTLS, err := f.webListener()
 	if err != nil {
 		return err
 	}
@@ -117,6 +122,12 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	adminRoutes.Handle("/", node.AdminHandler())
 	adminRoutes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), node.Backup))
 	defer cli.ServeHTTP(admin, adminRoutes, logger)()
+	if web != nil {
+		web = node.WebListener(web)
+	}
+	if webTLS != nil {
+		web = tls.NewListener(web, webTLS)
+	}
 	defer cli.ServeHTTP(web, node.WebHandler(), logger)()
 	config.Logger.Info("started", "listen", config.Listener.Addr().String(), "map_version", config.Map.Version, "release", cli.Version())
 	select {
@@ -133,12 +144,4 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	config.Logger.Info("stopping")
 	return node.Close()
-}
-
-func withTLS(listener net.Listener, certFile, keyFile string) (net.Listener, error) {
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("--web-cert and --web-key: %w", err)
-	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), nil
 }

@@ -2,52 +2,51 @@ package hub
 
 import (
 	"context"
-	"errors"
 	"net"
-	"time"
-
-	"golang.org/x/time/rate"
+	"runtime"
 
 	"github.com/shardline/shardline/internal/link"
 )
 
-// acceptPause lets a shortage of file descriptors pass.
-const acceptPause = 50 * time.Millisecond
-
-// Door bounds the work that strangers can cause. Connections beyond it wait in the kernel's queue.
-type Door struct {
-	PerSecond, Burst int
-	// Handshakes is the most that may be in progress.
-	Handshakes int
+// Behind returns once all that waited for a processor or for the lock has had its turn. A door that
+// waits here admits only as fast as the node serves.
+func (h *Hub) Behind() {
+	runtime.Gosched()
+	h.LockBehind()
+	h.mu.Unlock()
 }
 
-// Accept serves a listener until the hub shuts down. Each link goes to serve, in its own task.
-// It needs the lock.
+// callBacksAtOnce is how many bridges may be dialling a peer back.
+const callBacksAtOnce = 4
+
+// Door is a peer's. It lets in Burst neighbours, and has room for Handshakes more who are yet to be told no.
+type Door struct {
+	PerSecond, Burst, Handshakes int
+	// Shut, if set, says when to hang up without a handshake.
+	Shut func() bool
+}
+
+// Accept is AcceptAt for a peer.
 func (h *Hub) Accept(listener net.Listener, endpoint *link.Endpoint, door Door, serve func(*link.Link)) {
-	pace := rate.NewLimiter(rate.Limit(door.PerSecond), door.Burst)
-	handshakes := make(chan struct{}, door.Handshakes)
+	h.AcceptAt(listener, endpoint, link.NewDoor(link.DoorLimits{
+		PerSecond: door.PerSecond, Burst: door.Burst, Connections: door.Burst + door.Handshakes, ForBridges: callBacksAtOnce, Shut: door.Shut,
+	}), serve)
+}
+
+// AcceptAt serves a listener until the hub shuts down. Each link goes to serve, in its own task.
+// It needs the lock.
+func (h *Hub) AcceptAt(listener net.Listener, endpoint *link.Endpoint, door *link.Door, serve func(*link.Link)) {
 	h.Go(func() {
-		defer listener.Close()
-		defer context.AfterFunc(h.ctx, func() { _ = listener.Close() })()
-		for pace.Wait(h.ctx) == nil {
-			conn, err := listener.Accept()
-			if errors.Is(err, net.ErrClosed) {
-				return
-			} else if err != nil {
-				time.Sleep(acceptPause)
-				continue
-			}
-			handshakes <- struct{}{}
+		door.Serve(h.ctx, listener, func(conn net.Conn) {
 			h.tasks.Go(func() {
-				l, err := endpoint.Accept(h.ctx, conn)
-				<-handshakes
-				if err == nil {
+				if l, err := endpoint.Accept(h.ctx, conn); err == nil {
+					// The handshake has grown this goroutine's stack, so a fresh one serves the link.
 					h.tasks.Go(func() {
 						defer context.AfterFunc(h.ctx, l.Close)()
 						serve(l)
 					})
 				}
 			})
-		}
+		})
 	})
 }

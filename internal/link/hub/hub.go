@@ -5,8 +5,10 @@ package hub
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -31,11 +33,12 @@ type Driver interface {
 // Hub owns a node's links and its timer. Lock and Unlock bracket every use of the cores, and the
 // methods that say so need the lock.
 type Hub struct {
-	driver Driver
-	start  time.Time
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	driver     Driver
+	start      time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+	timerFirst atomic.Bool
 
 	// crowd lines up the callers of LockBehind.
 	crowd   sync.Mutex
@@ -60,6 +63,11 @@ func New(driver Driver) *Hub {
 	h := &Hub{driver: driver, start: time.Now(), slots: map[wire.LinkID]*slot{}, armedAt: wire.Never}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.timer = time.AfterFunc(wire.Never, func() {
+		if !h.timerFirst.Load() {
+			// Go runs a timer before the readers that the network has woken, so a busy node would
+			// take its own delay for the silence of others.
+			runtime.Gosched()
+		}
 		now := h.Lock()
 		defer h.Unlock()
 		if h.armedAt = wire.Never; h.ctx.Err() == nil {
@@ -68,6 +76,9 @@ func New(driver Driver) *Hub {
 	})
 	return h
 }
+
+// PutTimerFirst is for a node whose timer others wait for. It then does not wait behind the readers.
+func (h *Hub) PutTimerFirst() { h.timerFirst.Store(true) }
 
 // Context ends when the hub shuts down.
 func (h *Hub) Context() context.Context { return h.ctx }
@@ -167,7 +178,7 @@ func (h *Hub) Dial(open func(context.Context) (*link.Link, error), handle Handle
 	ctx, cancel := context.WithCancel(h.ctx)
 	s.abandon = cancel
 	h.Go(func() {
-		l, err := open(ctx)
+		l, err := open(link.ForHello(ctx, h.helloOf(s), func() { _ = handle(id, wire.Arriving()) }))
 		cancel()
 		if err != nil {
 			h.down(id, err)
@@ -189,6 +200,16 @@ func (h *Hub) Dial(open func(context.Context) (*link.Link, error), handle Handle
 		h.Unlock()
 	})
 	return id
+}
+
+// helloOf returns the Hello that waits for a dial. Its caller has sent it by the time the lock is free.
+func (h *Hub) helloOf(s *slot) (hello *wire.Hello) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(s.early) > 0 {
+		hello, _ = s.early[0].(*wire.Hello)
+	}
+	return hello
 }
 
 // Serve reads a link until it ends.

@@ -6,6 +6,9 @@ import "time"
 // wait before a sender repeats itself.
 const ProgressEvery = 150 * time.Millisecond
 
-// Arriving is what a link's handler gets for the bytes of a frame that is not whole yet. Like a
-// frame of an unknown kind, it shows only that the other end is there.
+// Arriving is what a link's handler gets for the bytes of a frame that is not whole yet, and for a
+// notice from the door. Like a frame of an unknown kind, it shows only that the other end is there.
 func Arriving() *Frame { return &Frame{} }
+
+// NoticeEvery is how often a caller that waits at a node's door is told that it still does.
+const NoticeEvery = 4 * time.Second

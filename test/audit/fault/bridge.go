@@ -68,7 +68,7 @@ func (b Bridge) Run() (err error) {
 		if err != nil {
 			return err
 		}
-		go func() { failed <- http.Serve(node.Listen(web), running.WebHandler()) }()
+		go func() { failed <- http.Serve(running.WebListener(node.Listen(web)), running.WebHandler()) }()
 	}
 	go func() { failed <- http.ListenAndServe(b.Admin, routes) }()
 	select {

@@ -44,7 +44,7 @@ func (m *machine) startBridge(b *localBridge, disk trace.Disk) (err error) {
 	name := site.BridgeNode(b.number).String()
 	setup := m.setup(name, b.child == nil)
 	setup.Map, setup.Bridge, setup.Dir = m.netmap.Signed, b.number, b.dir
-	started, err := spawn(m.NodeCommand, name, 0, setup)
+	started, err := spawn(append(slices.Clip(m.NodeCommand), "bridge"), name, 0, setup)
 	if err == nil {
 		b.child, b.frozen = started, false
 	}

@@ -1,0 +1,50 @@
+package bridge
+
+import (
+	"net"
+	"runtime"
+
+	"github.com/shardline/shardline/internal/base/files"
+	"github.com/shardline/shardline/internal/link"
+)
+
+const (
+	// handshakesPerCore keeps a storm's handshakes to about a third of the processors.
+	handshakesPerCore = 300
+	maxCallBacks      = 256
+	// linksPerBridge are one each for feeds, pages and the group, in each direction.
+	linksPerBridge = 3
+	// otherFiles is for logs, listeners, the admin port's clients and bridges that a later map adds.
+	otherFiles = 24
+)
+
+// fileShares divides the process's descriptors, so that no crowd can take the store's.
+type fileShares struct {
+	callBacks, door, forBridges int
+	// peerLinks is less than the door lets in, so that the rest can be told why they are refused.
+	peerLinks int
+}
+
+func shareFiles(limit, bridges int) (s fileShares) {
+	s.callBacks = min(maxCallBacks, limit/32+1)
+	s.forBridges = min(linksPerBridge*bridges+4, limit/8)
+	s.door = max(limit-files.StoreShare(limit)-otherFiles-s.callBacks-s.forBridges, s.forBridges+8)
+	peers := s.door - s.forBridges
+	s.peerLinks = peers - max(peers/64, 4)
+	return s
+}
+
+func (b *Bridge) newDoor(shares fileShares) *link.Door {
+	if wanted := b.config.Map.Limits.BridgeLinks; shares.peerLinks < wanted {
+		b.config.Logger.Warn("the limit on open files allows fewer links of peers than the map does", "links", shares.peerLinks, "map", wanted)
+	}
+	rate := handshakesPerCore * min(runtime.GOMAXPROCS(0), 16)
+	return link.NewDoor(link.DoorLimits{
+		PerSecond: rate, Burst: rate / 8, Connections: shares.door, ForBridges: shares.forBridges, Behind: b.hub.Behind,
+	})
+}
+
+// WebListener puts browsers' connections through the same door as all others. Serve WebHandler on the result.
+func (b *Bridge) WebListener(listener net.Listener) net.Listener {
+	return b.door.Listener(b.hub.Context(), listener)
+}

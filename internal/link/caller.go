@@ -1,0 +1,118 @@
+package link
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A caller that waits at a door is told so, or it would take a crowded node for a frozen one and
+// dial another. The notice is one byte with which no TLS record begins.
+const (
+	noticeByte  = 0
+	firstNotice = 400 * time.Millisecond
+)
+
+// caller is a connection that came to a door. The door's lock guards its fields.
+type caller struct {
+	net.Conn
+	door *Door
+	lane Lane
+	// in is the door's list that holds it, at place, since then.
+	in    *list.List
+	place *list.Element
+	since time.Time
+	// called is closed when it is let in or closed.
+	called                chan struct{}
+	waits, inside, closed bool
+}
+
+func callerAt(place *list.Element) *caller {
+	if place == nil {
+		return nil
+	}
+	c, _ := place.Value.(*caller)
+	return c
+}
+
+// callerOf returns nil for a connection that came through no door.
+func callerOf(conn net.Conn) *caller {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	c, _ := conn.(*caller)
+	return c
+}
+
+func (c *caller) dueAt() time.Time { return c.since.Add(handicaps[c.lane]) }
+
+func (c *caller) moveTo(next *list.List) {
+	if c.in != nil {
+		c.in.Remove(c.place)
+	}
+	c.in, c.place, c.since = next, next.PushBack(c), time.Now()
+}
+
+func (c *caller) leave() {
+	if c.in != nil {
+		c.in.Remove(c.place)
+	}
+	if c.waits {
+		c.door.counts.Waiting--
+	}
+	c.in, c.place, c.waits = nil, nil, false
+}
+
+// wait returns when it is the caller's turn, and has notice tell the caller meanwhile.
+func (c *caller) wait(ctx context.Context, lane Lane, notice func()) error {
+	if c == nil || !c.door.line(c, lane) {
+		return nil
+	}
+	timer := time.NewTimer(firstNotice)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			notice()
+			timer.Reset(wire.NoticeEvery)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.called:
+			if !c.inside {
+				return errTurnedAway
+			}
+			return nil
+		}
+	}
+}
+
+// proved notes that the caller has shown its key.
+func (c *caller) proved() {
+	if c != nil {
+		c.door.mu.Lock()
+		defer c.door.mu.Unlock()
+		c.leave()
+	}
+}
+
+func (c *caller) Close() error {
+	err := c.Conn.Close()
+	d := c.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.closed {
+		return err
+	}
+	c.closed = true
+	c.leave()
+	if d.open--; c.inside {
+		d.inside--
+	} else {
+		close(c.called)
+	}
+	return err
+}

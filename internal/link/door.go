@@ -1,0 +1,248 @@
+package link
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// acceptPause lets a shortage of file descriptors pass.
+	acceptPause = 20 * time.Millisecond
+	// callsPerTurn is how many callers come in each time that the door has waited behind those inside.
+	callsPerTurn = 8
+	// dawdleTime is how long a caller may stay unproved while others need its descriptor.
+	dawdleTime = 2 * time.Second
+)
+
+var errTurnedAway = errors.New("there is no room for the caller")
+
+// DoorLimits bound the work that callers can cause.
+type DoorLimits struct {
+	// PerSecond and Burst pace the handshakes.
+	PerSecond, Burst int
+	// Connections is the most that are open, and ForBridges how many of them only bridges get.
+	Connections, ForBridges int
+	// Behind, if set, returns once the work of those who are in has had its turn.
+	Behind func()
+	// Shut, if set, says when to hang up without a handshake.
+	Shut func() bool
+}
+
+// DoorCounts are what a door has done with its callers.
+type DoorCounts struct {
+	Admitted [Lanes]uint64
+	// GaveUp hung up while they waited.
+	GaveUp, TurnedAway uint64
+	Waiting            int
+}
+
+// Door lets callers in only as fast as its node serves those who are in already.
+//
+// It takes each connection from the kernel at once, and keeps the line itself. The kernel's queue
+// has one order for all and drops what does not fit, so bridges and failovers would wait behind a
+// crowd there, and the crowd would dial again and again.
+type Door struct {
+	limits DoorLimits
+	// Anyone can claim to be a bridge, so those have a pace too.
+	pace, bridgePace *rate.Limiter
+
+	mu sync.Mutex
+	// open counts all connections, and inside those that were let in as peers.
+	open, inside int
+	lines        [Lanes]list.List
+	// unproved are the callers that wait in no line and have shown no key yet, oldest first.
+	unproved list.List
+	calling  bool
+	calls    int
+	counts   DoorCounts
+}
+
+// NewDoor returns a door, which can serve several listeners.
+func NewDoor(limits DoorLimits) *Door {
+	return &Door{
+		limits: limits, pace: rate.NewLimiter(rate.Limit(limits.PerSecond), limits.Burst),
+		bridgePace: rate.NewLimiter(rate.Limit(limits.ForBridges), limits.ForBridges),
+	}
+}
+
+// Counts returns the door's counts so far.
+func (d *Door) Counts() DoorCounts {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.counts
+}
+
+// Serve passes a listener's connections to take, which must not block, until it closes or ctx ends.
+// Endpoint.Accept then waits for each one's turn.
+func (d *Door) Serve(ctx context.Context, listener net.Listener, take func(net.Conn)) {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for ctx.Err() == nil {
+		if !d.makeRoom() {
+			time.Sleep(acceptPause)
+			continue
+		}
+		switch conn, err := listener.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(acceptPause)
+		case d.limits.Shut != nil && d.limits.Shut():
+			_ = conn.Close()
+		default:
+			take(d.arrive(conn))
+		}
+	}
+}
+
+// makeRoom frees a descriptor if none is free, since the next caller may be a bridge.
+func (d *Door) makeRoom() bool {
+	d.mu.Lock()
+	if d.open < d.limits.Connections {
+		d.mu.Unlock()
+		return true
+	}
+	least := callerAt(d.unproved.Front())
+	if least != nil && time.Since(least.since) < dawdleTime {
+		least = nil
+	}
+	for lane := Lanes - 1; least == nil && lane >= 0; lane-- {
+		least = callerAt(d.lines[lane].Back())
+	}
+	if least != nil {
+		d.counts.TurnedAway++
+	}
+	d.mu.Unlock()
+	if least != nil {
+		_ = least.Close()
+	}
+	return least != nil
+}
+
+func (d *Door) arrive(conn net.Conn) *caller {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c := &caller{Conn: conn, door: d, called: make(chan struct{})}
+	d.open++
+	c.moveTo(&d.unproved)
+	return c
+}
+
+// line puts a caller in its line, unless it is a bridge that may go straight in.
+func (d *Door) line(c *caller, lane Lane) (waits bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case c.closed:
+		return true
+	case lane == LaneBridge && d.bridgePace.Allow():
+		d.counts.Admitted[lane]++
+		return false
+	}
+	c.lane, c.waits = lane, true
+	c.moveTo(&d.lines[lane])
+	if d.counts.Waiting++; !d.calling {
+		d.calling = true
+		go d.call()
+	}
+	return true
+}
+
+// call lets the waiting in, one by one, until none is left.
+func (d *Door) call() {
+	for c := d.first(); c != nil; c = d.first() {
+		if time.Since(c.since) > firstNotice && hungUp(c.Conn) {
+			d.turnAway(c, &d.counts.GaveUp)
+			continue
+		}
+		time.Sleep(d.pace.Reserve().Delay())
+		if d.calls++; d.calls%callsPerTurn == 0 && d.limits.Behind != nil {
+			d.limits.Behind()
+		}
+		if !d.letIn(c) {
+			d.turnAway(c, &d.counts.TurnedAway)
+		}
+	}
+}
+
+// first takes the next caller out of the lines. Without one, it ends the calling.
+func (d *Door) first() (first *caller) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for lane := range d.lines {
+		if c := callerAt(d.lines[lane].Front()); c != nil && (first == nil || c.dueAt().Before(first.dueAt())) {
+			first = c
+		}
+	}
+	if d.calling = first != nil; d.calling {
+		first.leave()
+	}
+	return first
+}
+
+func (d *Door) letIn(c *caller) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.closed || d.inside >= d.limits.Connections-d.limits.ForBridges {
+		return false
+	}
+	d.inside++
+	d.counts.Admitted[c.lane]++
+	c.inside = true
+	c.moveTo(&d.unproved)
+	close(c.called)
+	return true
+}
+
+func (d *Door) turnAway(c *caller, count *uint64) {
+	d.mu.Lock()
+	*count++
+	d.mu.Unlock()
+	_ = c.Close()
+}
+
+// Listener puts the door before a server that does its own handshakes. Closing the result closes listener.
+func (d *Door) Listener(ctx context.Context, listener net.Listener) net.Listener {
+	ctx, cancel := context.WithCancel(ctx)
+	behind := &behindDoor{Listener: listener, ctx: ctx, cancel: cancel, admitted: make(chan net.Conn)}
+	go d.Serve(ctx, listener, func(conn net.Conn) {
+		go func() {
+			if callerOf(conn).wait(ctx, LaneOrdinary, func() {}) == nil {
+				select {
+				case behind.admitted <- conn:
+					return
+				case <-ctx.Done():
+				}
+			}
+			_ = conn.Close()
+		}()
+	})
+	return behind
+}
+
+type behindDoor struct {
+	net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	admitted chan net.Conn
+}
+
+func (b *behindDoor) Accept() (net.Conn, error) {
+	select {
+	case conn := <-b.admitted:
+		return conn, nil
+	case <-b.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (b *behindDoor) Close() error {
+	defer b.cancel()
+	return b.Listener.Close()
+}

@@ -1,0 +1,70 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Lane is how soon a caller needs to be let in. It names one by ALPN, before a handshake costs anything.
+type Lane int
+
+// The lanes, most pressing first.
+const (
+	LaneBridge Lane = iota
+	// LaneUrgent is for a peer that has lost its bridge, or has something to send.
+	LaneUrgent
+	LaneOrdinary
+	// LaneSpare is for a standby that nothing waits for.
+	LaneSpare
+	Lanes
+)
+
+var (
+	laneNames = [Lanes]string{"bridge", "urgent", "ordinary", "spare"}
+	// A caller is let in as if it had come this much later, so that no lane can starve another.
+	handicaps = [Lanes]time.Duration{LaneOrdinary: 10 * time.Second, LaneSpare: 40 * time.Second}
+)
+
+func (l Lane) String() string { return laneNames[l] }
+
+func (l Lane) protocol() string { return "shardline-" + l.String() }
+
+// laneNamed also reports whether the caller named a lane at all.
+func laneNamed(protocols []string) (Lane, bool) {
+	for lane := range Lanes {
+		if slices.Contains(protocols, lane.protocol()) {
+			return lane, true
+		}
+	}
+	return LaneOrdinary, false
+}
+
+// call is what a dial is for.
+type call struct {
+	lane   Lane
+	inLine func()
+}
+
+type callKey struct{}
+
+// ForHello has a dial under the returned context take the lane that suits its Hello, and tell
+// inLine each time the other end says that it is waiting there.
+func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Context {
+	lane := LaneOrdinary
+	if hello.GetUrgent() {
+		lane = LaneUrgent
+	} else if hello.GetRole() == wire.Role_ROLE_STANDBY {
+		lane = LaneSpare
+	}
+	return context.WithValue(ctx, callKey{}, call{lane, inLine})
+}
+
+func callOf(ctx context.Context) call {
+	if c, ok := ctx.Value(callKey{}).(call); ok {
+		return c
+	}
+	return call{LaneOrdinary, func() {}}
+}

@@ -1,0 +1,44 @@
+package link
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// tcpRTOMaxMs is TCP_RTO_MAX_MS, which Linux has from 6.15 on.
+	tcpRTOMaxMs = 44
+	// maxBackOff keeps TCP's own silence from outlasting a partition by as long again.
+	maxBackOff = time.Second
+	// giveUpTime replaces the kernel's count of retries, which at that pace would run out in 15 s.
+	// It is longer than any silence that a node itself allows.
+	giveUpTime = time.Minute
+)
+
+func control(conn net.Conn, use func(fd int)) {
+	if tcp, ok := conn.(syscall.Conn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
+func capBackOff(conn net.Conn) {
+	control(conn, func(fd int) {
+		if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMs, int(maxBackOff.Milliseconds())) == nil {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(giveUpTime.Milliseconds()))
+		}
+	})
+}
+
+// hungUp reports whether the other end has closed, though what it sent before may be unread.
+func hungUp(conn net.Conn) (gone bool) {
+	control(conn, func(fd int) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		gone = ready > 0
+	})
+	return gone
+}

@@ -1,0 +1,22 @@
+package link
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestTCPBacksOffLittleAndGivesUpOnlyLate(t *testing.T) {
+	dialled, accepted, _ := pair(t, nil)
+	for _, l := range []*Link{dialled, accepted} {
+		control(l.socket.Conn, func(fd int) {
+			backOff, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMs)
+			if err != nil {
+				t.Skip("the kernel has no cap on the back-off:", err)
+			}
+			if giveUp, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); backOff != 1000 || giveUp != 60_000 {
+				t.Errorf("it backs off to %d ms, and gives up after %d", backOff, giveUp)
+			}
+		})
+	}
+}

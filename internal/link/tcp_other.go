@@ -1,0 +1,8 @@
+//go:build !linux
+
+package link
+
+import "net"
+
+func capBackOff(net.Conn)  {}
+func hungUp(net.Conn) bool { return false }
