@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -31,6 +32,13 @@ func ticketDigest(signer uint32, channel string, shard uint32, holder identity.K
 
 // notary signs for the bridge with this short name.
 type notary uint32
+
+func (n notary) Round(heads []access.Head) (seals []*wire.Seal) {
+	for _, head := range heads {
+		seals = append(seals, n.Seal(head.Channel, head.Epoch, head.Run))
+	}
+	return seals
+}
 
 func (n notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
 	signature := binary.BigEndian.AppendUint64(nil, sealDigest(uint32(n), channel, epoch, run))

@@ -37,7 +37,6 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	}
 	r.tickedAt = now
 	networkMs, stale := r.Feeds.NetworkMs(now), r.Feeds.Stale(now)
-	r.pushGathered(now)
 	for peer := range r.slots[r.next].All {
 		r.beat(now, peer, &wire.Beat{TimeMs: networkMs, Stale: stale})
 	}

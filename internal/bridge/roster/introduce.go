@@ -122,7 +122,7 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 		c.setRoot(m, true)
 		m.offerAt = now + rootTime
 	}
-	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && !r.holdsStill(now) {
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt {
 		r.offer(now, m, relay)
 	}
 }

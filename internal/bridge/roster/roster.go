@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -38,7 +37,7 @@ type Feeds interface {
 
 // Notary signs for the bridge. access.Notary is the real one.
 type Notary interface {
-	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
+	Round(heads []access.Head) []*wire.Seal
 	Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket
 }
 
@@ -68,8 +67,6 @@ type Roster struct {
 	standbys ordered.Map[*member, *member]
 	counts   map[uint32]*headcount
 	draining bool
-	// gathering holds, by slot, the members whose pushes are gathered.
-	gathering [gatherSlots]ordered.Map[*member, *member]
 
 	topics ordered.Map[string, *topic]
 	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
@@ -82,7 +79,6 @@ type Roster struct {
 
 	beats
 	handout
-	strain
 }
 
 // member is a peer's link to this bridge.
@@ -91,13 +87,11 @@ type member struct {
 	Arrival
 	primary bool
 	heard   time.Duration
-	// countedUntil is how long its last pull stands for its next.
-	countedUntil time.Duration
 	// silent is whether it is left out of its shard's count.
-	silent  bool
-	slot    int
-	gathers bool
-	joined  ordered.Map[string, *membership]
+	silent bool
+	slot   int
+	train  follow.Train
+	joined ordered.Map[string, *membership]
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
@@ -217,7 +211,6 @@ func (r *Roster) LinkDown(link wire.LinkID) {
 	}
 	r.standbys.Delete(peer)
 	r.slots[peer.slot].Delete(peer)
-	r.gathering[peer.slot%gatherSlots].Delete(peer)
 	delete(r.members, link)
 	delete(r.byKey, peer.Key)
 }

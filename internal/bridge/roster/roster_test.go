@@ -182,49 +182,6 @@ func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
 	}
 }
 
-func TestAReturningCrowdIsPushedToFourTimesASecondUntilItSettles(t *testing.T) {
-	const peers, last = 40, wire.LinkID(40)
-	r, head := newRig(netmap.DefaultLimits()), uint64(0)
-	for link := range wire.LinkID(peers) {
-		r.admit(link+1, true, true)
-		r.join(link+1, "club")
-	}
-	pushesInASecond := func() map[wire.LinkID]int {
-		clear(r.pushes)
-		for range 20 {
-			head++
-			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
-			r.wait(2*slotTime + 1)
-		}
-		return r.pushes
-	}
-	r.wait(strainTime)
-	if pushes := pushesInASecond(); pushes[1] != 20 || pushes[last] < 3 || pushes[last] > 4 {
-		t.Errorf("the first to return had %d pushes, and the last %d", pushes[1], pushes[last])
-	}
-	r.wait(backlogTime + peers*returners.every - strainTime)
-	if pushes := pushesInASecond(); pushes[last] != 20 {
-		t.Errorf("after its turn the last had %d pushes", pushes[last])
-	}
-}
-
-func TestACallBackDoesNotProlongGathering(t *testing.T) {
-	const last = wire.LinkID(40)
-	r := newRig(netmap.DefaultLimits())
-	for link := range last {
-		r.admit(link+1, true, true)
-	}
-	r.join(last, "club")
-	turn := r.members[last].callAt
-	r.wait(turn)
-	r.now = turn
-	r.CalledBack(r.now, last, true)
-	r.wait(time.Second / 2)
-	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[last] != 1 {
-		t.Error("a relay's pushes are still gathered after its turn")
-	}
-}
-
 func TestASinkingRelayIsPushedToAndOfferedNoOtherParent(t *testing.T) {
 	const root, sinker = 1, 2
 	r := newRig(netmap.DefaultLimits())

@@ -37,7 +37,7 @@ func (s settling) book(now time.Duration, booked *time.Duration, random *rand.Ra
 type turns struct{ newcomers, returners, movers time.Duration }
 
 // bookSettling gives a new member the time from which it is called back and introduced. One that
-// has failed over missed little, and may be the root of a mesh, so its pushes are never gathered.
+// has failed over has missed little, and so has no backlog to wait for.
 func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) {
 	switch booked := &r.count(peer.Shard).booked; {
 	case !peer.Returning:
@@ -45,11 +45,7 @@ func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) 
 	case failedOver:
 		peer.callAt = returners.book(now, &booked.movers, r.Rand)
 	default:
-		turn := returners.book(now, &booked.returners, r.Rand)
-		if peer.callAt = max(turn, now) + backlogTime; turn > now {
-			r.gather(peer)
-			r.noteStrain(now)
-		}
+		peer.callAt = max(returners.book(now, &booked.returners, r.Rand), now) + backlogTime
 	}
 }
 

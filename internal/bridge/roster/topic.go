@@ -28,9 +28,11 @@ type topic struct {
 	// undone counts the rollbacks that its feed has shown.
 	undone int
 
-	unsealed      []chain.Run
-	unsealedBytes int
-	sealAt        time.Duration
+	// unsealed wait for their seal until sealAt. Those that go at once still wait until restUntil.
+	unsealed          []chain.Run
+	unsealedBytes     int
+	sealAt, restUntil time.Duration
+	thrift            follow.Thrift
 
 	members int
 	// usedAt is when it was last seen to have members.

@@ -53,6 +53,7 @@ func (n *Node) room(ch *channel) (room, leafRoom int) {
 
 // serve handles a frame from a neighbour that dialled this node.
 func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
+	defer n.endTrains()
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Hello:
 		if kind.Hello.Version != wire.Version || kind.Hello.Shard != n.shard {
@@ -75,6 +76,7 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 			n.push(ch, e)
 			have.Heads = append(have.Heads, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
 		})
+		n.endTrains()
 		n.Effects.Send(from.link, have)
 	}
 }
@@ -97,7 +99,7 @@ func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, 
 func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Graft) {
 	ch := n.channels.Get(graft.Channel)
 	if ch == nil || graft.Ticket.GetExpiresMs() <= n.Uplink.NetworkMs(now) ||
-		!n.checker().Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
+		!n.Checker.Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
 		if ch != nil {
 			n.removeEdge(now, ch, from)
 		}
@@ -175,10 +177,20 @@ func (n *Node) relay(ch *channel, e *edge) {
 // push sends an edge what it lacks, if the window reaches back that far.
 func (n *Node) push(ch *channel, e *edge) {
 	for _, run := range ch.window.Since(e.has) {
-		n.Effects.Send(e.to.link, run.Frame(ch.name, run.Seal))
+		if e.to.train.Add(n.Effects, e.to.link, run.Frame(ch.name, run.Seal)) {
+			n.writing = append(n.writing, e.to)
+		}
 		n.Counters.Relayed += uint64(run.Len())
 		e.has = run.Through()
 	}
+}
+
+func (n *Node) endTrains() {
+	for _, other := range n.writing {
+		other.train.End(n.Effects, other.link)
+	}
+	clear(n.writing)
+	n.writing = n.writing[:0]
 }
 
 func (n *Node) expireEdges(now time.Duration, ch *channel) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -26,6 +27,7 @@ type neighbour struct {
 	inbound  bool
 	address  netip.AddrPort
 	edges    int
+	train    follow.Train
 	lastUsed time.Duration
 	// answerBy is set while it has been silent since a pull.
 	answerBy time.Duration

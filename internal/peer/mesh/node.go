@@ -86,7 +86,10 @@ type Node struct {
 	heardAt, beatAt time.Duration
 	channels        ordered.Map[string, *channel]
 	// waiting holds the channels that have a deadline.
-	waiting    ordered.Map[*channel, *channel]
+	waiting ordered.Map[*channel, *channel]
+	// moved holds those with runs that have not been passed on, and writing the neighbours whose trains have not ended.
+	moved      ordered.Map[*channel, *channel]
+	writing    []*neighbour
 	neighbours ordered.Map[wire.LinkID, *neighbour]
 	// shunned holds peers that failed this one, by hop, and until when.
 	shunned           map[uint64]time.Duration
@@ -214,6 +217,7 @@ func (n *Node) release(now time.Duration, ch *channel) {
 	n.dropEdges(now, ch)
 	n.memory.Clear(&ch.window)
 	n.waiting.Delete(ch)
+	n.moved.Delete(ch)
 }
 
 // Window returns a joined channel's window and its home's epoch.
@@ -310,6 +314,7 @@ func (ch *channel) deadline() time.Duration {
 
 // tidy rides on the bridge's beat, so that an idle peer needs no timer of its own.
 func (n *Node) tidy(now time.Duration) {
+	n.passOn(now)
 	for ch := range n.channels.All {
 		n.memory.Trim(now, &ch.window)
 		n.expireEdges(now, ch)

@@ -13,6 +13,9 @@ import (
 // already proves who speaks, so only a neighbour's run needs its seal checked, and only the
 // bridge may make the window jump.
 func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
+	if !frame.More {
+		defer n.passOn(now)
+	}
 	run, err := chain.ParseRun(frame)
 	if err != nil {
 		n.reject(now, from)
@@ -32,30 +35,44 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	case fit == follow.Fork && from == nil:
 		n.startAfresh(now, ch)
 		return
-	case fit == follow.Fork || from != nil && !n.checker().Seal(n.netmap, ch.name, run, frame.Seal):
+	case fit == follow.Fork || from != nil && !n.Checker.Seal(n.netmap, ch.name, run, frame.Seal):
 		n.reject(now, from)
 		return
 	}
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
 	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
-	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature()}
+	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature(), Proof: frame.Seal.GetProof()}
 	if news.Len() < run.Len() {
 		// The window counts only what is new, so it must not keep the whole frame alive.
-		run, seal.Signature = news.Clone(), slices.Clone(seal.Signature)
+		run, seal.Signature, seal.Proof = news.Clone(), slices.Clone(seal.Signature), slices.Clone(seal.Proof)
 	}
 	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
-	n.expireEdges(now, ch)
-	for _, e := range ch.served {
-		n.relay(ch, e)
-	}
 	if ch.parent != nil && from != ch.parent && !n.congested() {
 		// The parent need not send what a repair has brought.
 		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
 	}
-	n.memory.Trim(now, &ch.window)
 	n.advanceLadder(now, ch)
-	n.Effects.Advanced(ch.name)
+	if n.moved.Put(ch, ch); n.memory.Full(&ch.window) {
+		n.passOn(now)
+	}
+}
+
+// passOn relays and delivers what the last write has brought, in one write to each child. The next
+// beat does it too, so a parent that promises more and stops holds up nothing for long.
+func (n *Node) passOn(now time.Duration) {
+	for ch := range n.moved.All {
+		n.expireEdges(now, ch)
+	}
+	for ch := range n.moved.All {
+		for _, e := range ch.served {
+			n.relay(ch, e)
+		}
+		n.memory.Trim(now, &ch.window)
+		n.moved.Delete(ch)
+		n.Effects.Advanced(ch.name)
+	}
+	n.endTrains()
 }
 
 func (n *Node) reject(now time.Duration, from *neighbour) {

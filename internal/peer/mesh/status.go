@@ -20,14 +20,8 @@ type Counters struct {
 	Rejected uint64 `json:"rejected"`
 	// FromHistory came in pages, and are not part of Received.
 	FromHistory uint64 `json:"from_history"`
-	// SignatureChecks counts those of live messages and of neighbours' tickets.
+	// SignatureChecks counts those of seals and tickets. The driver fills it in.
 	SignatureChecks uint64 `json:"signature_checks"`
-}
-
-// checker returns the checker, for one check.
-func (n *Node) checker() Checker {
-	n.Counters.SignatureChecks++
-	return n.Checker
 }
 
 // Neighbour is a link to another peer.

@@ -118,7 +118,12 @@ func vectorRun(t *testing.T, m *netmap.Map, channel string, after uint64, payloa
 	if err != nil {
 		t.Fatal(err)
 	}
-	seal := access.Notary{Network: m.Network, Key: seededKey(11)}.Seal(channel, m.EpochOf(channel), run)
+	// A round has as many heads as the run has messages, so that runs with and without a proof are covered.
+	heads := []access.Head{{Channel: channel, Epoch: m.EpochOf(channel), Run: run}}
+	for len(heads) < len(payloads) {
+		heads = append(heads, access.Head{Channel: fmt.Sprint("other-", len(heads))})
+	}
+	seal := access.Notary{Network: m.Network, Key: seededKey(11)}.Round(heads)[0]
 	frame, err := wire.Wrap(run.Frame(channel, seal)).MarshalVT()
 	if err != nil {
 		t.Fatal(err)

@@ -27,6 +27,9 @@ func (b *Budget) Trim(now time.Duration, w *Window) {
 	b.used = others + w.bytes
 }
 
+// Full reports whether a window is over its share.
+func (b *Budget) Full(w *Window) bool { return w.bytes > WindowBytes || b.used > b.Limit }
+
 // Clear empties one of the windows, and forgets its head.
 func (b *Budget) Clear(w *Window) {
 	b.used -= w.bytes

@@ -1,11 +1,11 @@
 import { jwtVerify } from "jose";
-import { bigEndian, utf8, view } from "./bytes.js";
+import { bigEndian, concat, equal, utf8, view } from "./bytes.js";
 import { Run } from "./chain.js";
 import { ShardlineError } from "./errors.js";
-import type { Run as RunFrame } from "./gen/wire_pb.js";
+import type { Run as RunFrame, Seal } from "./gen/wire_pb.js";
 import { PublicKey } from "./identity.js";
 import { sha256 } from "./sha256.js";
-import { sealStatement } from "./statements.js";
+import { provedStatement, sealStatement } from "./statements.js";
 
 const FORMAT = 1;
 
@@ -29,6 +29,7 @@ export class NetworkMap {
   private readonly signers = new Map<number, PublicKey>();
   private readonly reachable = new Map<string, Seat>();
   private readonly begun = new WeakMap<RunFrame, Promise<Run>>();
+  private lastRound?: { claim: Uint8Array; genuine: Promise<boolean> };
 
   private constructor(
     readonly network: PublicKey,
@@ -91,11 +92,21 @@ export class NetworkMap {
     const begun = this.begun.get(frame);
     if (begun) return begun;
     const run = new Run(frame.channel, Number(frame.after), frame.previous, frame.records);
-    const { seal } = frame;
-    const signer = seal && this.signers.get(seal.signer);
-    if (!signer || !(await signer.verify(sealStatement(this.network, seal.epoch, run), seal.signature))) {
+    if (!frame.seal || !(await this.vouches(frame.seal, run))) {
       throw new Error(`a run of ${JSON.stringify(run.channel)} is not sealed by a bridge of the network`);
     }
     return run;
+  }
+
+  /** A round's runs come together and share a signature, which is checked once. */
+  private async vouches(seal: Seal, run: Run): Promise<boolean> {
+    const signer = this.signers.get(seal.signer);
+    if (!signer) return false;
+    const signed = provedStatement(this.network, sealStatement(this.network, seal.epoch, run), seal.proof);
+    const claim = concat(signer.bytes, signed, seal.signature);
+    if (!this.lastRound || !equal(this.lastRound.claim, claim)) {
+      this.lastRound = { claim, genuine: signer.verify(signed, seal.signature) };
+    }
+    return this.lastRound.genuine;
   }
 }

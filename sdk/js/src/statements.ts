@@ -22,6 +22,23 @@ export function sealStatement(network: PublicKey, epoch: number, run: Run): Byte
   return concat(utf8("shardline seal\0"), network.bytes, counted(run.channel), head);
 }
 
+const SALT_BYTES = 16;
+const HASH_BYTES = 32;
+
+/** What must have been signed for a seal's statement to hold: the root of the round that its proof leads to. */
+export function provedStatement(network: PublicKey, statement: Bytes, proof: Uint8Array): Bytes {
+  if (proof.length === 0) return statement;
+  if (proof.length % HASH_BYTES !== SALT_BYTES) throw new Error("a seal's proof is malformed");
+  let hash = sha256(concat([0], proof.subarray(0, SALT_BYTES), statement));
+  for (let at = SALT_BYTES; at < proof.length; at += HASH_BYTES) {
+    const sibling = proof.subarray(at, at + HASH_BYTES);
+    const first = hash.findIndex((byte, i) => byte !== sibling[i]);
+    const inOrder = (hash[first] ?? 0) <= (sibling[first] ?? 0);
+    hash = sha256(inOrder ? concat([1], hash, sibling) : concat([1], sibling, hash));
+  }
+  return concat(utf8("shardline round\0"), network.bytes, counted(""), hash);
+}
+
 export function sendStatement(network: PublicKey, { channel, key, salt, payload }: Draft): Bytes {
   return concat(utf8("shardline send\0"), network.bytes, counted(channel), counted(key), sha256(salt, payload));
 }

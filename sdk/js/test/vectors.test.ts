@@ -66,7 +66,7 @@ test("no change to a run's content or seal passes", async () => {
   const frame = decode(bytes(vectors.runs[0].frame));
   const { seal } = frame;
   if (!seal) throw new Error("the vector has no seal");
-  for (const field of [frame.previous, frame.records, seal.signature]) {
+  for (const field of [frame.previous, frame.records, seal.signature, seal.proof]) {
     for (const [i, byte] of field.entries()) {
       field[i] = byte ^ 1;
       await expect(map.check(frame), `byte ${i}`).rejects.toThrow();

@@ -1,0 +1,90 @@
+package access
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Checker checks what notaries sign. Only bridges in the given map count, except for passes.
+// It is safe for concurrent use.
+type Checker struct{ *checked }
+
+type checked struct {
+	keys   *cache.Verifier
+	checks atomic.Uint64
+
+	mu sync.Mutex
+	// rounds are digests of the last rounds that proved genuine, since a round's runs come from several parents.
+	rounds [2 * netmap.Seats]chain.Hash
+	next   int
+}
+
+// NewChecker returns a checker that keeps the keys of a few bridges prepared, since nearly all that
+// a node checks comes from its shard's seats.
+func NewChecker() Checker {
+	return Checker{&checked{keys: cache.NewVerifier(cache.NewLRUCache(4 * netmap.Seats))}}
+}
+
+// Checks returns how many signatures it has had to check.
+func (c Checker) Checks() uint64 { return c.checks.Load() }
+
+func (c Checker) verify(signer identity.Key, statement, signature []byte) bool {
+	c.checks.Add(1)
+	return c.keys.Verify(signer[:], statement, signature)
+}
+
+// Seal reports whether the seal vouches for the run. The caller compares its epoch.
+func (c Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
+	bridge := m.WithSigner(seal.GetSigner())
+	if seal == nil || bridge == nil {
+		return false
+	}
+	signed := chain.Proved(m.Network, chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.Proof)
+	if len(seal.Proof) == 0 {
+		return c.verify(bridge.Key, signed, seal.Signature)
+	}
+	return signed != nil && c.round(bridge.Key, signed, seal.Signature)
+}
+
+func (c Checker) round(signer identity.Key, signed, signature []byte) bool {
+	var space [256]byte
+	digest := chain.Hash(sha256.Sum256(append(append(append(space[:0], signer[:]...), signed...), signature...)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slices.Contains(c.rounds[:], digest) {
+		return true
+	}
+	if !c.verify(signer, signed, signature) {
+		return false
+	}
+	c.rounds[c.next], c.next = digest, (c.next+1)%len(c.rounds)
+	return true
+}
+
+// Ticket reports whether the ticket is genuine. The caller compares its expiry.
+func (c Checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
+	bridge := m.WithSigner(ticket.GetSigner())
+	return bridge != nil && c.ticketBy(bridge.Key, m, channel, shard, holder, ticket)
+}
+
+func (c Checker) ticketBy(signer identity.Key, m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {
+	return ticket != nil && signer.Signer() == ticket.Signer &&
+		c.verify(signer, chain.TicketStatement(m.Network, channel, shard, holder, ticket.ExpiresMs), ticket.Signature)
+}
+
+// Pass reports whether a pass is genuine. One from a bridge that has since been retired counts, or
+// replacing a bridge would cost its members their places in a full shard.
+func (c Checker) Pass(m *netmap.Map, shard uint32, holder identity.Key, pass *wire.Ticket) bool {
+	return c.Ticket(m, "", shard, holder, pass) || slices.ContainsFunc(m.Retired, func(key identity.Key) bool {
+		return c.ticketBy(key, m, "", shard, holder, pass)
+	})
+}
