@@ -356,5 +356,4 @@ components:
               depth: { type: integer, description: Hops from a bridge. }
               parent: { type: string, description: "The peer that pushes the channel, or empty for the bridge." }
               children: { $ref: "#/components/schemas/Count" }
-              lazy: { $ref: "#/components/schemas/Count" }
         counters: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }

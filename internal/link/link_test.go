@@ -138,7 +138,7 @@ func TestAFrameOfCountlessEmptyPartsIsRefusedUndecoded(t *testing.T) {
 	const parts = 1_000_000
 	for name, body := range map[string][]byte{
 		"queries":  encode(t, &wire.Read{Queries: slices.Repeat([]*wire.Query{{}}, parts)}),
-		"contacts": encode(t, &wire.Prune{Contacts: slices.Repeat([]*wire.Contact{{}}, parts)}),
+		"contacts": encode(t, &wire.Introduce{Contacts: slices.Repeat([]*wire.Contact{{}}, parts)}),
 		"merged":   bytes.Repeat(encode(t, &wire.Spans{Spans: slices.Repeat([]*wire.Span{{}}, 1000)}), 1000),
 		"kinds":    bytes.Repeat(append(encode(t, &wire.Run{}), encode(t, &wire.Beat{})...), parts/2),
 	} {

@@ -143,7 +143,7 @@ func askRelay(t *testing.T, c *cluster.Cluster, relay *cluster.Node, key ed25519
 	l := cluster.Must(cluster.Must(link.NewEndpoint(key, nil)).Dial(patient(t), relay.Address, identity.Key{}))
 	defer l.Close()
 	l.Send(&wire.Hello{Version: wire.Version, Network: c.Map().Network[:], Role: wire.Role_ROLE_NEIGHBOUR, MapVersion: c.Map().Version})
-	l.Send(&wire.Graft{Channel: "secret", Ticket: ticket, Eager: true, After: statusOf(t, relay).Channels[0].Head})
+	l.Send(&wire.Graft{Channel: "secret", Ticket: ticket, After: statusOf(t, relay).Channels[0].Head})
 	l.Send(&wire.Pull{After: []*wire.Head{{Channel: "secret"}}})
 	post()
 	for {

@@ -21,7 +21,7 @@ type liar struct {
 // lie returns what is sent in a frame's place, if anything.
 type lie func(l *liar, to *end, message wire.Message) wire.Message
 
-var lies = []lie{withhold, trickle, dawdle, replay, alter, forge, misstateHeads, misstatePath, boast, misdirect}
+var lies = []lie{withhold, trickle, dawdle, replay, alter, forge, misstateHeads, misstatePath, boast, refuse}
 
 func (l *liar) send(to *end, message wire.Message) {
 	if told := l.lie(l, to, message); told != nil {
@@ -102,7 +102,7 @@ func misstateHeads(l *liar, to *end, message wire.Message) wire.Message {
 // misstatePath passes for a root, which hides cycles and depth from its subtree.
 func misstatePath(l *liar, _ *end, message wire.Message) wire.Message {
 	if answer, ok := message.(*wire.Grafted); ok {
-		return &wire.Grafted{Channel: answer.Channel, Eager: answer.Eager, Path: []uint64{l.region.random.Uint64()}, Contacts: answer.Contacts}
+		return &wire.Grafted{Channel: answer.Channel, Path: []uint64{l.region.random.Uint64()}}
 	}
 	return message
 }
@@ -115,17 +115,10 @@ func boast(l *liar, to *end, message wire.Message) wire.Message {
 	return withhold(l, to, message)
 }
 
-// misdirect refuses every edge, and refers the asker to itself, to strangers and to nowhere.
-func misdirect(l *liar, to *end, message wire.Message) wire.Message {
-	answer, ok := message.(*wire.Grafted)
-	if !ok {
-		return withhold(l, to, message)
+// refuse turns every child away, after it has paid for the dial.
+func refuse(l *liar, to *end, message wire.Message) wire.Message {
+	if answer, ok := message.(*wire.Grafted); ok {
+		return &wire.Prune{Channel: answer.Channel}
 	}
-	stranger := l.world.peers[l.region.random.IntN(len(l.world.peers))]
-	return &wire.Prune{Channel: answer.Channel, Contacts: []*wire.Contact{
-		{Identity: l.key[:], Address: l.address.String()},
-		{Identity: stranger.key[:], Address: stranger.address.String()},
-		{Identity: stranger.key[:], Address: "10.255.255.255:1"},
-		{Identity: []byte("short"), Address: "nowhere"},
-	}}
+	return withhold(l, to, message)
 }

@@ -43,8 +43,6 @@ type place struct {
 	promisedAt, doubtedUntil time.Duration
 	// given is the parent that it was last offered.
 	given *membership
-	// adopted is whether it has a parent. A relay that takes one stays eager until its subtree is ready.
-	adopted bool
 	// root is whether the bridge means to go on pushing to it.
 	root bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
@@ -76,9 +74,8 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	if m == nil {
 		return
 	}
-	adopted := !standing.Eager || standing.Depth > 1
-	orphaned, unfed := m.adopted && !adopted, !m.eager
-	m.setSource(standing.Eager, adopted)
+	orphaned := standing.Eager && !m.eager
+	m.setEager(standing.Eager)
 	room, leafRoom := int(min(standing.Room, wire.FanOut)), int(min(standing.LeafRoom, wire.FanOut))
 	m.promised = max(m.promised-max(m.room-room, 0), 0)
 	m.promisedLeaves = min(max(m.promisedLeaves-max(m.leafRoom-leafRoom, 0), 0), m.promised)
@@ -86,14 +83,12 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 		m.claim = claim{seq: standing.After, at: now}
 	}
 	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
-	if adopted || orphaned {
+	if !m.eager || orphaned {
 		m.depth, m.offers = int(standing.Depth), 0
 	}
 	r.enlist(m)
 	if orphaned {
 		m.depth = 0
-	}
-	if unfed && m.eager {
 		r.Counters.Pushed += r.serve(m, new(answerBytes))
 	}
 	r.introduce(now, m)
@@ -103,14 +98,14 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 func (r *Roster) introduce(now time.Duration, m *membership) {
 	// One with a parent and no ticket came from another bridge with its edges, which need tickets to last.
 	networkMs := r.Feeds.NetworkMs(now)
-	if due := m.ticket == nil && m.adopted || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
+	if due := m.ticket == nil && !m.eager || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
 	r.callBack(now, m.peer)
 	// A relay's place waits for its call back and for its first report.
 	unsettled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling || m.peer.reachable && !relay
-	if m.adopted || !m.placed || unsettled {
+	if !m.eager || !m.placed || unsettled {
 		return
 	}
 	switch wanted := 1 + c.members/rootShare; {
@@ -138,7 +133,7 @@ func (r *Roster) renew(m *membership, networkMs int64) bool {
 	return true
 }
 
-// offer names the shallowest relay with room, and some others at random for a lazy edge.
+// offer names the shallowest relay with room, and a few others at random in case it refuses.
 func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
 	m.offers++

@@ -182,30 +182,6 @@ func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
 	}
 }
 
-func TestASinkingRelayIsPushedToAndOfferedNoOtherParent(t *testing.T) {
-	const root, sinker = 1, 2
-	r := newRig(netmap.DefaultLimits())
-	stand := func(link wire.LinkID, depth uint32) {
-		r.Receive(r.now, link, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: depth, Room: 2, LeafRoom: 2}))
-	}
-	for _, link := range []wire.LinkID{root, sinker} {
-		r.admit(link, true, false)
-		r.join(link, "club")
-		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
-		r.CalledBack(0, link, true)
-		stand(link, 1)
-	}
-	stand(sinker, 2)
-	r.wait(5 * time.Second)
-	clear(r.pushes)
-	if r.Deliver(r.now, "club", chain.At(1, chain.Hash{})); r.pushes[sinker] != 1 || r.offers != 1 {
-		t.Fatalf("while it sank it had %d pushes, and %d offers in all", r.pushes[sinker], r.offers)
-	}
-	if stand(sinker, 1); r.offers != 2 {
-		t.Error("it was offered no parent after losing that one")
-	}
-}
-
 // The peer has the new map first, and so does not join again when the bridge gets it.
 func TestANewEpochVoidsWhatAMeshedMemberWasToldAndSent(t *testing.T) {
 	r := newRig(netmap.DefaultLimits())

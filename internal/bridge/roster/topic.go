@@ -81,7 +81,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 		if m.undone, m.claim = m.topic.undone, (claim{m.has, want.Hash, now}); !r.stillOnChain(now, m) {
 			continue
 		}
-		if m.setSource(want.Eager, !want.Eager); m.eager {
+		if m.setEager(want.Eager); m.eager {
 			r.Counters.Pushed += r.serve(m, &budget)
 			r.introduce(now, m)
 		} else if !m.topic.window.Head.Known {
@@ -145,16 +145,17 @@ func (r *Roster) release(t *topic) {
 	}
 }
 
-func (m *membership) setSource(eager, adopted bool) {
+// setEager says whether the bridge pushes, which it does for as long as the peer has no parent.
+func (m *membership) setEager(eager bool) {
 	if eager {
 		m.topic.eager.Put(m, m)
-	} else if m.eager {
-		m.topic.eager.Delete(m)
-	}
-	if adopted {
+	} else {
+		if m.eager {
+			m.topic.eager.Delete(m)
+		}
 		m.circle.setRoot(m, false)
 	}
-	m.eager, m.adopted = eager, adopted
+	m.eager = eager
 }
 
 func (r *Roster) restart(t *topic, epoch uint32) {

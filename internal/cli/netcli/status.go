@@ -158,10 +158,10 @@ func showPeer(ctx context.Context, dir string, asJSON bool) error {
 	t.Row("messages", fmt.Sprintf("%d from peers, %d from the bridge, %d from history", counters.FromPeers, counters.FromBridge, counters.FromHistory))
 	if len(status.Channels) > 0 {
 		t.Row()
-		t.Row("CHANNEL", "HEAD", "DEPTH", "CHILDREN", "LAZY", "PARENT")
+		t.Row("CHANNEL", "HEAD", "DEPTH", "CHILDREN", "PARENT")
 	}
 	for _, channel := range status.Channels {
-		t.Row(channel.Channel, channel.Head, channel.Depth, channel.Children, channel.Lazy, cmp.Or(channel.Parent, "the bridge"))
+		t.Row(channel.Channel, channel.Head, channel.Depth, channel.Children, cmp.Or(channel.Parent, "the bridge"))
 	}
 	return t.Flush()
 }

@@ -9,8 +9,8 @@ import "time"
 const (
 	// congestedParentTime bounds the wait for a parent, since the beat has been delayed too.
 	congestedParentTime = 300 * time.Millisecond
-	// patientStrikes takes the place of maxStrikes, so that a dead parent goes even if the queue stays.
-	patientStrikes = 10
+	// patientStrikes lets a dead parent go even if the queue stays.
+	patientStrikes = 8
 	// dialSpread is the longest that a congested node waits between two dials.
 	dialSpread = 12 * time.Second
 	// queuesCrossed is how many queues like the node's own a question and its answer may meet.

@@ -8,14 +8,10 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// edge is another peer's use of this node for one channel.
+// edge is a child in one channel.
 type edge struct {
 	to *neighbour
-	// A paused child has the bridge push for now.
-	eager, paused bool
-	// depth is the greatest at which a child's subtree is known to be ready for the child to stand.
-	depth int
-	// has is the highest seq that the other peer holds or has been sent.
+	// has is the highest seq that the child holds or has been sent.
 	has       uint64
 	expiresMs int64
 }
@@ -29,25 +25,23 @@ func (ch *channel) edgeTo(other *neighbour) *edge {
 	return nil
 }
 
-func (ch *channel) hasChildren() bool {
-	return slices.ContainsFunc(ch.served, func(e *edge) bool { return e.eager })
+// Receptive reports whether the node can take children at all. One that lags must not: it would lose them,
+// have room again, and be handed more.
+func (n *Node) Receptive() bool {
+	return n.inbound < MaxInbound && n.children < n.MaxChildren && n.Uplink.Lag() < relayLag
 }
 
 // room returns how many more children the channel can take, and how many of them may be leaves.
 func (n *Node) room(ch *channel) (room, leafRoom int) {
-	if ch.depth() >= wire.MaxDepth || n.inbound >= MaxInbound {
+	if ch.depth() >= wire.MaxDepth || !n.Receptive() {
 		return 0, 0
 	}
-	room, leafRoom = wire.FanOut, leafFanOut
+	room, leafRoom = min(wire.FanOut-len(ch.served), n.MaxChildren-n.children), leafFanOut
 	for _, e := range ch.served {
-		if e.eager {
-			room--
-			if e.leaf() {
-				leafRoom--
-			}
+		if e.leaf() {
+			leafRoom--
 		}
 	}
-	room = min(room, maxChildren-n.children)
 	return room, min(room, leafRoom)
 }
 
@@ -64,10 +58,8 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 	case *wire.Frame_Prune:
 		if ch := n.channels.Get(kind.Prune.Channel); ch != nil {
 			n.removeEdge(now, ch, from)
-			n.settle(ch)
+			n.report(ch)
 		}
-	case *wire.Frame_Standing:
-		n.noteFooting(from, kind.Standing)
 	case *wire.Frame_Have:
 		n.eachEdge(now, from, kind.Have.Heads, func(*channel, *edge) {})
 	case *wire.Frame_Pull:
@@ -107,48 +99,29 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 		return
 	}
 	from.address = netip.AddrPortFrom(from.address.Addr(), uint16(graft.ListenPort))
-	e := &edge{to: from, eager: graft.Eager, depth: ch.depth() + 1, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
-	if old := ch.edgeTo(from); old != nil && old.eager == e.eager {
-		old.expiresMs = e.expiresMs
+	if old := ch.edgeTo(from); old != nil {
+		old.expiresMs = graft.Ticket.ExpiresMs
 		return
 	}
-	n.removeEdge(now, ch, from)
+	e := &edge{to: from, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
 	if !n.fits(ch, e) {
-		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name, Contacts: ch.suggestions()})
+		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name})
 		return
 	}
-	n.Effects.Send(from.link, &wire.Grafted{Channel: ch.name, Eager: e.eager, Path: n.pathThrough(ch), Contacts: ch.suggestions()})
+	n.Effects.Send(from.link, &wire.Grafted{Channel: ch.name, Path: n.pathThrough(ch)})
 	ch.served = append(ch.served, e)
 	from.edges++
-	if e.eager {
-		n.children++
-		n.push(ch, e)
-		n.report(ch)
-	}
+	n.children++
+	n.push(ch, e)
+	n.report(ch)
 }
 
 func (n *Node) fits(ch *channel, e *edge) bool {
-	if !e.eager {
-		return len(ch.served) < wire.FanOut+maxLazy
-	}
 	room, leafRoom := n.room(ch)
 	if e.leaf() {
 		room = leafRoom
 	}
-	return room > 0 && (ch.fed || ch.parent != nil) && ch.window.Holds(e.has) && !slices.Contains(ch.path, e.to.key.Hop())
-}
-
-// suggestions are the relays around this node that carry the channel.
-func (ch *channel) suggestions() (contacts []*wire.Contact) {
-	if ch.lazy != nil {
-		contacts = append(contacts, ch.lazy.contact())
-	}
-	for _, e := range ch.served {
-		if !e.leaf() && len(contacts) < maxContacts {
-			contacts = append(contacts, e.to.contact())
-		}
-	}
-	return contacts
+	return room > 0 && ch.window.Holds(e.has) && !slices.Contains(ch.path, e.to.key.Hop())
 }
 
 func (n *Node) pathThrough(ch *channel) []uint64 { return append(slices.Clip(ch.path), n.Self.Hop()) }
@@ -160,17 +133,7 @@ func (n *Node) setPath(ch *channel, path []uint64) {
 	}
 	ch.path = path
 	for _, e := range ch.served {
-		if e.eager {
-			e.depth = min(e.depth, ch.depth()+1)
-			n.Effects.Send(e.to.link, &wire.Grafted{Channel: ch.name, Eager: true, Path: n.pathThrough(ch)})
-		}
-	}
-}
-
-// relay pushes to an edge that has asked for that.
-func (n *Node) relay(ch *channel, e *edge) {
-	if e.eager && !e.paused {
-		n.push(ch, e)
+		n.Effects.Send(e.to.link, &wire.Grafted{Channel: ch.name, Path: n.pathThrough(ch)})
 	}
 }
 
@@ -195,7 +158,7 @@ func (n *Node) endTrains() {
 
 func (n *Node) expireEdges(now time.Duration, ch *channel) {
 	networkMs := n.Uplink.NetworkMs(now)
-	n.pruneWhere(now, ch, func(e *edge) bool { return e.expiresMs <= networkMs || e.eager && !ch.window.Holds(e.has) })
+	n.pruneWhere(now, ch, func(e *edge) bool { return e.expiresMs <= networkMs || !ch.window.Holds(e.has) })
 }
 
 func (n *Node) pruneWhere(now time.Duration, ch *channel, unwanted func(*edge) bool) {
@@ -215,7 +178,5 @@ func (n *Node) removeEdge(now time.Duration, ch *channel, other *neighbour) {
 	ch.served = slices.DeleteFunc(ch.served, func(served *edge) bool { return served == e })
 	other.edges--
 	other.lastUsed = now
-	if e.eager {
-		n.children--
-	}
+	n.children--
 }

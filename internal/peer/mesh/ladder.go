@@ -7,16 +7,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// The ladder's deadlines, each lengthened by the round trip. With a beat every second they add up
-// to about 1.7 s on a fast network and 3.5 s at 300 ms, for a peer at the greatest depth.
+// A peer that is behind has one deadline, and it ends at the bridge, whatever state its edges are in.
+// Each wait is lengthened by the round trip.
 const (
 	parentTime = 100 * time.Millisecond
 	// hopTime lets shallower peers act first, so that their repair heals the subtree.
 	hopTime    = 60 * time.Millisecond
-	lazyTime   = 200 * time.Millisecond
 	bridgeTime = 700 * time.Millisecond
-	// maxStrikes is how many repairs in a row cost a parent its place.
-	maxStrikes = 2
 	// awayTime without a fresh beat leaves a peer that changes its bridge no time for the ladder.
 	awayTime = 2 * time.Second
 )
@@ -26,7 +23,6 @@ type step int
 const (
 	level step = iota
 	awaitingParent
-	askedNeighbour
 	askedBridge
 )
 
@@ -38,8 +34,6 @@ type ladder struct {
 	// target is the head that the steps are timed for, and newest the latest one heard of.
 	target, newest uint64
 	strikes        int
-	// answered is whether the lazy neighbour has ended the last pull.
-	answered bool
 }
 
 func (n *Node) learnHeads(now time.Duration, heads []*wire.Head) {
@@ -87,33 +81,22 @@ func (n *Node) advanceLadder(now time.Duration, ch *channel) {
 }
 
 func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
-	l := &ch.ladder
-	switch l.step {
-	case awaitingParent:
-		if n.congested() {
-			n.pullBehind(now, pulls)
-			return
-		}
-		n.strike(now, ch, maxStrikes)
-		for _, other := range []*neighbour{ch.parent, ch.lazy} {
-			if other != nil {
-				n.ask(now, other, ch, pulls)
-			}
-		}
-		if ch.lazy != nil || ch.grafting != nil && !ch.fed {
-			l.step, l.next = askedNeighbour, now+lazyTime+n.Uplink.RTT()
-			return
-		}
-	case askedNeighbour:
-		if ch.lazy != nil && !ch.ladder.answered && !n.congested() {
-			n.abandon(now, ch, ch.lazy)
-		}
-	default:
+	switch {
+	case ch.ladder.step == askedBridge:
 		n.Uplink.Suspect(now)
+	case n.congested():
+		n.pullBehind(now, pulls)
+		return
+	default:
+		// The deeper a peer stands, the likelier that the fault lies above its parent.
+		if n.strike(now, ch, ch.depth()); ch.parent != nil {
+			n.ask(now, ch.parent, ch, pulls)
+		}
 	}
 	n.askBridge(now, ch, pulls)
 }
 
+// strike notes a repair. So many in a row cost a parent its place.
 func (n *Node) strike(now time.Duration, ch *channel, limit int) {
 	if ch.ladder.strikes++; ch.ladder.strikes >= limit && ch.parent != nil {
 		n.abandon(now, ch, ch.parent)
@@ -131,20 +114,11 @@ func (n *Node) askBridge(now time.Duration, ch *channel, pulls *pulls) {
 func (n *Node) pullAll() {
 	var pulls pulls
 	for ch := range n.channels.All {
-		if !ch.fed {
+		if !ch.fed() {
 			pulls.add(n.bridge, ch)
 		}
 	}
 	pulls.send(n.Effects)
-}
-
-// pullEnded moves on at once from a lazy neighbour that has sent all it has.
-func (n *Node) pullEnded(now time.Duration, from *neighbour, have *wire.Have) {
-	for _, head := range have.Heads {
-		if ch := n.channels.Get(head.Channel); ch != nil && ch.lazy == from && ch.ladder.step == askedNeighbour {
-			ch.ladder.answered, ch.ladder.next = true, now
-		}
-	}
 }
 
 // pulls gathers one request for each link, however many channels are behind.
@@ -163,7 +137,6 @@ func (p *pulls) add(link wire.LinkID, ch *channel) {
 		request = &pull{link: link}
 		p.byLink.Put(link, request)
 	}
-	ch.ladder.answered = false
 	request.After = append(request.After, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
 }
 

@@ -6,6 +6,7 @@
 package mesh
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -21,16 +22,18 @@ import (
 // Bounds on what a peer spends, whatever number of channels it joins.
 const (
 	// leafFanOut keeps places for relays, without which a tree could not grow.
-	leafFanOut  = 6
-	maxLazy     = 16
-	maxChildren = 48
+	leafFanOut = wire.FanOut - 4
+	// DefaultChildren is the cap on a relay's children, over all its channels.
+	DefaultChildren = 96
 	// MaxInbound and MaxOutbound bound the links to other peers.
-	MaxInbound  = 96
+	MaxInbound  = 128
 	MaxOutbound = 32
-	maxContacts = 4
 	memoryBytes = 16 << 20
 	windowAge   = 5 * time.Second
 )
+
+// relayLag is the queue, on its link or its processor, at which a relay takes no more children.
+const relayLag = 300 * time.Millisecond
 
 // exileTime without a word from any bridge means that the peer was cut off, probably from its
 // neighbours too. Finding that out edge by edge would cost more than its return does.
@@ -68,10 +71,12 @@ type Config struct {
 	Self identity.Key
 	// ListenPort is zero for a leaf.
 	ListenPort uint32
-	Effects    Effects
-	Uplink     Uplink
-	Checker    Checker
-	Rand       *rand.Rand
+	// MaxChildren is DefaultChildren if zero.
+	MaxChildren int
+	Effects     Effects
+	Uplink      Uplink
+	Checker     Checker
+	Rand        *rand.Rand
 }
 
 // Node is one peer's state in all its channels' meshes.
@@ -109,7 +114,7 @@ type channel struct {
 	window      follow.Window
 	upstream
 	ladder ladder
-	// served are the edges that others have asked of this node.
+	// served are its children.
 	served   []*edge
 	reported standing
 	// newsFrom is when it last started afresh, or else a window's age before it last joined. Only
@@ -119,6 +124,7 @@ type channel struct {
 
 // New returns a node that has joined nothing.
 func New(config Config) *Node {
+	config.MaxChildren = cmp.Or(config.MaxChildren, DefaultChildren)
 	return &Node{Config: config, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, shunned: map[uint64]time.Duration{}, answerBy: wire.Never}
 }
 
@@ -189,9 +195,8 @@ func (n *Node) announce(now time.Duration, channels []*channel) {
 	}
 	join := &wire.Join{}
 	for _, ch := range channels {
-		ch.fed, ch.newsFrom = ch.fed || ch.parent == nil, max(ch.newsFrom, now-windowAge)
-		ch.reported = standing{fed: ch.fed}
-		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed))
+		ch.newsFrom, ch.reported = max(ch.newsFrom, now-windowAge), standing{fed: ch.fed()}
+		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed()))
 	}
 	n.Effects.Send(n.bridge, join)
 	for _, ch := range channels {
@@ -318,7 +323,7 @@ func (n *Node) tidy(now time.Duration) {
 	for ch := range n.channels.All {
 		n.memory.Trim(now, &ch.window)
 		n.expireEdges(now, ch)
-		n.settle(ch)
+		n.report(ch)
 	}
 	for ch := range n.waiting.All {
 		if ch.deadline() == wire.Never {

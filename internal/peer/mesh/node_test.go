@@ -51,7 +51,7 @@ func newRig() *rig {
 	r.FromBridge(0, wire.Wrap(&wire.Introduce{
 		Channel: "club", Ticket: &wire.Ticket{}, Contacts: []*wire.Contact{{Identity: other[:], Address: "192.0.2.1:7400"}},
 	}))
-	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: []uint64{other.Hop()}}))
+	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Path: []uint64{other.Hop()}}))
 	return r
 }
 
@@ -107,14 +107,12 @@ func TestABeatOfAnOldEpochSetsNoTarget(t *testing.T) {
 }
 
 func TestAnEdgeThatOnlyTheAcceptorHasIsEnded(t *testing.T) {
-	for _, eager := range []bool{true, false} {
-		r := newRig()
-		// The parent's Prune crosses a Graft that renews the ticket, which the parent then takes for a new edge.
-		r.FromNeighbour(0, parent, wire.Wrap(&wire.Prune{Channel: "club"}))
-		r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Eager: eager, Path: []uint64{9}}))
-		if len(r.pruned) != 1 || r.pruned[0] != parent {
-			t.Errorf("after a Grafted with eager %v it pruned %v", eager, r.pruned)
-		}
+	r := newRig()
+	// The parent's Prune crosses a Graft that renews the ticket, which the parent then takes for a new edge.
+	r.FromNeighbour(0, parent, wire.Wrap(&wire.Prune{Channel: "club"}))
+	r.FromNeighbour(0, parent, wire.Wrap(&wire.Grafted{Channel: "club", Path: []uint64{9}}))
+	if len(r.pruned) != 1 || r.pruned[0] != parent {
+		t.Errorf("it pruned %v", r.pruned)
 	}
 }
 
@@ -125,19 +123,6 @@ func released(r *rig, frame []byte, message wire.Message) bool {
 	runtime.GC()
 	defer runtime.KeepAlive(r)
 	return held.Value() == nil
-}
-
-func TestASuggestedContactDoesNotHoldItsFrame(t *testing.T) {
-	d, frame := newDialler(), make([]byte, 1<<20)
-	// With a lazy neighbour to graft onto, the suggestion is kept for later.
-	d.introduce(identity.Key{2})
-	contact := &wire.Contact{Identity: frame[:len(identity.Key{})], Address: "192.0.2.3:7400"}
-	if !released(d.rig, frame, &wire.Prune{Channel: "club", Contacts: []*wire.Contact{contact}}) {
-		t.Error("32 bytes of a contact hold a megabyte")
-	}
-	if len(d.channels.Get("club").contacts) != 1 {
-		t.Error("the contact was not kept")
-	}
 }
 
 func TestRecordsThatAreSentAgainAreNotHeld(t *testing.T) {

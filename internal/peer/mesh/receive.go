@@ -66,7 +66,7 @@ func (n *Node) passOn(now time.Duration) {
 	}
 	for ch := range n.moved.All {
 		for _, e := range ch.served {
-			n.relay(ch, e)
+			n.push(ch, e)
 		}
 		n.memory.Trim(now, &ch.window)
 		n.moved.Delete(ch)
@@ -89,7 +89,7 @@ func (n *Node) count(ch *channel, from *neighbour, received, fresh int) {
 		source, repairs = &n.Counters.FromBridge, &n.Counters.RepairsFromBridge
 	}
 	*source += uint64(fresh)
-	if from == nil && !ch.fed || from != nil && from != ch.parent {
+	if from == nil && !ch.fed() || from != nil && from != ch.parent {
 		*repairs += uint64(fresh)
 	}
 }

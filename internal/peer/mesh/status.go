@@ -35,13 +35,11 @@ type Neighbour struct {
 type ChannelStatus struct {
 	Channel string `json:"channel"`
 	Head    uint64 `json:"head"`
-	// Depth is the number of hops from a bridge, or will be once a relay above has finished sinking.
+	// Depth is the number of hops from a bridge.
 	Depth int `json:"depth"`
 	// Parent is the identity of the peer that pushes the channel, or "" while the bridge does.
 	Parent   string `json:"parent"`
 	Children int    `json:"children"`
-	// Lazy counts the lazy edges, in both directions.
-	Lazy int `json:"lazy"`
 }
 
 // Neighbours lists the links to other peers.
@@ -57,19 +55,9 @@ func (n *Node) Neighbours() []Neighbour {
 func (n *Node) Channels() []ChannelStatus {
 	list := make([]ChannelStatus, 0, n.channels.Len())
 	for _, ch := range n.channels.Values() {
-		status := ChannelStatus{Channel: ch.name, Head: ch.window.Head.Seq, Depth: ch.depth()}
-		if ch.parent != nil && !ch.fed {
+		status := ChannelStatus{Channel: ch.name, Head: ch.window.Head.Seq, Depth: ch.depth(), Children: len(ch.served)}
+		if ch.parent != nil {
 			status.Parent = ch.parent.key.String()
-		}
-		if ch.lazy != nil {
-			status.Lazy++
-		}
-		for _, e := range ch.served {
-			if e.eager {
-				status.Children++
-			} else {
-				status.Lazy++
-			}
 		}
 		list = append(list, status)
 	}

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -39,7 +38,7 @@ func (d *dialler) introduce(key identity.Key) {
 
 // takes answers a graft on the last link, and reports whether that gave the node a parent.
 func (d *dialler) takes(path ...uint64) bool {
-	d.FromNeighbour(d.now, d.last, wire.Wrap(&wire.Grafted{Channel: "club", Eager: true, Path: path}))
+	d.FromNeighbour(d.now, d.last, wire.Wrap(&wire.Grafted{Channel: "club", Path: path}))
 	return d.Channels()[0].Parent != ""
 }
 
@@ -67,22 +66,5 @@ func TestALeafGivesUpOnAParentThatStaysAway(t *testing.T) {
 	}
 	if dials := d.last - parent; dials != maxReturns {
 		t.Errorf("it dialled %d times", dials)
-	}
-}
-
-func TestAnOrphanWithChildrenSinksOnlyOnItsBridgesWord(t *testing.T) {
-	d, lazy := newDialler(), identity.Key{2}
-	d.ListenPort = 7400
-	d.introduce(lazy)
-	d.Accept(0, child, identity.Key{3}, netip.MustParseAddr("192.0.2.3"))
-	d.FromNeighbour(0, child, wire.Wrap(&wire.Graft{Channel: "club", Eager: true, Ticket: &wire.Ticket{ExpiresMs: 1}}))
-	if d.LinkDown(0, parent); d.takes(8, 9) {
-		t.Fatal("it sank below its lazy neighbour")
-	}
-	if d.introduce(lazy); d.takes(5, 6, 7, 8, 9) {
-		t.Fatal("it sank to where it can have no children")
-	}
-	if d.introduce(lazy); !d.takes(8, 9) || d.Channels()[0].Children != 1 {
-		t.Errorf("sent deeper by its bridge, it stands at %+v", d.Channels()[0])
 	}
 }

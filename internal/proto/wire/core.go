@@ -34,5 +34,5 @@ const (
 	// MaxDepth is the most hops from a bridge to a peer.
 	MaxDepth = 6
 	// FanOut is the most children of a relay in one channel.
-	FanOut = 8
+	FanOut = 24
 )

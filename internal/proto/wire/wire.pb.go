@@ -2016,13 +2016,12 @@ func (x *Ping) GetStamp() uint64 {
 }
 
 // Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
-// A relay also sends it to its parent, to pause or resume the pushes and to agree to a longer path.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Eager   bool                   `protobuf:"varint,2,opt,name=eager,proto3" json:"eager,omitempty"`
 	After   uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// Hops from a bridge; 1 for a root. To a parent, the greatest depth that the sender's subtree is ready for.
+	// Hops from a bridge; 1 for a root.
 	Depth uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	// Free places for children, and how many of those a leaf may take.
 	Room          uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
@@ -2326,7 +2325,6 @@ type Graft struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Ticket  *Ticket                `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Eager   bool                   `protobuf:"varint,3,opt,name=eager,proto3" json:"eager,omitempty"`
 	After   uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero for a leaf.
 	ListenPort    uint32 `protobuf:"varint,5,opt,name=listen_port,json=listenPort,proto3" json:"listen_port,omitempty"`
@@ -2378,13 +2376,6 @@ func (x *Graft) GetTicket() *Ticket {
 	return nil
 }
 
-func (x *Graft) GetEager() bool {
-	if x != nil {
-		return x.Eager
-	}
-	return false
-}
-
 func (x *Graft) GetAfter() uint64 {
 	if x != nil {
 		return x.After
@@ -2399,14 +2390,12 @@ func (x *Graft) GetListenPort() uint32 {
 	return 0
 }
 
-// Accepts a graft, and comes again on an eager edge whenever the path changes.
+// Accepts a graft, and comes again whenever the path changes.
 type Grafted struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Eager   bool                   `protobuf:"varint,2,opt,name=eager,proto3" json:"eager,omitempty"`
 	// The first eight bytes of each key from the root down to the acceptor.
-	Path          []uint64   `protobuf:"fixed64,3,rep,packed,name=path,proto3" json:"path,omitempty"`
-	Contacts      []*Contact `protobuf:"bytes,4,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	Path          []uint64 `protobuf:"fixed64,3,rep,packed,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2448,23 +2437,9 @@ func (x *Grafted) GetChannel() string {
 	return ""
 }
 
-func (x *Grafted) GetEager() bool {
-	if x != nil {
-		return x.Eager
-	}
-	return false
-}
-
 func (x *Grafted) GetPath() []uint64 {
 	if x != nil {
 		return x.Path
-	}
-	return nil
-}
-
-func (x *Grafted) GetContacts() []*Contact {
-	if x != nil {
-		return x.Contacts
 	}
 	return nil
 }
@@ -2473,7 +2448,6 @@ func (x *Grafted) GetContacts() []*Contact {
 type Prune struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Contacts      []*Contact             `protobuf:"bytes,2,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,13 +2487,6 @@ func (x *Prune) GetChannel() string {
 		return x.Channel
 	}
 	return ""
-}
-
-func (x *Prune) GetContacts() []*Contact {
-	if x != nil {
-		return x.Contacts
-	}
-	return nil
 }
 
 type Have struct {
@@ -4065,22 +4032,18 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\v2\x14.shardline.v1.TicketR\x06ticket\x121\n" +
 	"\bcontacts\x18\x03 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
 	"\x04Pull\x12(\n" +
-	"\x05after\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05after\"\x9c\x01\n" +
+	"\x05after\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05after\"\x86\x01\n" +
 	"\x05Graft\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12,\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x14.shardline.v1.TicketR\x06ticket\x12\x14\n" +
-	"\x05eager\x18\x03 \x01(\bR\x05eager\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1f\n" +
 	"\vlisten_port\x18\x05 \x01(\rR\n" +
-	"listenPort\"\x80\x01\n" +
+	"listenPort\"7\n" +
 	"\aGrafted\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
-	"\x05eager\x18\x02 \x01(\bR\x05eager\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\x06R\x04path\x121\n" +
-	"\bcontacts\x18\x04 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"T\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
+	"\x04path\x18\x03 \x03(\x06R\x04path\"!\n" +
 	"\x05Prune\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\x121\n" +
-	"\bcontacts\x18\x02 \x03(\v2\x15.shardline.v1.ContactR\bcontacts\"0\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\"0\n" +
 	"\x04Have\x12(\n" +
 	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xfe\x02\n" +
 	"\x04Send\x12\x18\n" +
@@ -4336,26 +4299,24 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	22, // 46: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
 	14, // 47: shardline.v1.Pull.after:type_name -> shardline.v1.Head
 	23, // 48: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	22, // 49: shardline.v1.Grafted.contacts:type_name -> shardline.v1.Contact
-	22, // 50: shardline.v1.Prune.contacts:type_name -> shardline.v1.Contact
-	14, // 51: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	31, // 52: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 53: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	13, // 54: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 55: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	13, // 56: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	13, // 57: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	33, // 58: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	34, // 59: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	12, // 60: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 61: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	15, // 62: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	33, // 63: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	14, // 49: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	31, // 50: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 51: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	13, // 52: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 53: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	13, // 54: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	13, // 55: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	33, // 56: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	34, // 57: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	12, // 58: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 59: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	15, // 60: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	33, // 61: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
