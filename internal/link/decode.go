@@ -32,7 +32,7 @@ func decode(body []byte) (*wire.Frame, error) {
 	if run := frame.GetRun(); run != nil && len(body) > len(run.Records)+runOverhead {
 		// A window counts only the records, so what it keeps must not hold on to padding.
 		if run.Records = slices.Clone(run.Records); run.Seal != nil {
-			run.Seal.Signature = slices.Clone(run.Seal.Signature)
+			run.Seal.Signature, run.Seal.Proof = slices.Clone(run.Seal.Signature), slices.Clone(run.Seal.Proof)
 		}
 	}
 	return frame, nil

@@ -172,6 +172,7 @@ func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) e
 func (p *Peer) Inspect(look func(core *peercore.Core, state uplink.State, links int)) {
 	p.hub.Lock()
 	defer p.hub.Unlock()
+	p.core.Mesh.Counters.SignatureChecks = p.checker.Checks()
 	look(p.core, p.state, p.hub.Len())
 }
 

@@ -1,47 +1,56 @@
 package roster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+// A beat tells a peer that its bridge is there, and the heads of the channels that it gets from a parent.
+// Most of a bridge's packets would be beats, so they are as rare as the 5 s allow, and ride on pushes
+// where they can. What cannot wait is told at once: a home that turns stale, a seat that falls silent.
+
 const (
-	// beatSlots spreads the peers' beats over the second.
-	beatSlots = 40
-	slotTime  = wire.BeatEvery / beatSlots
+	// beatSlots spreads the peers' beats over time.
+	beatSlots    = 64
+	slotTime     = wire.BeatEvery / beatSlots
+	slotsASecond = int(time.Second / slotTime)
+	// pauseTime between two slots shows that the bridge itself was not running.
+	pauseTime = 300 * time.Millisecond
 )
 
-// beats is the round in which every peer is told its channels' heads.
+// beats is the wheel on which every peer waits for its next beat.
 type beats struct {
 	slots [beatSlots]ordered.Map[*member, *member]
-	next  int
+	// slot was served last, and turns counts them all.
+	slot, turns int
 	// beatAt is when the next slot is due.
 	beatAt time.Duration
 	// resumedAt is when the bridge last came out of a pause, during which it could hear nobody.
 	tickedAt, resumedAt time.Duration
-	// lateness is how late the beats have been running, which is how far the bridge is behind its work.
-	lateness time.Duration
+	// stale are the homes that were stale at the last slot.
+	stale []uint32
 }
 
 // slotAt leaves a gap between slots that are overdue, so that catching up starves no link.
 func (b *beats) slotAt() time.Duration { return max(b.beatAt, b.tickedAt+time.Millisecond) }
 
 func (r *Roster) beatNextSlot(now time.Duration) {
-	// One long pause of the bridge moves the figure only a little. Lateness must last to count.
-	r.lateness += (min(now-r.beatAt, 4*time.Second) - r.lateness) / (2 * beatSlots)
-	r.beatAt = max(r.beatAt+slotTime, now-2*wire.BeatEvery)
-	if now-r.tickedAt > wire.BeatEvery {
-		r.resumedAt, r.beatAt = now, now
+	if now-r.tickedAt > pauseTime {
+		r.resumedAt = now
 	}
-	r.tickedAt = now
-	networkMs, stale := r.Feeds.NetworkMs(now), r.Feeds.Stale(now)
-	for peer := range r.slots[r.next].All {
-		r.beat(now, peer, &wire.Beat{TimeMs: networkMs, Stale: stale})
+	due := r.beatAt
+	r.slot, r.turns = (r.slot+1)%beatSlots, r.turns+1
+	r.beatAt, r.tickedAt = max(r.beatAt, now-wire.BeatEvery)+slotTime, now
+	r.tellStale(now)
+	for peer := range r.slots[r.slot].All {
+		r.beatAndWait(now, peer, due)
 	}
 	r.handOutMap()
-	for i := r.next; i < r.topics.Len(); i += beatSlots {
+	r.hintSilentSeats(now)
+	for i := r.turns % slotsASecond; i < r.topics.Len(); i += slotsASecond {
 		t := r.topics.Values()[i]
 		t.review()
 		if r.memory.Trim(now, &t.window); t.members > 0 {
@@ -50,12 +59,48 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 			r.release(t)
 		}
 	}
-	if r.next = (r.next + 1) % beatSlots; r.next%int(censusEvery/slotTime) == 0 {
+	if r.slot%int(censusEvery/slotTime) == 0 {
 		r.tellCounts(now)
 	}
 }
 
-func (r *Roster) beat(now time.Duration, peer *member, beat *wire.Beat) {
+// rideAlong adds a beat that is half due to a write that is leaving anyway.
+func (r *Roster) rideAlong(now time.Duration, peer *member) {
+	if ahead := (peer.slot - r.slot + beatSlots) % beatSlots; ahead > 0 && ahead <= beatSlots/2 {
+		r.beatAndWait(now, peer, now)
+	}
+}
+
+// beatAndWait beats, and puts the peer where the wheel will be when its next beat is due.
+func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration) {
+	slot := r.slot
+	if peer.alone {
+		slot = (r.slot + beatSlots/2) % beatSlots
+	}
+	if slot != peer.slot {
+		r.slots[peer.slot].Delete(peer)
+		r.slots[slot].Put(peer, peer)
+	}
+	peer.slot, peer.brisk = slot, peer.alone
+	r.beat(now, peer, due)
+}
+
+// tellStale beats at once for those who follow a home that has just turned stale.
+func (r *Roster) tellStale(now time.Duration) {
+	before := r.stale
+	r.stale = r.Feeds.Stale(now)
+	turned := slices.DeleteFunc(slices.Clone(r.stale), func(home uint32) bool { return slices.Contains(before, home) })
+	for slot := 0; slot < beatSlots && len(turned) > 0; slot++ {
+		for peer := range r.slots[slot].All {
+			if slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(turned, m.topic.home) }) {
+				r.beat(now, peer, now)
+			}
+		}
+	}
+}
+
+func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
+	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, DueMs: uint32(due.Milliseconds()), Brisk: peer.brisk}
 	for m := range peer.joined.All {
 		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
 			continue

@@ -37,6 +37,8 @@ type report struct {
 	at      time.Duration
 	// cutOff is set once the link that brought it has ended.
 	cutOff bool
+	// hinted is set once the standbys have been told that no later one has come.
+	hinted bool
 }
 
 func (r *Roster) count(shard uint32) *headcount {
@@ -127,11 +129,10 @@ func (c *headcount) vacated(now time.Duration) (places int) {
 	return places
 }
 
+// tellCounts is also how the seats know that the others are there.
 func (r *Roster) tellCounts(now time.Duration) {
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
-		if count := r.count(shard); count.present() != count.told.members || now-count.told.at >= censusLife/3 {
-			r.tellCount(now, shard)
-		}
+		r.tellCount(now, shard)
 	}
 }
 

@@ -98,7 +98,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 func (r *Roster) introduce(now time.Duration, m *membership) {
 	// One with a parent and no ticket came from another bridge with its edges, which need tickets to last.
 	networkMs := r.Feeds.NetworkMs(now)
-	if due := m.ticket == nil && !m.eager || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
+	if due := m.ticket == nil && !m.eager && !m.peer.awaitsTurn(now) || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil

@@ -9,7 +9,7 @@ import (
 )
 
 // mapBytesPerSlot is 16 MiB a second, so a full bridge of the largest network hands a map out in 15 s.
-const mapBytesPerSlot = 16 << 20 / beatSlots
+const mapBytesPerSlot = 16 << 20 / slotsASecond
 
 // handout is the line of peers that are owed the map. Sent to all at once, a large map would keep
 // the beats waiting for seconds. An old map costs a peer time, never a right answer.

@@ -90,8 +90,10 @@ type member struct {
 	// silent is whether it is left out of its shard's count.
 	silent bool
 	slot   int
-	train  follow.Train
-	joined ordered.Map[string, *membership]
+	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
+	alone, brisk bool
+	train        follow.Train
+	joined       ordered.Map[string, *membership]
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
@@ -178,7 +180,9 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	peer.heard = now
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Ping:
-		r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
+		if peer.alone = kind.Ping.Alone; kind.Ping.Stamp != 0 {
+			r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
+		}
 	case *wire.Frame_Promote:
 		r.failOver(now, peer, kind.Promote.MapVersion)
 	case *wire.Frame_Join:

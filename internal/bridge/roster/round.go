@@ -70,6 +70,7 @@ func (r *Roster) round(now time.Duration, topics []*topic) {
 	}
 	for _, peer := range written {
 		peer.train.End(r.Effects, peer.link)
+		r.rideAlong(now, peer)
 	}
 }
 

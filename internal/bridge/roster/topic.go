@@ -92,7 +92,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 	}
 	if meshed {
 		// The peer has come from another bridge, and its parents may have failed with that one.
-		r.beat(now, peer, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now)})
+		r.beat(now, peer, now)
 	}
 }
 

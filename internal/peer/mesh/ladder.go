@@ -83,7 +83,11 @@ func (n *Node) advanceLadder(now time.Duration, ch *channel) {
 func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
 	switch {
 	case ch.ladder.step == askedBridge:
-		n.Uplink.Suspect(now)
+		if n.Uplink.Suspect(now); now < n.Uplink.DownloadingUntil() {
+			// A second copy would only queue behind the first.
+			ch.ladder.next = now + bridgeTime
+			return
+		}
 	case n.congested():
 		n.pullBehind(now, pulls)
 		return

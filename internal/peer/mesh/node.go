@@ -56,6 +56,8 @@ type Uplink interface {
 	RTT() time.Duration
 	// Lag is zero unless the node's link is congested.
 	Lag() time.Duration
+	// DownloadingUntil is how long a large frame counts as still on its way from the bridge.
+	DownloadingUntil() time.Duration
 	// Suspect has the bridge checked, and replaced by the standby if it does not answer.
 	Suspect(now time.Duration)
 }

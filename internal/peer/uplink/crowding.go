@@ -26,6 +26,9 @@ func (u *Uplink) noteCrowding(now time.Duration) {
 	}
 }
 
+// alone reports whether the peer has to do without a standby.
+func (u *Uplink) alone() bool { return u.crowding.turnedAway && !u.standby.welcomed }
+
 // urgentAt returns from when a standby counts as urgent.
 func (u *Uplink) urgentAt() time.Duration {
 	if !u.primary.welcomed {

@@ -1,10 +1,6 @@
 package uplink
 
-import (
-	"time"
-
-	"github.com/shardline/shardline/internal/proto/wire"
-)
+import "time"
 
 const (
 	maxLag = time.Second
@@ -12,26 +8,30 @@ const (
 	calmLag = 30 * time.Millisecond
 )
 
-// rhythm finds how long a link's beats have waited in queues, from how far they stray from one a second.
-type rhythm struct{ due time.Duration }
+// rhythm finds how long a link's beats have waited in queues, by comparing each with the quickest.
+type rhythm struct {
+	known bool
+	// usualMs is a beat's arrival less its due time. It spans two clocks, and wraps.
+	usualMs uint32
+}
 
-func (r *rhythm) lateness(now time.Duration) time.Duration {
-	if r.due == 0 || now < r.due {
-		r.due = now
+func (r *rhythm) lateness(now time.Duration, dueMs uint32) time.Duration {
+	tookMs := uint32(now.Milliseconds()) - dueMs
+	lateMs := min(max(int32(tookMs-r.usualMs), 0), int32(maxLag.Milliseconds()))
+	if !r.known {
+		r.known, lateMs = true, 0
 	}
-	r.due = max(r.due, now-maxLag)
-	late := now - r.due
-	// A bridge that has paused starts a new rhythm, so lateness that lasts is slowly forgiven.
-	r.due += wire.BeatEvery + late/8
-	return late
+	// Clocks drift and paths change, so lateness that lasts is slowly forgiven.
+	r.usualMs = tookMs - uint32(lateMs-(lateMs+4)/5)
+	return time.Duration(lateMs) * time.Millisecond
 }
 
 // noteLag keeps the worst of the recent waits.
 func (u *Uplink) noteLag(waited time.Duration) { u.lag = max(u.lag, min(waited, maxLag)) }
 
-func (u *Uplink) timeBeat(now time.Duration) {
-	u.lag -= u.lag / 4
-	u.noteLag(u.primary.rhythm.lateness(now))
+func (u *Uplink) timeBeat(now time.Duration, dueMs uint32) {
+	u.lag -= u.lag / 3
+	u.noteLag(u.primary.rhythm.lateness(now, dueMs))
 }
 
 // Lag returns how long frames have lately queued between the peer and its primary, or zero if they

@@ -28,7 +28,7 @@ func attached() (*Uplink, *pinger) {
 func beatLate(u *Uplink, p *pinger, lateMs ...time.Duration) (lags []time.Duration) {
 	for _, late := range lateMs {
 		p.now += wire.BeatEvery
-		u.Receive(p.now+late*time.Millisecond, 1, wire.Wrap(&wire.Beat{}))
+		u.Receive(p.now+late*time.Millisecond, 1, wire.Wrap(&wire.Beat{DueMs: uint32(p.now.Milliseconds())}))
 		lags = append(lags, u.Lag())
 	}
 	return lags
@@ -49,11 +49,10 @@ func TestLagFollowsAQueueAndNotJitter(t *testing.T) {
 	}
 }
 
-func TestABridgesPauseIsNoLastingLag(t *testing.T) {
+func TestALongerWayForGoodIsNoLastingLag(t *testing.T) {
 	u, p := attached()
 	beatLate(u, p, 0, 0)
-	p.now += 20*time.Second + 500*time.Millisecond
-	if lags := beatLate(u, p, make([]time.Duration, 30)...); lags[0] != maxLag || lags[29] != 0 {
+	if lags := beatLate(u, p, slices.Repeat([]time.Duration{20_500}, 30)...); lags[0] != maxLag || lags[29] != 0 {
 		t.Errorf("in the new rhythm the lags were %v", lags)
 	}
 }
@@ -84,7 +83,7 @@ func TestAPrimaryThatIsFurtherThanTheStandbyIsNoQueue(t *testing.T) {
 				u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
 			}
 			if p.now%wire.BeatEvery == 0 && u.primary.welcomed {
-				u.Receive(p.now, 1, wire.Wrap(&wire.Beat{}))
+				u.Receive(p.now, 1, wire.Wrap(&wire.Beat{DueMs: uint32(p.now.Milliseconds())}))
 			}
 			if i := slices.IndexFunc(p.waiting, func(sent ping) bool { return p.now >= sent.at+roundTrips[sent.link] }); i >= 0 {
 				u.Receive(p.now, p.waiting[i].link, wire.Wrap(&wire.Beat{Echo: 1}))
@@ -100,7 +99,7 @@ func TestAPrimaryThatIsFurtherThanTheStandbyIsNoQueue(t *testing.T) {
 		t.Errorf("with steady links, %d of them, it was congested for %v of a minute", p.last, congested)
 	}
 	roundTrips[1] *= 2
-	if congestedFor(wire.PingEvery+wire.BeatEvery) == 0 {
+	if congestedFor(timedPingEvery+wire.BeatEvery) == 0 {
 		t.Error("a ping that took twice as long was no sign of a queue")
 	}
 }

@@ -31,7 +31,7 @@ type ping struct {
 func (p *pinger) Follows(uint32) bool { return false }
 
 func (p *pinger) Send(link wire.LinkID, message wire.Message) {
-	if _, ok := message.(*wire.Ping); ok {
+	if wire.Wrap(message).GetPing().GetStamp() != 0 {
 		p.waiting = append(p.waiting, ping{link, p.now})
 	}
 }
@@ -43,7 +43,7 @@ func waitOut(t *testing.T, reads int, rtt time.Duration, state bridgeState) (mov
 	u := onThreeBridges(p)
 	u.SetGrants([]string{"grant"})
 	beat := func(now time.Duration, link wire.LinkID, echo uint64) {
-		frame := &wire.Beat{Echo: echo}
+		frame := &wire.Beat{Echo: echo, DueMs: uint32(now.Milliseconds())}
 		deaf, stale := state(link, now-began)
 		if stale {
 			frame.Stale = []uint32{0}
@@ -128,10 +128,11 @@ func TestALateReadAsksAStandbyThatHasJustCome(t *testing.T) {
 	u.SetGrants([]string{"grant"})
 	u.Tick(0)
 	u.Receive(0, 1, wire.Wrap(&wire.Welcome{}))
-	u.standby.dialAt = silenceTime - step
+	const comes = lateRead - 200*time.Millisecond
+	u.standby.dialAt = comes
 	var wait ReadWait
 	for now := step; now <= step+lateRead; now += step {
-		if u.Tick(now); now == silenceTime-step {
+		if u.Tick(now); now == comes {
 			u.Receive(now, 2, wire.Wrap(&wire.Welcome{}))
 		}
 		u.Await(now, &wait, []*wire.Query{{Channel: "club"}})

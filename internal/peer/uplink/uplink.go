@@ -111,11 +111,15 @@ type conn struct {
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool
+	// spoke is when any Ping did, and hinted when the standby last said that this seat is silent.
+	spoke, hinted time.Duration
 	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
 	answeredAt time.Duration
 	// flowed is when it last carried a page or part of a large frame. A Ping or its answer may be queued behind more.
 	flowed time.Duration
 	rhythm rhythm
+	// brisk is whether its last beat promised the next in half the time.
+	brisk bool
 	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.
 	rtt time.Duration
 	// stale is how many of the peer's home shards its last beat called stale: those of joined

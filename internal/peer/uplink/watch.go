@@ -10,9 +10,13 @@ import (
 // A peer leaves its primary only for a standby that has just shown itself better. So a pause of
 // the peer itself, or an election that every bridge feels, moves nobody.
 const (
-	// silenceTime is a missed beat, with slack.
-	silenceTime = wire.BeatEvery + 300*time.Millisecond
-	pingTime    = time.Second
+	// beatSlack is how late a beat may be.
+	beatSlack = 300 * time.Millisecond
+	pingTime  = time.Second
+	// hintTime is how long the primary has to show that it is there, once another seat has found it silent.
+	hintTime = 300 * time.Millisecond
+	// timedPingEvery is how seldom a routine ping asks for an answer, and goes to the standby too.
+	timedPingEvery = 3 * wire.PingEvery
 	// probeEvery paces the questions to the standby while the primary is in doubt.
 	probeEvery = 500 * time.Millisecond
 	// graceTime is how much longer than the standby a stale primary may take to answer.
@@ -30,7 +34,14 @@ func (u *Uplink) doubtAt() time.Duration {
 	if !u.primary.welcomed {
 		return wire.Never
 	}
-	silent := min(u.primary.heard+silenceTime+u.rtt, u.overdueAt(&u.primary))
+	beatTime := wire.BeatEvery
+	if u.primary.brisk {
+		beatTime /= 2
+	}
+	silent := min(u.primary.heard+beatTime+beatSlack+u.rtt, u.overdueAt(&u.primary))
+	if u.primary.hinted > u.primary.heard {
+		silent = min(silent, u.primary.hinted+hintTime+2*min(u.rtt+u.Lag(), maxRTT))
+	}
 	if u.doubting {
 		return silent
 	}
@@ -60,11 +71,13 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 	return standby, doubt + deadTime
 }
 
-// outdoneAt returns when a stale primary is left for a standby that was asked no earlier, and is
-// fresher or the only one to answer.
+// outdoneAt returns when a stale or hinted-at primary is left for a standby that was asked no earlier,
+// and is fresher or the only one to answer.
 func (u *Uplink) outdoneAt() time.Duration {
 	primary, standby := &u.primary, &u.standby
 	switch {
+	case primary.hinted > primary.heard && standby.answeredAt > primary.hinted:
+		return u.doubtAt()
 	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
 	case primary.awaited && standby.stale <= primary.stale:
 		return standby.answeredAt + graceTime
@@ -121,16 +134,45 @@ func (u *Uplink) Suspect(now time.Duration) { u.ping(now, &u.primary) }
 
 func (u *Uplink) ping(now time.Duration, c *conn) {
 	if c.welcomed && !c.awaited {
-		c.pinged, c.awaited = now, true
-		u.Effects.Send(c.link, &wire.Ping{Stamp: uint64(now) + 1})
+		c.pinged, c.spoke, c.awaited = now, now, true
+		u.Effects.Send(c.link, &wire.Ping{Stamp: uint64(now) + 1, Alone: u.alone()})
+	}
+}
+
+// keepAlive shows the bridges that the peer is there. It goes out with the ACK of a beat.
+func (u *Uplink) keepAlive(now time.Duration) {
+	if u.primary.answeredAt == 0 || u.standbyForgotten(now) || !u.standby.welcomed && now-u.primary.pinged >= timedPingEvery {
+		u.ping(now, &u.primary)
+		u.ping(now, &u.standby)
+	} else {
+		u.Effects.Send(u.primary.link, &wire.Ping{Alone: u.alone()})
+	}
+	u.primary.spoke = now
+}
+
+func (u *Uplink) standbyForgotten(now time.Duration) bool {
+	return u.standby.welcomed && !u.standby.awaited && now-u.standby.pinged >= timedPingEvery
+}
+
+// hint takes the standby's word that a seat has fallen silent.
+func (u *Uplink) hint(now time.Duration, silent uint32) {
+	if u.primary.welcomed && u.primary.bridge.Key.Signer() == silent {
+		u.primary.hinted = now
+		u.ping(now, &u.primary)
+		u.ping(now, &u.standby)
 	}
 }
 
 func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
+	if beat.Silent != 0 {
+		u.hint(now, beat.Silent)
+		return
+	}
 	u.setClock(now, c, beat.TimeMs)
 	u.noteStale(now, c, beat.Stale)
 	if c == &u.primary && beat.Echo == 0 {
-		u.timeBeat(now)
+		u.timeBeat(now, beat.DueMs)
+		c.brisk = beat.Brisk
 	}
 	switch {
 	case beat.Echo != 0:
@@ -141,9 +183,11 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		} else if c == &u.primary {
 			u.fetchStandby(now)
 		}
-	case c.stale > 0 && u.standby.welcomed && !u.comparing() || now-c.pinged >= wire.PingEvery:
+	case c.stale > 0 && u.standby.welcomed && !u.comparing():
 		u.ping(now, &u.primary)
 		u.ping(now, &u.standby)
+	case now-max(c.spoke, c.opened) >= wire.PingEvery || c.brisk != u.alone() || u.standbyForgotten(now):
+		u.keepAlive(now)
 	case c.stale > 0 && u.standby.failures == 0:
 		u.hastenStandby(now)
 	}

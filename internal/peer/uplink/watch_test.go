@@ -10,9 +10,9 @@ import (
 func TestASilentPrimaryIsKeptAWhileIfTheStandbySavesNothingEither(t *testing.T) {
 	const lastBeat = 3 * time.Second
 	for name, c := range map[string]struct{ standbySilent, want time.Duration }{
-		"the standby is not tried": {0, silenceTime},
+		"the standby is not tried": {0, wire.BeatEvery + beatSlack},
 		"it saves after a while":   {2 * time.Second, 2 * time.Second},
-		"it never does":            {time.Minute, silenceTime + overloadGrace},
+		"it never does":            {time.Minute, wire.BeatEvery + beatSlack + overloadGrace},
 	} {
 		p := &pinger{}
 		p.silentUntil = lastBeat + c.standbySilent

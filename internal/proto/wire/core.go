@@ -23,7 +23,8 @@ const Never = time.Duration(math.MaxInt64)
 
 // The rhythm of a link between a peer and a bridge.
 const (
-	BeatEvery = time.Second
+	// BeatEvery is the longest between two beats. It sets how long a broken path or a silent parent goes unnoticed.
+	BeatEvery = 1600 * time.Millisecond
 	PingEvery = 9 * time.Second
 	// PeerSilence is how long a bridge keeps a peer that it does not hear.
 	PeerSilence = 35 * time.Second

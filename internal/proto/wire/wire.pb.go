@@ -1077,7 +1077,9 @@ type Hello struct {
 	// From an earlier Welcome. It lets a member back into a full shard.
 	Pass *Ticket `protobuf:"bytes,8,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Set on a standby whose primary is silent or stale. A full bridge makes room for it.
-	Urgent        bool `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Set on a standby: the signer of its primary. The bridge warns it if that seat falls silent.
+	Primary       uint32 `protobuf:"fixed32,15,opt,name=primary,proto3" json:"primary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1175,13 @@ func (x *Hello) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Hello) GetPrimary() uint32 {
+	if x != nil {
+		return x.Primary
+	}
+	return 0
 }
 
 type Welcome struct {
@@ -1880,7 +1889,7 @@ func (x *Leave) GetChannels() []string {
 	return nil
 }
 
-// About once a second on a primary link, and in answer to a Ping on any.
+// At least every 1.6 s on a primary link, and in answer to a Ping on any.
 type Beat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1893,7 +1902,9 @@ type Beat struct {
 	// When a beat that answers no Ping was due, on a steady clock of the bridge's own. It shows the peer its queues.
 	DueMs uint32 `protobuf:"varint,5,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
 	// To a standby: the signer of a seat of the shard that has fallen silent, while this bridge has a quorum.
-	Silent        uint32 `protobuf:"fixed32,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent uint32 `protobuf:"fixed32,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The next beat comes within half the usual time.
+	Brisk         bool `protobuf:"varint,7,opt,name=brisk,proto3" json:"brisk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,10 +1981,19 @@ func (x *Beat) GetSilent() uint32 {
 	return 0
 }
 
+func (x *Beat) GetBrisk() bool {
+	if x != nil {
+		return x.Brisk
+	}
+	return false
+}
+
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With 0, a peer only shows that it is there, and gets no answer.
-	Stamp         uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The bridges have no room for the peer's standby, which would warn it of a silent primary. It asks for brisk beats.
+	Alone         bool `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2013,6 +2033,13 @@ func (x *Ping) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Ping) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
@@ -3945,7 +3972,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaf\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12&\n" +
@@ -3957,7 +3984,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"listenPort\x12\x16\n" +
 	"\x06grants\x18\a \x03(\tR\x06grants\x12(\n" +
 	"\x04pass\x18\b \x01(\v2\x14.shardline.v1.TicketR\x04pass\x12\x16\n" +
-	"\x06urgent\x18\t \x01(\bR\x06urgent\"`\n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x18\n" +
+	"\aprimary\x18\x0f \x01(\aR\aprimary\"`\n" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12(\n" +
@@ -4002,16 +4030,18 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"#\n" +
 	"\x05Leave\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xa2\x01\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xb8\x01\n" +
 	"\x04Beat\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.shardline.v1.HeadR\x05heads\x12\x14\n" +
 	"\x05stale\x18\x03 \x03(\rR\x05stale\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x15\n" +
 	"\x06due_ms\x18\x05 \x01(\rR\x05dueMs\x12\x16\n" +
-	"\x06silent\x18\x06 \x01(\aR\x06silent\"\x1c\n" +
+	"\x06silent\x18\x06 \x01(\aR\x06silent\x12\x14\n" +
+	"\x05brisk\x18\a \x01(\bR\x05brisk\"2\n" +
 	"\x04Ping\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\x97\x01\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
+	"\x05alone\x18\x02 \x01(\bR\x05alone\"\x97\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05eager\x18\x02 \x01(\bR\x05eager\x12\x14\n" +

@@ -1,3 +1,4 @@
+import { view } from "./bytes.js";
 import { Dialler } from "./dialler.js";
 import { asError, fromProblem, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
@@ -258,6 +259,9 @@ export class Uplink implements LinkOwner {
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
       watchdog.staleHomes = stale;
+    } else if (primary?.target.key && beat.silent === view(primary.target.key.bytes).getUint32(0)) {
+      watchdog.hintedAt = now;
+      primary.ping();
     } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, stale, now)) {
       this.giveUp(primary, now);
     }

@@ -2,7 +2,9 @@ import type { Link } from "./link.js";
 
 type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs">;
 
-const SILENCE_MS = 1300;
+/** A missed beat, with slack. */
+const SILENCE_MS = 1900;
+const HINT_MS = 300;
 const GIVE_UP_MS = 10_000;
 const PROBE_GAP_MS = 500;
 const ANSWER_MS = 1000;
@@ -18,11 +20,14 @@ export class Watchdog {
   staleHomes: number[] = [];
   /** Since when the primary has ignored a read's ping. It may be heard and yet be deaf. */
   ignoredSince?: number;
+  /** When the standby last said that the primary's seat has fallen silent. */
+  hintedAt = -Infinity;
   private switchedAt = -Infinity;
 
   silent(primary: Timings, now: number): boolean {
     const answerDue = Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + primary.rttMs;
-    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue) + primary.rttMs;
+    const hintDue = this.hintedAt > primary.heardAt ? this.hintedAt + HINT_MS + primary.rttMs : Infinity;
+    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue, hintDue) + primary.rttMs;
   }
 
   suspect(primary: Timings, now: number): boolean {

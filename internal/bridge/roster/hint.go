@@ -1,0 +1,39 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// seatSilence is two missed counts, and a third that is due.
+const seatSilence = 3 * censusEvery
+
+// hintSilentSeats tells a shard's standbys of a seat whose counts have stopped, so that its peers need not wait
+// for a missed beat. It is only a hint: each of them pings that seat first. A bridge that hears neither
+// of the others, or has been paused, may be the one at fault, and says nothing. Nor need it speak of a
+// seat whose link has ended, since the peers' links have too.
+func (r *Roster) hintSilentSeats(now time.Duration) {
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		count, heard, silent := r.count(shard), 0, -1
+		for seat, other := range count.others {
+			switch {
+			case other.at == 0 || other.cutOff:
+			case now-max(other.at, r.resumedAt) < seatSilence:
+				heard++
+			case !other.hinted:
+				silent = seat
+			}
+		}
+		if silent < 0 || heard == 0 {
+			continue
+		}
+		count.others[silent].hinted = true
+		hint := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Silent: r.netmap.Seated(shard)[silent].Key.Signer()}
+		for peer := range r.standbys.All {
+			if peer.Shard == shard {
+				r.Effects.Send(peer.link, hint)
+			}
+		}
+	}
+}
