@@ -1,5 +1,5 @@
 import { base64url } from "jose";
-import { bigEndian, concat, equal, view } from "./bytes.js";
+import { bigEndian, concat, equal, fromUtf8, view } from "./bytes.js";
 import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
 import { damagedError, ifSound } from "./errors.js";
 import type { Cursor } from "./id.js";
@@ -19,7 +19,8 @@ export interface Place extends Cursor {
   readonly hash?: Uint8Array;
 }
 
-const placeKey = (channel: string) => `cursor/${base64url.encode(channel)}`;
+const PLACES = "cursor/";
+const placeKey = (channel: string) => PLACES + base64url.encode(channel);
 const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
 const damagedCursor = (channel: string) => damagedError(`the cursor of ${JSON.stringify(channel)}`);
@@ -79,6 +80,19 @@ export class Archive {
    */
   jump(channel: string, place: Place, series?: Series): Promise<void> {
     return this.writer.write([{ clear: under(runsPrefix(channel)) }, ...putPlace(channel, place)], true, series);
+  }
+
+  /** Removes the cursor and the messages. */
+  forget(channel: string): Promise<void> {
+    const keys = [placeKey(channel), timeKey(channel)];
+    return this.writer.write([{ clear: under(runsPrefix(channel)) }, ...keys.map((remove) => ({ remove }))], true);
+  }
+
+  /** Those that have a cursor. */
+  async channels(): Promise<string[]> {
+    await this.writer.idle();
+    const places = await this.writer.storage.last(under(PLACES), Infinity);
+    return places.map(([key]) => fromUtf8(base64url.decode(key.slice(PLACES.length)))).sort();
   }
 
   /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */

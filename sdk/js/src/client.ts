@@ -4,7 +4,8 @@ import { type Message, rehearse } from "./chain.js";
 import { Deferred } from "./deferred.js";
 import { closedError, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
-import { History, type HistoryOptions, type HistoryPage } from "./history.js";
+import type { HistoryPage } from "./gathering.js";
+import { History, type HistoryOptions } from "./history.js";
 import { checkCount } from "./limits.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
 import { Outbox, type Post } from "./outbox.js";
@@ -177,7 +178,10 @@ export class Client {
     return this.subscriptions.add(channel, handler, options);
   }
 
-  /** A page of one channel, or of several in one request. It goes ahead of any catch-up. */
+  /**
+   * A page of one channel, or of several in one request. It goes ahead of any catch-up.
+   * If only some of the channels answer, it rejects with a `PartialHistoryError` that has their pages.
+   */
   history(channel: string, options?: HistoryOptions): Promise<HistoryPage>;
   history(channels: readonly string[], options?: HistoryOptions): Promise<HistoryPage[]>;
   async history(channels: string | readonly string[], options: HistoryOptions = {}) {
@@ -194,6 +198,22 @@ export class Client {
     await this.introduced.promise;
     this.checkOpen();
     return this.archive.newest(channel, limit);
+  }
+
+  /** The channels of which the storage has a cursor, and perhaps messages. */
+  async storedChannels(): Promise<string[]> {
+    await this.introduced.promise;
+    this.checkOpen();
+    return this.archive.channels();
+  }
+
+  /**
+   * For a channel that the user has left: closes its subscription, and removes its cursor and messages from the
+   * storage. Its unsent posts stay. It waits for the channel's running handler, so that may not await it.
+   */
+  async forget(channel: string): Promise<void> {
+    this.checkOpen();
+    await this.subscriptions.forget(channel);
   }
 
   /** Calls `grant` now, as when the user has joined a private channel. What follows it has the new rights. */

@@ -84,7 +84,11 @@ export class Follower {
     const fresh = !this.place;
     // A new place starts before what retention has removed, so that the gap has its event.
     this.place ??= toCursor(span.expiredThrough > 0 ? undefined : span.after);
-    this.sink.placed(this.place, fresh);
+    // An old storage's cursor may have nothing by which to notice a rollback. From now on it has its time.
+    const found = toCursor(span.after);
+    const dated = !this.place.time && !this.place.hash && !span.resetTo && found.seq === this.seq && !!found.time;
+    if (dated) this.place = found;
+    this.sink.placed(this.place, fresh || dated);
     if (span.resetTo) this.jump("reset", toCursor(span.resetTo));
     if (span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
     const through = Number(span.through);

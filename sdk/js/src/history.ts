@@ -1,12 +1,13 @@
 import type { Appeal, Review } from "./appeal.js";
 import { Backoff } from "./backoff.js";
-import { equal, view } from "./bytes.js";
-import type { Message, Run } from "./chain.js";
+import type { Run } from "./chain.js";
 import { Deferred } from "./deferred.js";
 import { fromProblem, ShardlineError } from "./errors.js";
+import { Gathering, type HistoryPage } from "./gathering.js";
 import type { Span } from "./gen/wire_pb.js";
-import { type Cursor, firstIdAt, formatId, parseId, seqAt, toCursor } from "./id.js";
+import { firstIdAt, parseId } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
+import type { Link } from "./link.js";
 import type { Query, Reader, Reads } from "./reads.js";
 import type { Uplink } from "./uplink.js";
 
@@ -17,6 +18,8 @@ const PATIENCE_MS = 12_000;
 const STANDBY_PATIENCE_MS = 1000;
 /** Longer than an election. From then on a request's homes count as a subscribed channel's do. */
 const LATE_MS = 1400;
+/** How long the channels that have answered wait for those that have not, as in the Go peer. */
+const STRAGGLERS_MS = 1500;
 
 export interface HistoryOptions {
   /** A message ID, which is left out, or a time, which is included. */
@@ -29,22 +32,6 @@ export interface HistoryOptions {
   from?: "newest" | "oldest";
 }
 
-export interface HistoryPage {
-  readonly channel: string;
-  /** Oldest first, with no gap. */
-  readonly messages: Message[];
-  /** The limit left some of the range out. */
-  readonly more: boolean;
-  /** The channel's newest message. */
-  readonly head: { readonly seq: number; readonly id?: string };
-  /** No message beyond the head will have an earlier time than this. */
-  readonly completeUntil: number;
-  /** The last seq of the range that retention has removed, or 0. */
-  readonly expiredThrough: number;
-  /** Set if the shard has lost the message that `after` names. Forget what came after this cursor. */
-  readonly reset?: Cursor;
-}
-
 function toQuery(channel: string, { after, before, limit = 50, from = "newest" }: HistoryOptions): Query {
   checkName("channel name", channel);
   checkCount("the limit", limit, MAX_LIMIT);
@@ -54,52 +41,26 @@ function toQuery(channel: string, { after, before, limit = 50, from = "newest" }
   return { channel, afterId: bound(after), beforeId: bound(before), limit: BigInt(limit), newest: from === "newest" };
 }
 
-/** Gathers one span's pages, and checks that they form a chain that covers it. */
-class Gathering {
-  private readonly messages: Message[] = [];
-  private seq: number;
-  private hash?: Uint8Array;
-
+/** Some channels of a `history` call have answered, and others have not. Its code is that of the first failure. */
+export class PartialHistoryError extends ShardlineError {
   constructor(
-    private readonly channel: string,
-    private readonly span: Span,
+    /** Whole answers, in the order of the call. */
+    readonly pages: HistoryPage[],
+    /** Why each other channel has none. Those that cannot succeed later come first. */
+    readonly failures: ReadonlyMap<string, ShardlineError>,
   ) {
-    this.seq = Number(span.after?.seq ?? 0);
-  }
-
-  add(run: Run): void {
-    const fits = run.after <= this.seq && this.seq <= run.through;
-    if (!fits || (this.hash && !equal(this.hash, run.hashAt(this.seq)))) throw new Error("a page is off the chain");
-    for (const message of run.messagesSince(this.seq)) {
-      if (message.seq <= this.span.through) this.messages.push(message);
-    }
-    this.seq = run.through;
-    this.hash = run.hashAt(run.through);
-  }
-
-  get complete(): boolean {
-    return this.seq >= this.span.through;
-  }
-
-  page(): HistoryPage {
-    const { headId, more, completeUntilMs, expiredThrough, resetTo } = this.span;
-    return {
-      channel: this.channel,
-      messages: this.messages,
-      more,
-      head: headId.length > 0 ? { seq: seqAt(view(headId), 0), id: formatId(headId) } : { seq: 0 },
-      completeUntil: Number(completeUntilMs),
-      expiredThrough: Number(expiredThrough),
-      reset: resetTo && toCursor(resetTo),
-    };
+    const [[channel, first]] = [...failures] as [[string, ShardlineError]];
+    const others = failures.size > 1 ? ` and ${failures.size - 1} more channels` : "";
+    super(first.code, `no history of ${JSON.stringify(channel)}${others}: ${first.message}`, first.retryAfterMs);
   }
 }
 
-/** One call of `history`. It starts over on another link if its own is lost. */
+/** One call of `history`. After a setback it asks only for what it still lacks. */
 class Request implements Reader {
   readonly urgent = true;
   readonly answer = new Deferred<HistoryPage[]>();
   readonly backoff = new Backoff();
+  queries: Query[] = [];
   state: "waiting" | "reading" | "done" = "waiting";
   progressAt = performance.now();
   /** A bridge that cannot answer may be alone in that. */
@@ -107,53 +68,85 @@ class Request implements Reader {
   error?: ShardlineError;
   /** When the present read is given up, if it has no spans by then. */
   spansDue = Infinity;
-  review: Review = (problem) => problem;
-  private gatherings?: Gathering[];
+  /** Those of the present read. */
+  private asked: Gathering[] = [];
+  private review: Review = (problem) => problem;
+  /** Since when some channels have had their whole answer, and the rest none. */
+  private partialAt?: number;
 
   constructor(
-    readonly queries: Query[],
+    private readonly gatherings: Gathering[],
     private readonly reads: Reads,
-    readonly appeal: Appeal,
+    private readonly appeal: Appeal,
   ) {}
 
   get deadline(): number {
     return this.progressAt + PATIENCE_MS;
   }
 
+  get unsettled(): Gathering[] {
+    return this.gatherings.filter(({ complete, problem }) => !complete && problem?.transient !== false);
+  }
+
+  /** Whether the channels that have answered have waited long enough for the rest. */
+  overdue(now: number, rttMs: number): boolean {
+    return now > (this.partialAt ?? Infinity) + STRAGGLERS_MS + 4 * rttMs;
+  }
+
+  start(link: Link): void {
+    this.state = "reading";
+    this.review = this.appeal.attempt();
+    this.asked = this.unsettled;
+    this.queries = this.asked.map((gathering) => gathering.query());
+    this.reads.start(link, this);
+  }
+
   spans(spans: Span[]): void {
     this.spansDue = Infinity;
-    const problems = spans.flatMap(({ problem }) => (problem ? [fromProblem(this.review(problem))] : []));
-    const problem = problems.find(({ transient }) => !transient) ?? problems[0];
-    if (problem) this.reads.cancel(this, problem);
-    else this.gatherings = spans.map((span, i) => new Gathering(this.queries[i]?.channel ?? "", span));
+    for (const [i, span] of spans.entries()) {
+      const gathering = this.asked[i] as Gathering;
+      gathering.problem = span.problem && fromProblem(this.review(span.problem));
+      if (span.problem) continue;
+      gathering.takeSpan(span);
+      this.partialAt = undefined;
+    }
   }
 
   page(query: number, run: Run): undefined {
-    this.gatherings?.[query]?.add(run);
+    this.asked[query]?.add(run);
     this.progressAt = performance.now();
+    this.backoff.failures = 0;
   }
 
   end(error?: ShardlineError): void {
-    const { gatherings } = this;
-    this.gatherings = undefined;
     if (this.state === "done") return;
-    if (!error && gatherings?.every(({ complete }) => complete)) {
-      this.state = "done";
-      this.answer.resolve(gatherings.map((gathering) => gathering.page()));
-      return;
-    }
+    const { unsettled } = this;
+    if (unsettled.length === 0) return void this.finish();
+    const now = performance.now();
+    const stragglersOnly = unsettled.every(({ problem }) => problem);
+    if (stragglersOnly && this.gatherings.some(({ complete }) => complete)) this.partialAt ??= now;
     this.state = "waiting";
-    this.error = error ?? new ShardlineError("unavailable", "the answer was cut short");
+    const problem = unsettled.find(({ problem }) => problem)?.problem;
+    this.error = error ?? problem ?? new ShardlineError("unavailable", "the answer was cut short");
     // One failure is most likely an election, and the standby may be the bridge that caused it.
     this.tryStandby = !this.tryStandby && (this.backoff.failures > 0 || this.error.code === "overloaded");
-    this.backoff.fail(performance.now(), this.error.retryAfterMs);
-    if (!this.error.transient || this.backoff.notBefore > this.deadline) this.fail(this.error);
+    this.backoff.fail(now, this.error.retryAfterMs);
+    if (!this.error.transient || this.backoff.notBefore > this.deadline) this.finish(this.error);
   }
 
-  fail(error: ShardlineError): void {
+  /** `cause` stands for the channels that have no problem of their own, and for the call if none has answered. */
+  finish(cause?: ShardlineError): void {
     this.state = "done";
-    this.reads.cancel(this, error);
-    this.answer.reject(error);
+    const silence = cause ?? new ShardlineError("unavailable", "the bridge gave no answer");
+    this.reads.cancel(this, silence);
+    const pages = this.gatherings.flatMap((gathering) => gathering.page() ?? []);
+    const failures = this.gatherings
+      .filter(({ complete }) => !complete)
+      .map(({ channel, problem }) => [channel, problem ?? silence] as const)
+      .sort(([, a], [, b]) => Number(a.transient) - Number(b.transient));
+    if (!failures[0]) this.answer.resolve(pages);
+    else if (pages.length === 0 || cause?.code === "closed") this.answer.reject(cause ?? failures[0][1]);
+    else this.answer.reject(new PartialHistoryError(pages, new Map(failures)));
   }
 }
 
@@ -168,9 +161,9 @@ export class History {
 
   async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);
-    const queries = channels.map((channel) => toQuery(channel, options));
-    if (queries.length === 0) return [];
-    const request = new Request(queries, this.reads, this.newAppeal());
+    const gatherings = channels.map((channel) => new Gathering(toQuery(channel, options)));
+    if (gatherings.length === 0) return [];
+    const request = new Request(gatherings, this.reads, this.newAppeal());
     this.requests.push(request);
     return request.answer.promise;
   }
@@ -179,17 +172,16 @@ export class History {
     for (const request of this.requests) {
       if (request.state !== "done" && now > request.deadline) {
         const cause = (error ?? request.error)?.message ?? "the bridge gave no answer";
-        request.fail(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));
+        request.finish(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));
       }
+      if (request.state !== "done" && request.overdue(now, primary?.rttMs ?? 0)) request.finish();
       if (request.state === "reading" && now > request.spansDue) {
         this.reads.cancel(request, new ShardlineError("unavailable", "the standby gave no answer"));
       }
       const link = request.tryStandby && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
-        request.state = "reading";
-        request.review = request.appeal.attempt();
         request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
-        this.reads.start(link, request);
+        request.start(link);
       }
     }
     this.requests = this.requests.filter(({ state }) => state !== "done");
@@ -197,7 +189,7 @@ export class History {
 
   lateChannels(now: number): string[] {
     const late = this.requests.filter(({ progressAt }) => now - progressAt > LATE_MS);
-    return late.flatMap(({ queries }) => queries.map(({ channel }) => channel));
+    return late.flatMap(({ unsettled }) => unsettled.map(({ channel }) => channel));
   }
 
   /** The standby has taken over, so the last bridge's failures say nothing about the next try. */
@@ -209,6 +201,6 @@ export class History {
   }
 
   failAll(error: ShardlineError): void {
-    for (const request of this.requests) request.fail(error);
+    for (const request of this.requests) request.finish(error);
   }
 }

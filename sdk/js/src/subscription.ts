@@ -1,7 +1,7 @@
 import type { Archive, Place } from "./archive.js";
 import type { Message, Run } from "./chain.js";
 import { Deferred } from "./deferred.js";
-import { asError } from "./errors.js";
+import { asError, type ShardlineError } from "./errors.js";
 import type { Sink, Start } from "./follower.js";
 import type { Cursor } from "./id.js";
 import type { Series } from "./writer.js";
@@ -9,6 +9,8 @@ import type { Series } from "./writer.js";
 /** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
 const MAX_BACKLOG_BYTES = 12 << 20;
 const STUCK_MS = 1000;
+/** A channel that has had only problems for this long is in more than an election. */
+const STALLED_MS = 1500;
 
 export type ChannelEvent =
   /** The next messages, in order of `seq`, with no gap and no repeat. */
@@ -19,6 +21,10 @@ export type ChannelEvent =
   | { readonly kind: "reset"; readonly cursor: Cursor }
   /** Retention removed the messages up to the cursor before this device had them. */
   | { readonly kind: "expired"; readonly cursor: Cursor }
+  /** The channel's shard gives no answer, or its access awaits the backend. The client goes on trying. */
+  | { readonly kind: "stalled"; readonly error: ShardlineError }
+  /** It follows "stalled", and nothing has been missed. */
+  | { readonly kind: "resumed" }
   /** The last event: access was denied, or the handler or the storage failed. */
   | { readonly kind: "ended"; readonly error: Error };
 
@@ -58,6 +64,7 @@ export class Delivery implements Sink, Subscription {
   private backlogBytes = 0;
   private movedAt = 0;
   private open = true;
+  private trouble?: { since: number; told: boolean };
 
   constructor(
     private readonly channel: string,
@@ -101,6 +108,19 @@ export class Delivery implements Sink, Subscription {
 
   caughtUp(): void {
     this.enqueue({ kind: "caught-up" });
+  }
+
+  /** A bridge has answered a read of the channel, with this problem or with none. */
+  answered(error?: ShardlineError): void {
+    if (!error) {
+      if (this.trouble?.told) this.enqueue({ kind: "resumed" });
+      this.trouble = undefined;
+      return;
+    }
+    this.trouble ??= { since: performance.now(), told: false };
+    if (this.trouble.told || performance.now() - this.trouble.since < STALLED_MS) return;
+    this.trouble.told = true;
+    this.enqueue({ kind: "stalled", error });
   }
 
   close(): void {

@@ -77,6 +77,15 @@ export class Subscriptions {
     return delivery;
   }
 
+  /** Closes the channel's subscription, and removes what it has stored. One that is added meanwhile starts afresh. */
+  forget(name: string): Promise<void> {
+    checkName("channel name", name);
+    this.channels.get(name)?.delivery.close();
+    const forgotten = Promise.resolve(this.leaving.get(name)).then(() => this.archive.forget(name));
+    this.holdSuccessor(name, forgotten);
+    return forgotten;
+  }
+
   followsHome(shard: number): boolean {
     return [...this.channels.keys()].some((name) => this.uplink.map?.home(name) === shard);
   }
@@ -174,14 +183,18 @@ export class Subscriptions {
   private remove(channel: Channel): void {
     const name = channel.follower.channel;
     this.channels.delete(name);
-    const left = Promise.all([this.leaving.get(name), channel.delivery.settled]).then(() => {
-      if (this.leaving.get(name) === left) this.leaving.delete(name);
-    });
-    this.leaving.set(name, left);
+    this.holdSuccessor(name, channel.delivery.settled);
     if (channel.joined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
     channel.joined = false;
     this.cancelReads(channel);
     if (channel.progress) this.reportProgress();
+  }
+
+  private holdSuccessor(name: string, work: Promise<void>): void {
+    const left = Promise.allSettled([this.leaving.get(name), work]).then(() => {
+      if (this.leaving.get(name) === left) this.leaving.delete(name);
+    });
+    this.leaving.set(name, left);
   }
 
   private cancelReads(channel: Channel): void {
@@ -238,10 +251,13 @@ export class Subscriptions {
     if (span.problem || span.epoch !== channel.epoch) {
       channel.read = undefined;
       const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
-      this.setBack(channel, span.problem ? fromProblem(review(span.problem)) : otherEpoch);
+      const error = span.problem ? fromProblem(review(span.problem)) : otherEpoch;
+      if (error.transient) channel.delivery.answered(error);
+      this.setBack(channel, error);
       return;
     }
     channel.appeal.succeeded();
+    channel.delivery.answered();
     channel.read.through = Number(span.through);
     follower.takeSpan(span);
     if (follower.catchUp) {

@@ -1,3 +1,5 @@
+import { ifSound } from "./errors.js";
+
 const FILE = "count";
 /** A record costs the browser more than the write that it tells of, so a burst of writes shares one. */
 const REST_MS = 50;
@@ -7,6 +9,11 @@ const folderName = (database: string) => `shardline-witness-${encodeURIComponent
 /** The count comes twice, so that damage does not pass for a higher one. */
 const testimony = (database: string, count: number) => `${count} ${folderName(database)} ${count}`;
 
+function countIn(text: string, database: string): number {
+  const count = Number.parseInt(text, 10);
+  return text === testimony(database, count) ? count : 0;
+}
+
 /** Chromium keeps the draft of a write that a crash cut off, and refuses to write a file that has 100. */
 async function removeDrafts(folder: FileSystemDirectoryHandle): Promise<void> {
   const names: string[] = [];
@@ -15,11 +22,14 @@ async function removeDrafts(folder: FileSystemDirectoryHandle): Promise<void> {
 }
 
 /**
- * How many synced writes a database has had, kept in the origin's private file system, which the browser clears
- * along with IndexedDB but does not lose with it. It is told of a write only afterwards, so it may lag but never leads.
- * One that is missing, damaged or unwritable stops nothing.
+ * How many synced writes a database has had. It is kept in two places that the browser clears along with IndexedDB,
+ * but does not lose with it: localStorage has it at once, which outlasts the page, and a file in the origin's private
+ * file system a moment later, which outlasts the browser. It is told of a write only afterwards, so it never leads.
+ * A copy that is missing, damaged or unwritable stops nothing, and a worker has only the file.
  */
 export class Witness {
+  /** What it said when it was opened, or 0. */
+  readonly count: number;
   private latest: number;
   private recording = Promise.resolve();
   private closing = false;
@@ -29,10 +39,12 @@ export class Witness {
     private readonly database: string,
     /** It has a folder of its own, without which a late record would bring it back after site data was cleared. */
     private readonly file: FileSystemFileHandle | undefined,
-    /** What it said when it was opened, or 0. */
-    readonly count: number,
+    inFile: number,
   ) {
-    this.latest = count;
+    const noted = ifSound(() => countIn(localStorage.getItem(folderName(database)) ?? "", database)) ?? 0;
+    this.latest = inFile;
+    this.count = Math.max(inFile, noted);
+    this.note(this.count);
   }
 
   static async open(database: string): Promise<Witness> {
@@ -45,14 +57,14 @@ export class Witness {
         file.getFile().then((blob) => blob.text()),
         removeDrafts(folder).catch(() => {}),
       ]);
-      const count = Number.parseInt(text, 10);
-      return new Witness(database, file, text === testimony(database, count) ? count : 0);
+      return new Witness(database, file, countIn(text, database));
     } catch {
       return new Witness(database, file, 0);
     }
   }
 
   static async delete(database: string): Promise<void> {
+    ifSound(() => localStorage.removeItem(folderName(database)));
     try {
       await (await navigator.storage.getDirectory()).removeEntry(folderName(database), { recursive: true });
     } catch {
@@ -64,6 +76,8 @@ export class Witness {
   record(count: number): void {
     if (count <= this.latest) return;
     this.latest = count;
+    // A note that is gone went with the site's data, and must not come back.
+    if (count > this.count && ifSound(() => localStorage.getItem(folderName(this.database)))) this.note(count);
     this.recording = this.recording.then(() => (count === this.latest ? this.write(count) : undefined)).catch(() => {});
   }
 
@@ -72,6 +86,10 @@ export class Witness {
     this.closing = true;
     this.endRest?.();
     return this.recording;
+  }
+
+  private note(count: number): void {
+    ifSound(() => localStorage.setItem(folderName(this.database), testimony(this.database, count)));
   }
 
   private async write(count: number): Promise<void> {

@@ -17,6 +17,7 @@ async function restartAfter(which: RegExp, harm: Harm): Promise<void> {
 }
 
 const countTwice = async (name: string) => [await sandbox.call("count", name), await sandbox.call("count", name)];
+const ALL_BUT_THE_FILE = "indexeddb,local_storage";
 const clear = (storageTypes: string) =>
   sandbox.command("Storage.clearDataForOrigin", { origin: sandbox.origin, storageTypes });
 
@@ -107,7 +108,7 @@ test("a browser that is killed in mid-write raises no alarm", async () => {
     expect(now).toBeGreaterThanOrEqual(held + round);
     held = now as number;
   }
-  await clear("indexeddb");
+  await clear(ALL_BUT_THE_FILE);
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
 
@@ -145,7 +146,7 @@ test("records that crashes left unfinished do not silence the witness", async ()
   sandbox = await sandbox.crash();
   await sandbox.load(1);
   await sandbox.call("store", "a", 1);
-  await clear("indexeddb");
+  await clear(ALL_BUT_THE_FILE);
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
 
@@ -180,7 +181,7 @@ test.each<[string, RegExp, Harm]>([
   await sandbox.call("store", "a", 5);
   await restartAfter(which, harm);
   expect(await sandbox.call("count", "a")).toBe(5);
-  await clear("indexeddb");
+  await clear(ALL_BUT_THE_FILE);
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
 
@@ -197,5 +198,20 @@ test("a witness that cannot be written reports a loss only once", async () => {
   await sandbox.call("store", "a", 5);
   await sandbox.call("barWitnesses", "writing");
   await clear("indexeddb");
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
+});
+
+test("a loss is reported though the page ended before the witness's file had heard of the post", async () => {
+  await sandbox.call("store", "a", 5);
+  await sandbox.call("keepOpen", "a");
+  await sandbox.call("holdRecords");
+  await sandbox.call("storeInKept", 1);
+  await restartAfter(DATABASE_LOG, cutLastPost);
+  expect(await countTwice("a")).toEqual(["damaged", 5]);
+});
+
+test("a loss is reported though the witness's file went too, as in an eviction", async () => {
+  await sandbox.call("store", "a", 5);
+  await clear("indexeddb,file_systems");
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
