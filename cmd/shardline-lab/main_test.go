@@ -127,7 +127,22 @@ func TestRunWithABridgeKilled(t *testing.T) {
 }
 
 func TestThreeMachinesPlayOneTrace(t *testing.T) {
-	folder, start := t.TempDir(), strconv.FormatInt(time.Now().Unix()+12, 10)
+	t.Run("from a fixed start", func(t *testing.T) {
+		playOnThreeMachines(t, "--start", strconv.FormatInt(time.Now().Unix()+12, 10))
+	})
+	t.Run("once all have joined", func(t *testing.T) {
+		profiles := t.TempDir()
+		playOnThreeMachines(t, "--keep-warm", "1s", "--warm-up", "0s", "--profile", profiles)
+		for _, name := range []string{"join-bridge-0.prof", "peer-0.000s.prof", "bridge-1.counters.jsonl", "peer-0.counters.jsonl"} {
+			if file, err := os.Stat(filepath.Join(profiles, name)); err != nil || file.Size() == 0 {
+				t.Errorf("%s is missing or empty: %v", name, err)
+			}
+		}
+	})
+}
+
+func playOnThreeMachines(t *testing.T, flags ...string) {
+	folder := t.TempDir()
 	small := writeTrace(t,
 		trace.Event{AtMS: 6000, Op: trace.OpPartition, Peers: []int{0, 7}},
 		trace.Event{AtMS: 7500, Op: trace.OpHeal})
@@ -136,7 +151,8 @@ func TestThreeMachinesPlayOneTrace(t *testing.T) {
 	var machines []*exec.Cmd
 	for index := range 3 {
 		machine := lab(t, "run", small, "--hosts", prefix+"1,"+prefix+"2,"+prefix+"3", "--index", strconv.Itoa(index),
-			"--start", start, "--records", filepath.Join(folder, strconv.Itoa(index)), "--peers-per-process", "2")
+			"--records", filepath.Join(folder, strconv.Itoa(index)), "--peers-per-process", "2")
+		machine.Args = append(machine.Args, flags...)
 		if err := machine.Start(); err != nil {
 			t.Fatal(err)
 		}

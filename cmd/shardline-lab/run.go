@@ -28,7 +28,7 @@ func runCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&reportFile, "report", "", reportUsage)
 	flags.StringVar(&recordsDir, "records", "", "write this machine's record in `FOLDER`")
-	flags.Int64Var(&startUnix, "start", 0, "with --hosts: when the trace's clock starts, in Unix `SECONDS`")
+	flags.Int64Var(&startUnix, "start", 0, "with --hosts: when the trace's clock starts, in Unix `SECONDS` (default: once all have joined)")
 	addOptionFlags(flags, &options)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		shared := len(options.Hosts) > 0
@@ -76,17 +76,18 @@ func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.Float64Var(&o.Withhold, "withhold", 0, "the `SHARE` of relays that stop serving their children a third into the run")
 	flags.BoolVar(&o.Unlimited, "unlimited", false, "lift the map's rate limits for users and channels")
 	flags.IntVar(&o.Screenful, "screenful", 0, "a returning peer also asks for the newest `N` messages of up to 20 channels")
-	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "on one machine: the wait between the last join and the start")
+	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "without --start: the wait between the last join and the start")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the peers' idle CPU for this long before the start")
 	flags.DurationVar(&o.Patience, "patience", 90*time.Second, "how long to wait without progress for answers and catch-ups")
 	flags.StringVar(&o.Dir, "dir", "", "keep the nodes' data under `FOLDER` during the run (default: a temporary one)")
 	flags.StringVar(&o.Log, "log", "", "append the nodes' logs to `FILE`")
-	flags.StringVar(&o.ProfileDir, "profile", "", "write CPU profiles of the bridges and 100 peer processes in `FOLDER`")
+	flags.StringVar(&o.ProfileDir, "profile", "", "write CPU profiles and counters of the bridges and 100 peer processes in `FOLDER`")
 
 	flags.StringSliceVar(&o.Hosts, "hosts", nil, "all the machines of the run, in the same order on each")
 	flags.IntVar(&o.Index, "index", 0, "with --hosts: this machine's place among them, from 0")
 	flags.IntVar(&o.BridgeHosts, "bridge-hosts", 0, "with --hosts: the first `N` carry the bridges and no peers (default: all carry both)")
 	flags.Uint16Var(&o.Port, "port", 7000, "with --hosts: the first port; a machine uses 200 more than it has peers")
+	flags.DurationVar(&o.KeepWarm, "keep-warm", 0, "with --hosts: send every other machine a datagram this often")
 	flags.StringVar(&o.Secret, "secret", "", "with --hosts: mixed into every key, and the same on each machine")
 	flags.StringSliceVar(&o.External, "external", nil, "the `KINDS` of fault that are made from outside: kill, pause, partition")
 }

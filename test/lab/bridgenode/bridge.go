@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/lab/node"
+	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/site"
 )
 
@@ -54,6 +55,7 @@ func Run(p *node.Process) error {
 		node.Fatal(fmt.Errorf("%s: %w", self, running.Err()))
 	}()
 	go tellCounts(p, running, disk)
+	p.Counters = func() record.Counters { return node.Flatten(running.Status("").Counters) }
 	return p.Serve(func(node.Order) {})
 }
 

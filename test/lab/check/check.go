@@ -44,10 +44,10 @@ func Records(records []*record.Record) (*Report, error) {
 	c.checkAudited(records)
 	figures := record.NewFigures(run.DurationMS, run.CalmMS)
 	for _, r := range records {
+		for _, stream := range r.AllStreams() {
+			c.checkStream(r.Machine, stream)
+		}
 		for _, peer := range r.Peers {
-			for _, stream := range peer.Streams {
-				c.checkStream(peer.Peer, stream)
-			}
 			for _, read := range peer.Reads {
 				c.checkRead(fmt.Sprint("peer ", peer.Peer), read)
 			}

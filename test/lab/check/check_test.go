@@ -103,6 +103,11 @@ var verdicts = []struct {
 	{"nothing wrong", func(*run) {}, check.Broken{}},
 
 	{"a loss", func(r *run) { r.stream.Tape = tapeOf(4, 5, 6, 8, 9, 10, 11, 12, 13) }, check.Broken{Lost: 1}},
+	{"the same loss in three subscriptions, beside a sound one", func(r *run) {
+		lossy := *r.stream
+		lossy.Tape = tapeOf(between(4, 12)...)
+		r.receiver.Peers[0].Streams = append(r.receiver.Peers[0].Streams, lossy, lossy, lossy)
+	}, check.Broken{Lost: 3}},
 	{"the last message lost", func(r *run) { r.stream.Tape = tapeOf(between(4, 12)...) }, check.Broken{Lost: 1}},
 	{"the first message lost", func(r *run) { r.stream.Tape = tapeOf(between(5, 13)...) }, check.Broken{Lost: 1}},
 	{"nothing delivered", func(r *run) { r.stream.Tape = record.Tape{} }, check.Broken{Lost: posts}},

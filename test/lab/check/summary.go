@@ -68,15 +68,15 @@ func (r *Report) summarizeTimes(figures record.Figures) {
 	r.Returns = r.Returns[:min(len(r.Returns), listedReturns)]
 }
 
-// summarizeFaults lists each fault once, as told by the machine that knew most about it.
+// summarizeFaults lists each fault once, with every bridge that a machine says it hit.
 func (r *Report) summarizeFaults(records []*record.Record, figures record.Figures) {
 	for _, machine := range records {
 		for _, fault := range machine.Faults {
 			known := slices.IndexFunc(r.Faults, func(w FaultWindow) bool { return w.At == fault.At && w.Op == fault.Op })
 			if known < 0 {
 				r.Faults = append(r.Faults, FaultWindow{Fault: fault})
-			} else if len(fault.Bridges) > len(r.Faults[known].Bridges) {
-				r.Faults[known].Fault = fault
+			} else {
+				r.Faults[known].Bridges = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Faults[known].Bridges, fault.Bridges))))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -81,7 +82,7 @@ func distinct(spans []record.Span, of seqs) (count int64) {
 }
 
 // checkStream holds a subscription to "each saved message exactly once, in order".
-func (c *checker) checkStream(peer int, stream record.Stream) {
+func (c *checker) checkStream(machine int, stream record.SharedStream) {
 	ledger := c.ledger(stream.Channel)
 	owed := seqs{stream.After, ledger.acked}
 	// A subscription cannot escape a message by claiming to have begun after it.
@@ -94,12 +95,17 @@ func (c *checker) checkStream(peer int, stream record.Stream) {
 	found := c.inspect(stream.Channel, stream.Tape, owed)
 	// Its app already holds what lies before its cursor.
 	found.repeated += distinct(stream.Spans, seqs{0, stream.After})
-	const where = "peer %d, channel %q: owed seqs %d to %d, got %s"
-	about := []any{peer, stream.Channel, owed.after + 1, owed.through, spanList(stream.Spans)}
-	c.count(&c.report.Broken.Lost, found.missing, "lost: "+where, about...)
-	c.count(&c.report.Broken.Duplicated, found.repeated, "duplicated: "+where, about...)
-	c.count(&c.report.Broken.Misordered, found.misordered, "misordered: "+where, about...)
-	c.count(&c.report.Broken.Wrong, found.wrong, "not what was acknowledged: "+where, about...)
+	who := fmt.Sprint("every subscriber on machine ", machine)
+	if stream.Peer != nil {
+		who = fmt.Sprintf("peer %d and %d others", *stream.Peer, stream.Others)
+	}
+	const where = "%s, channel %q: owed seqs %d to %d, got %s"
+	about := []any{who, stream.Channel, owed.after + 1, owed.through, spanList(stream.Spans)}
+	broken, peers := &c.report.Broken, int64(1+stream.Others)
+	c.count(&broken.Lost, peers*found.missing, "lost: "+where, about...)
+	c.count(&broken.Duplicated, peers*found.repeated, "duplicated: "+where, about...)
+	c.count(&broken.Misordered, peers*found.misordered, "misordered: "+where, about...)
+	c.count(&broken.Wrong, peers*found.wrong, "not what was acknowledged: "+where, about...)
 }
 
 // checkRead holds a history answer to "every saved message in the range, no gaps or duplicates".

@@ -27,6 +27,8 @@ type actor struct {
 	withholding atomic.Bool
 	// busy counts the script and the queries that are still running.
 	busy atomic.Int64
+	// entered is closed once the peer stands where the clock finds it.
+	entered chan struct{}
 
 	mu sync.Mutex
 	// session is nil while the peer is offline.
@@ -59,7 +61,7 @@ type session struct {
 
 func newActor(c *cast, script Script) *actor {
 	a := &actor{Script: script, cast: c, node: site.PeerNode(script.Number), lanes: map[string]*lane{},
-		returns: make([]comeback, len(script.Absences))}
+		entered: make(chan struct{}), returns: make([]comeback, len(script.Absences))}
 	a.figures = c.newFigures()
 	for _, channel := range script.Channels {
 		s := newStream(channel, record.Always)
@@ -103,12 +105,13 @@ func (a *actor) open(noWait bool) *session {
 
 // enter brings the peer to where it stands when the clock starts.
 func (a *actor) enter() {
+	defer close(a.entered)
 	began := time.Now()
 	s := a.open(false)
-	a.shard = s.client.Status().Shard
+	shard := s.client.Status().Shard
 	subscription := a.subscribe(s, a.streams)
 	a.mu.Lock()
-	a.session = s
+	a.session, a.shard = s, shard
 	a.figures.Start.Add(time.Since(began).Microseconds(), 1)
 	for _, st := range a.streams {
 		if backlog := a.cast.Backlog[st.Channel]; !a.Offline && st.After != backlog {
@@ -123,8 +126,18 @@ func (a *actor) enter() {
 	}
 }
 
+func (a *actor) hasEntered() bool {
+	select {
+	case <-a.entered:
+		return true
+	default:
+		return false
+	}
+}
+
 func (a *actor) play() {
 	defer a.busy.Add(-1)
+	<-a.entered
 	if a.WithholdFrom != record.Never {
 		time.AfterFunc(a.clock().Until(a.WithholdFrom), func() { a.withholding.Store(true) })
 	}

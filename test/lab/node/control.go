@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/pprof"
 	"time"
 
 	"github.com/shardline/shardline/test/lab/netem"
@@ -31,7 +30,7 @@ type Setup struct {
 	Moments    [record.Moments]int64
 	// Dir is a bridge's data folder, or the parent of the peers' folders.
 	Dir string
-	// Log and Profile are files to write, if set.
+	// Log is a file to write, and Profile how the names of profiles begin, if set.
 	Log, Profile string
 
 	// Map is set for a bridge.
@@ -96,10 +95,12 @@ const (
 
 // Order starts a step.
 type Order struct {
-	Step  Step
-	Clock Clock             `json:",omitzero"`
-	Cuts  []netem.Cut       `json:",omitempty"`
-	Heads map[string]uint64 `json:",omitempty"`
+	Step Step
+	// Within is how long a join may take.
+	Within time.Duration     `json:",omitempty"`
+	Clock  Clock             `json:",omitzero"`
+	Cuts   []netem.Cut       `json:",omitempty"`
+	Heads  map[string]uint64 `json:",omitempty"`
 }
 
 // Reply ends a step, or carries a bridge's running counts.
@@ -162,10 +163,13 @@ type Process struct {
 	Replies *json.Encoder
 	Logger  *slog.Logger
 	Network *netem.Network
+	// Counters returns the sums of its nodes' counters.
+	Counters func() record.Counters
 }
 
 // Serve carries out the orders that all processes share, and passes every order on to handle.
 func (p *Process) Serve(handle func(Order)) error {
+	endProfile := func() {}
 	for {
 		var order Order
 		if err := p.orders.Decode(&order); errors.Is(err, io.EOF) {
@@ -173,28 +177,19 @@ func (p *Process) Serve(handle func(Order)) error {
 		} else if err != nil {
 			return err
 		}
-		if order.Step == StepCut {
+		switch {
+		case order.Step == StepCut:
 			p.Network.SetCuts(order.Cuts)
-		}
-		if order.Step == StepPlay && p.Profile != "" {
-			go p.profile(order.Clock.Start())
+		case p.Profile == "":
+		case order.Step == StepJoinOffline:
+			endProfile = p.profileJoin()
+		case order.Step == StepPlay:
+			endProfile()
+			go p.profileRun(order.Clock.Start())
+			go p.writeCounters(order.Clock.Start())
 		}
 		handle(order)
 	}
-}
-
-func (p *Process) profile(clock *Stopwatch) {
-	file, err := os.Create(p.Profile)
-	if err != nil {
-		Fatal(err)
-	}
-	defer file.Close()
-	time.Sleep(clock.Until(0))
-	if err := pprof.StartCPUProfile(file); err != nil {
-		Fatal(err)
-	}
-	time.Sleep(clock.Until(p.DurationMS))
-	pprof.StopCPUProfile()
 }
 
 // Fatal ends the process, which the lab reports as a failed node.

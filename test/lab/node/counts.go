@@ -30,6 +30,21 @@ func (a *actor) counts() record.Counts {
 	return counts
 }
 
+func (c *cast) counters() (sum record.Counters) {
+	bridgeDials, peerDials := c.Network.Dials()
+	sum = record.Counters{"bridge_dials": bridgeDials, "peer_dials": peerDials}
+	for _, a := range c.actors {
+		a.mu.Lock()
+		s := a.session
+		sum.Add(a.figures.Counters)
+		a.mu.Unlock()
+		if s != nil {
+			sum.Add(Flatten(s.client.Status().Counters))
+		}
+	}
+	return sum
+}
+
 // countSession adds up the counters of a session that is over. The caller holds the lock.
 func (a *actor) countSession(s *session) {
 	counters, copies := s.client.Status().Counters, &a.figures.Copies

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,14 +34,11 @@ func (p *Process) runPeers() error {
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))
 	}
+	p.Counters = c.counters
 	return p.Serve(func(order Order) {
 		switch order.Step {
 		case StepJoinOffline, StepJoin:
-			go c.replyAfter(func(a *actor) {
-				if a.Offline == (order.Step == StepJoinOffline) {
-					a.enter()
-				}
-			})
+			go c.join(order.Step == StepJoinOffline, order.Within)
 		case StepPlay:
 			c.clock.Store(order.Clock.Start())
 			go c.takeCounts()
@@ -47,7 +47,7 @@ func (p *Process) runPeers() error {
 				go a.play()
 			}
 		case StepSettle:
-			go c.replyAfter((*actor).settle)
+			go c.settle()
 		case StepFinish:
 			go c.finish(order.Heads)
 		}
@@ -62,8 +62,29 @@ func (c *cast) each(act func(*actor)) {
 	all.Wait()
 }
 
-func (c *cast) replyAfter(act func(*actor)) {
-	c.each(act)
+// join replies once the peers that start offline, or the others, have joined or run out of time.
+func (c *cast) join(offline bool, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	joining := slices.DeleteFunc(slices.Clone(c.actors), func(a *actor) bool { return a.Offline != offline })
+	for _, a := range joining {
+		go a.enter()
+	}
+	var reply Reply
+	for _, a := range joining {
+		select {
+		case <-a.entered:
+		case <-ctx.Done():
+		}
+	}
+	if stuck := slices.DeleteFunc(joining, (*actor).hasEntered); len(stuck) > 0 {
+		reply.Failures = []string{fmt.Sprintf("%s and %d others had not joined after %v", stuck[0].node, len(stuck)-1, limit.Round(time.Second))}
+	}
+	_ = c.Replies.Encode(reply)
+}
+
+func (c *cast) settle() {
+	c.each((*actor).settle)
 	_ = c.Replies.Encode(Reply{})
 }
 

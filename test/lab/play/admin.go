@@ -90,8 +90,8 @@ func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
 
 // leaderOf returns the bridge that most seats of a channel's home name as their leader, or the
 // first seat if none names any.
-func (m *machine) leaderOf(ctx context.Context, channel string) int {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+func (m *machine) leaderOf(ctx context.Context, channel string, limit time.Duration) int {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	seats := m.netmap.Shards[m.netmap.Home(channel)].Seats
 	var views [netmap.Seats]bridge.Status

@@ -66,7 +66,7 @@ func (m *machine) postLine(ctx context.Context, client *shardline.Peer, line int
 		var flying []*shardline.Pending
 		for *posted < end {
 			if seq := *posted + uint64(len(flying)) + 1; seq <= end && len(flying) < window {
-				payload := trace.Payload(m.plan.Network.Seed, backlogIndex|uint64(line)<<40|seq, backlog.Bytes)
+				payload := trace.Payload(m.plan.Seed, backlogIndex|uint64(line)<<40|seq, backlog.Bytes)
 				options := []shardline.SendOption{shardline.WithKey(node.BacklogKey(seq, payload).String())}
 				if len(flying) > 0 {
 					options = append(options, shardline.Behind(flying[len(flying)-1]))

@@ -42,7 +42,7 @@ func (m *machine) startBridge(b *localBridge, disk trace.Disk) (err error) {
 		return err
 	}
 	name := site.BridgeNode(b.number).String()
-	setup := m.setup(name, b.child == nil)
+	setup := m.setup(name, true)
 	setup.Map, setup.Bridge, setup.Dir = m.netmap.Signed, b.number, b.dir
 	started, err := spawn(append(slices.Clip(m.NodeCommand), "bridge"), name, 0, setup)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/shardline/shardline/test/lab/netem"
 	"github.com/shardline/shardline/test/lab/node"
@@ -12,11 +13,9 @@ import (
 	"github.com/shardline/shardline/test/lab/trace"
 )
 
-const (
-	// leaderLeadMS is how early the machines of a run look up bridge_of. All must have done so
-	// before the first acts, or a slow one would hit the successor too.
-	leaderLeadMS = 300
-)
+// leaderLead is how early the machines of a run look up bridge_of. All must have done so before
+// the first acts, or a slow one would hit the successor too.
+const leaderLead = time.Second
 
 // director carries out fault lines on this machine's processes.
 type director struct {
@@ -44,9 +43,11 @@ func (m *machine) directFaults(ctx context.Context) error {
 				return err
 			}
 		}
-		if m.plan.isFault(event) {
-			m.noteFault(record.Fault{At: event.AtMS, Op: string(event.Op), Bridges: bridges, Peers: len(event.Peers)})
+		// Each machine tells of the bridges that it hit itself, so the report shows it if they disagreed.
+		if !m.isExternal(event.Op) && event.Op != trace.OpPartition {
+			bridges = slices.DeleteFunc(slices.Clone(bridges), func(number int) bool { return m.bridges[number] == nil })
 		}
+		m.noteFault(record.Fault{At: event.AtMS, Op: string(event.Op), Bridges: bridges, Peers: len(event.Peers)})
 	}
 	return d.restoreQuorums(ctx)
 }
@@ -59,12 +60,12 @@ func (d *director) await(ctx context.Context, event trace.Event) (bridges []int,
 	case event.BridgeOf == "":
 		bridges = event.Bridges
 	case len(d.bridges) > 0 || d.conditions.Partitions:
-		at := event.AtMS
+		lead, limit := time.Duration(0), leaderTimeout
 		if d.site.Machines() > 1 {
-			at -= leaderLeadMS
+			lead, limit = leaderLead, leaderLead-leaderTimeout
 		}
-		_ = node.Sleep(ctx, d.stopwatch.Until(at))
-		bridges = []int{d.leaderOf(ctx, event.BridgeOf)}
+		_ = node.Sleep(ctx, d.stopwatch.Until(event.AtMS)-lead)
+		bridges = []int{d.leaderOf(ctx, event.BridgeOf, limit)}
 	}
 	if event.NamesBridges() {
 		d.last = bridges
@@ -118,7 +119,9 @@ func (d *director) hitBridge(event trace.Event, number int) error {
 	case trace.OpSnapshot:
 		return local.snapshot()
 	case trace.OpStart:
-		return d.startBridge(local, event.Disk)
+		err := d.startBridge(local, event.Disk)
+		local.child.tell(node.Order{Step: node.StepPlay, Clock: d.stopwatch.Clock})
+		return err
 	}
 	return nil
 }

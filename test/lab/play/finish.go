@@ -38,7 +38,7 @@ func (m *machine) finish(ctx context.Context, keep func(*record.Record) error) e
 		return err
 	}
 	defer watcher.Close()
-	m.meetOthers(ctx, watcher, "settled", true)
+	m.meet(ctx, watcher, stageSettled, true)
 	doubts := m.collect(ctx, watcher)
 	m.say("auditing the histories")
 	m.record.Audits, m.record.Sightings = watcher.audit(ctx, doubts)
@@ -52,26 +52,10 @@ func (m *machine) finish(ctx context.Context, keep func(*record.Record) error) e
 	if err := keep(&m.record); err != nil {
 		return err
 	}
-	if m.meetOthers(ctx, watcher, "finished", len(m.bridges) > 0); m.site.Machines() > 1 && len(m.bridges) > 0 {
+	if m.meet(ctx, watcher, stageFinished, len(m.bridges) > 0); m.site.Machines() > 1 && len(m.bridges) > 0 {
 		_ = node.Sleep(ctx, lingerTime)
 	}
 	return nil
-}
-
-// meetOthers announces a stage, and may wait for the other machines. It goes on without them if it must.
-func (m *machine) meetOthers(ctx context.Context, watcher *observer, stage string, wait bool) {
-	if m.site.Machines() == 1 {
-		return
-	}
-	err := watcher.announce(ctx, stage)
-	if err == nil && wait {
-		m.say("%s; waiting for the other machines", stage)
-		err = watcher.awaitOthers(ctx, stage)
-	}
-	if err != nil {
-		m.say("going on before all have %s: %v", stage, err)
-		m.record.Notes = append(m.record.Notes, "went on before all had "+stage+": "+err.Error())
-	}
 }
 
 // gather gives each peer process an order, and returns the replies of those that still run.

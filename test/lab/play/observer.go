@@ -5,16 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
-	"github.com/shardline/shardline/test/lab/trace"
 )
 
 const (
@@ -54,47 +51,6 @@ func (o *observer) heads(ctx context.Context, channels []string) (map[string]uin
 	return seqs, nil
 }
 
-func stageChannel(stage string) string { return "shardline-lab: " + stage }
-
-// announce posts that this machine has reached a stage.
-func (o *observer) announce(ctx context.Context, stage string) error {
-	ctx, cancel := context.WithTimeout(ctx, o.machine.Patience)
-	defer cancel()
-	return node.Persist(ctx, func() error {
-		_, err := o.Send(ctx, stageChannel(stage), []byte(strconv.Itoa(o.machine.Index)), shardline.WithKey(stage))
-		return err
-	})
-}
-
-// awaitOthers waits until every machine has announced a stage, for as long as more keep doing so.
-func (o *observer) awaitOthers(ctx context.Context, stage string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// Another machine may itself be waiting out its patience.
-	patience := 2 * o.machine.Patience
-	giveUp := time.AfterFunc(patience, cancel)
-	defer giveUp.Stop()
-	var subscription *shardline.Subscription
-	err := node.Persist(ctx, func() (err error) {
-		subscription, err = o.Subscribe(ctx, map[string]shardline.Position{stageChannel(stage): shardline.Start()})
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer subscription.Close()
-	arrived := map[string]bool{}
-	for event, err := range subscription.Events(ctx) {
-		if err == nil && event.Kind == shardline.EventMessage {
-			if arrived[string(event.Message.Payload)] = true; len(arrived) == o.machine.site.Machines() {
-				return nil
-			}
-			giveUp.Reset(patience)
-		}
-	}
-	return fmt.Errorf("only %d of %d machines said so", len(arrived), o.machine.site.Machines())
-}
-
 // auditShare returns the channels whose whole history this machine reads, and those that it reads
 // only to look for its own senders' doubtful posts.
 func (m *machine) auditShare(doubts []node.Doubt) (whole map[string]bool) {
@@ -102,18 +58,8 @@ func (m *machine) auditShare(doubts []node.Doubt) (whole map[string]bool) {
 	for _, doubt := range doubts {
 		whole[doubt.Channel] = false
 	}
-	claim := func(channel string) {
-		if xxhash.Sum64String(channel)%uint64(m.site.Machines()) == uint64(m.Index) {
-			whole[channel] = true
-		}
-	}
-	for channel := range m.plan.backlog {
-		claim(channel)
-	}
-	for _, event := range m.plan.Events {
-		if event.Op == trace.OpSend {
-			claim(event.Channel)
-		}
+	for channel := range m.plan.audited {
+		whole[channel] = true
 	}
 	return whole
 }

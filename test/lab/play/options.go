@@ -44,9 +44,11 @@ type Options struct {
 	// Hosts is empty for a run on one machine, and the rest are then unused.
 	Hosts              []string
 	Index, BridgeHosts int
-	Start              time.Time
-	Port               uint16
-	Secret             string
+	// Start may be zero. The clock then starts once the peers of all machines have joined.
+	Start    time.Time
+	KeepWarm time.Duration
+	Port     uint16
+	Secret   string
 	// External names the kinds of fault that something else carries out: kill, pause or partition.
 	External []string
 }
@@ -59,6 +61,8 @@ var faultKinds = map[trace.Op]string{
 }
 
 func (o *Options) isExternal(op trace.Op) bool { return slices.Contains(o.External, faultKinds[op]) }
+
+func (o *Options) startIsFixed() bool { return !o.Start.IsZero() }
 
 func (o *Options) check() error {
 	for _, kind := range o.External {
@@ -75,10 +79,10 @@ func (o *Options) check() error {
 		return errors.New("a time, rate or count cannot be negative")
 	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
 		return fmt.Errorf("--index %d is not the place of one of the %d --hosts", o.Index, len(o.Hosts))
-	case len(o.Hosts) > 0 && o.Start.IsZero():
-		return errors.New("--hosts needs --start, the same on every machine")
-	case len(o.Hosts) == 0 && (!o.Start.IsZero() || o.BridgeHosts != 0):
-		return errors.New("--start and --bridge-hosts need --hosts")
+	case len(o.Hosts) > 0 && len(o.External) > 0 && !o.startIsFixed():
+		return errors.New("--external needs --start, the same on every machine")
+	case len(o.Hosts) == 0 && (o.startIsFixed() || o.BridgeHosts != 0 || o.KeepWarm != 0):
+		return errors.New("--start, --bridge-hosts and --keep-warm need --hosts")
 	}
 	return nil
 }
@@ -121,6 +125,7 @@ func (o *Options) describe(unlimited bool) string {
 	add(o.RoundTrip > 0, "%v added to every round trip", o.RoundTrip)
 	add(o.PeerMbits > 0, "peers' links capped at %g Mbit/s", o.PeerMbits)
 	add(o.Withhold > 0, "%g%% of relays withhold", 100*o.Withhold)
+	add(o.KeepWarm > 0, "a datagram between every two machines each %v", o.KeepWarm)
 	add(unlimited, "no rate limit for users or channels")
 	add(o.Screenful > 0, "returning peers also ask for the newest %d messages", o.Screenful)
 	add(len(o.External) > 0, "faults made from outside: %s", strings.Join(o.External, ", "))

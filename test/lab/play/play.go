@@ -40,7 +40,9 @@ type machine struct {
 	stopwatch  *node.Stopwatch
 	// rejoined is set if the command started after the clock did. It then runs only its bridges.
 	rejoined bool
-	record   record.Record
+	// warm, if set, is closed once every other machine has been sent a packet.
+	warm   <-chan struct{}
+	record record.Record
 
 	// peers holds the process of each of the plan's casts.
 	peers     []*child
@@ -69,10 +71,17 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 	defer func() {
 		m.stopAll()
 		// A machine of a larger run that was stopped may be started again, on the same disks.
-		if err == nil || len(m.Hosts) == 0 || m.Dir == "" {
+		if err == nil || !m.startIsFixed() || m.Dir == "" {
 			err = errors.Join(err, os.RemoveAll(m.dataDir))
 		}
 	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if m.KeepWarm > 0 {
+		if m.warm, err = keepWarm(ctx, layout, m.Index, m.KeepWarm); err != nil {
+			return err
+		}
+	}
 	if err := m.setUp(ctx); err != nil {
 		return err
 	}
@@ -97,17 +106,17 @@ func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine,
 		Partitions: m.plan.has(trace.OpPartition) && !m.isExternal(trace.OpPartition)}
 	m.record = record.Record{Machine: m.Index, Run: record.Run{Name: t.Network.Name, Seed: t.Network.Seed, DurationMS: m.plan.endMS,
 		Peers: t.Network.Peers, Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
-		Sends: m.plan.sends, Conditions: m.describe(unlimited)}}
+		Sends: m.plan.sends, TraceDigest: m.plan.digest, Conditions: m.describe(unlimited)}}
 	m.record.Run.CalmMS, m.record.Cores = m.plan.calmUntil(m.Withhold > 0), runtime.NumCPU()
 	m.record.Figures = record.NewFigures(m.plan.endMS, m.record.Run.CalmMS)
-	m.rejoined = len(m.Hosts) > 0 && time.Now().After(m.Start)
+	m.rejoined = m.startIsFixed() && time.Now().After(m.Start)
 	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli()}.Start()
 	if m.ProfileDir != "" {
 		if err := os.MkdirAll(m.ProfileDir, 0o755); err != nil {
 			return nil, err
 		}
 	}
-	if m.Dir == "" || len(m.Hosts) == 0 {
+	if m.Dir == "" || !m.startIsFixed() {
 		m.dataDir, err = os.MkdirTemp(m.Dir, "shardline-lab-")
 		return m, err
 	}
@@ -127,7 +136,7 @@ func (m *machine) setup(name string, profiled bool) node.Setup {
 	setup := node.Setup{Site: *m.site, Conditions: m.conditions, Cuts: m.cuts, Clock: m.stopwatch.Clock,
 		DurationMS: m.plan.endMS, Moments: m.moments(), Dir: m.dataDir, Log: m.Log}
 	if profiled && m.ProfileDir != "" {
-		setup.Profile = filepath.Join(m.ProfileDir, name+".prof")
+		setup.Profile = filepath.Join(m.ProfileDir, name)
 	}
 	return setup
 }
@@ -156,15 +165,34 @@ func (m *machine) setUp(ctx context.Context) error {
 		return err
 	}
 	m.say("the bridges are ready")
-	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli(), Behind: m.measureClock(ctx)}.Start()
-	return m.joinPeers(ctx)
-}
-
-// joinPeers starts the peers, with the backlog posted between those that miss it and the rest.
-func (m *machine) joinPeers(ctx context.Context) (err error) {
 	began := time.Now()
 	if err := m.spawnPeers(ctx); err != nil {
 		return err
+	}
+	if len(m.Hosts) == 0 {
+		err := m.joinPeers(ctx, began)
+		m.startClockAfter(time.Now())
+		return err
+	}
+	if m.warm != nil {
+		select {
+		case <-m.warm:
+		case <-ctx.Done():
+		}
+	}
+	m.stopwatch = node.Clock{ZeroUnixMS: m.Start.UnixMilli(), Behind: m.measureClock(ctx)}.Start()
+	return m.joinTogether(ctx)
+}
+
+// startClockAfter takes the time, by bridge 0's clock, at which all had joined.
+func (m *machine) startClockAfter(joined time.Time) {
+	m.stopwatch = node.Clock{ZeroUnixMS: joined.Add(m.WarmUp+m.Idle).UnixMilli() + meterLeadMS, Behind: m.stopwatch.Behind}.Start()
+}
+
+// joinPeers has the peers join, with the backlog posted between those that miss it and the rest.
+func (m *machine) joinPeers(ctx context.Context, began time.Time) (err error) {
+	for _, local := range m.bridges {
+		local.child.tell(node.Order{Step: node.StepJoinOffline})
 	}
 	if err := m.joinStep(ctx, node.StepJoinOffline); err != nil {
 		return err
@@ -199,7 +227,7 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 	for i, scripts := range m.plan.casts {
 		name := site.PeerNode(scripts[0].Number).String()
 		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
-		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Network.Seed, scripts, m.Screenful, m.Patience
+		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Seed, scripts, m.Screenful, m.Patience
 		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, channels)
 		process, err := spawn(command, name, threads, setup)
 		if err != nil {
@@ -216,15 +244,22 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 	return nil
 }
 
+// joinStep goes on without peers that are still trying at the end of its time, which fails the run.
 func (m *machine) joinStep(ctx context.Context, step node.Step) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, m.setUpTime(), errors.New("it did not join in time"))
+	limit := m.setUpTime()
+	ctx, cancel := context.WithTimeoutCause(ctx, limit+m.Patience, errors.New("it did not join in time"))
 	defer cancel()
 	for _, process := range m.peers {
-		process.tell(node.Order{Step: step})
+		process.tell(node.Order{Step: step, Within: limit})
 	}
 	for _, process := range m.peers {
-		if _, err := process.reply(ctx); err != nil {
+		reply, err := process.reply(ctx)
+		if err != nil {
 			return fmt.Errorf("%s: %w", process.name, err)
+		}
+		for _, failure := range reply.Failures {
+			m.say("%s", failure)
+			m.record.Failures = append(m.record.Failures, failure)
 		}
 	}
 	return nil
@@ -245,9 +280,7 @@ func (m *machine) tellAll(order node.Order) {
 }
 
 func (m *machine) play(ctx context.Context) error {
-	if len(m.Hosts) == 0 {
-		m.stopwatch = node.Clock{ZeroUnixMS: time.Now().Add(m.WarmUp+m.Idle).UnixMilli() + meterLeadMS}.Start()
-	} else if late := m.stopwatch.Now(); late > 0 && !m.rejoined {
+	if late := m.stopwatch.Now(); late > 0 && !m.rejoined {
 		m.record.Notes = append(m.record.Notes, fmt.Sprintf("was ready only %d ms after the start", late))
 	}
 	m.record.Run.StartUnixMS, m.record.ClockOffsetUS = m.stopwatch.ZeroUnixMS, m.stopwatch.Behind.Microseconds()

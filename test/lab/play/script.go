@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/site"
@@ -14,12 +16,17 @@ import (
 
 // plan is one machine's reading of a trace.
 type plan struct {
-	*trace.Trace
+	trace.Network
+	Backlog []trace.Backlog
+	// digest tells whether two machines read the same trace.
+	digest uint64
 	// endMS is when the clock stops: the trace's duration, or its last line if that is later.
 	endMS   int64
 	sends   int
 	members map[string]int
 	backlog map[string]uint64
+	// audited are the channels whose whole history this machine reads at the end.
+	audited map[string]bool
 	// faults are the lines that act on processes or on the network, and then those that lift
 	// whatever the trace leaves in force.
 	faults []trace.Event
@@ -40,7 +47,13 @@ type part struct {
 var undoes = map[trace.Op]trace.Op{trace.OpOnline: trace.OpOffline, trace.OpResume: trace.OpPause, trace.OpHeal: trace.OpPartition}
 
 func newPlan(t *trace.Trace, layout *site.Site, options *Options) *plan {
-	p := &plan{Trace: t, endMS: t.Network.DurationMS, members: map[string]int{}, backlog: map[string]uint64{}}
+	p := &plan{Network: t.Network, Backlog: t.Backlog, endMS: t.Network.DurationMS, digest: digestOf(t),
+		members: map[string]int{}, backlog: map[string]uint64{}, audited: map[string]bool{}}
+	audit := func(channel string) {
+		if xxhash.Sum64String(channel)%uint64(layout.Machines()) == uint64(options.Index) {
+			p.audited[channel] = true
+		}
+	}
 	if len(t.Events) > 0 {
 		p.endMS = max(p.endMS, t.Events[len(t.Events)-1].AtMS)
 	}
@@ -51,6 +64,7 @@ func newPlan(t *trace.Trace, layout *site.Site, options *Options) *plan {
 	}
 	for _, backlog := range t.Backlog {
 		p.backlog[backlog.Channel] += uint64(backlog.Messages)
+		audit(backlog.Channel)
 	}
 	parts := make([]*part, len(t.Peers))
 	withholders := rand.New(rand.NewPCG(uint64(t.Network.Seed), 0))
@@ -60,11 +74,31 @@ func newPlan(t *trace.Trace, layout *site.Site, options *Options) *plan {
 			parts[number] = p.newPart(number, peer, withholds)
 		}
 	}
-	for index, event := range slices.Concat(t.Events, p.epilogue()) {
-		p.deal(parts, index, event)
+	for index, event := range slices.Concat(t.Events, p.epilogue(t.Events)) {
+		if p.deal(parts, index, event); event.Op == trace.OpSend {
+			audit(event.Channel)
+		}
 	}
 	p.pack(parts, options.PeersPerProcess)
 	return p
+}
+
+func digestOf(t *trace.Trace) (digest uint64) {
+	mix := func(channel string, numbers ...int) {
+		for _, number := range numbers {
+			digest = digest*31 + uint64(number)
+		}
+		digest ^= xxhash.Sum64String(channel)
+	}
+	for number, peer := range t.Peers {
+		for _, channel := range peer.Channels {
+			mix(channel, number)
+		}
+	}
+	for _, event := range t.Events {
+		mix(event.Channel, int(event.AtMS), event.Peer, event.Bytes, len(event.Peers))
+	}
+	return digest
 }
 
 func (p *plan) withholdFrom() int64 { return p.endMS / 3 }
@@ -73,15 +107,15 @@ func (p *plan) withholdFrom() int64 { return p.endMS / 3 }
 // under a hundredth of the peers.
 func (p *plan) isFault(event trace.Event) bool {
 	const crowd = 100
-	return faultKinds[event.Op] != "" || len(event.Peers)*crowd > max(p.Network.Peers, crowd)
+	return faultKinds[event.Op] != "" || len(event.Peers)*crowd > max(p.Peers, crowd)
 }
 
 // calmUntil returns the time before which no fault can have touched a post that was on time.
 func (p *plan) calmUntil(withholding bool) int64 {
 	const marginMS = 1_000
 	until := p.endMS
-	if first := slices.IndexFunc(p.faults, p.isFault); first >= 0 {
-		until = min(until, p.faults[first].AtMS-marginMS)
+	if len(p.faults) > 0 {
+		until = min(until, p.faults[0].AtMS-marginMS)
 	}
 	if withholding {
 		until = min(until, p.withholdFrom()-marginMS)
@@ -103,9 +137,9 @@ func (p *plan) newPart(number int, peer trace.Peer, withholds bool) *part {
 }
 
 // epilogue lifts freezes and cuts that the trace never lifts, once the last post's 5 s are over.
-func (p *plan) epilogue() (events []trace.Event) {
+func (p *plan) epilogue(played []trace.Event) (events []trace.Event) {
 	frozen, cut, bridgeFrozen := map[int]bool{}, false, false
-	for _, event := range p.Events {
+	for _, event := range played {
 		switch event.Op {
 		case trace.OpPartition, trace.OpHeal:
 			cut = event.Op == trace.OpPartition
@@ -156,7 +190,9 @@ func (p *plan) deal(parts []*part, index int, event trace.Event) {
 }
 
 func (p *plan) dealFault(parts []*part, line node.Line, event trace.Event) {
-	p.faults = append(p.faults, event)
+	if p.isFault(event) {
+		p.faults = append(p.faults, event)
+	}
 	peers := event.Peers
 	if event.Op == trace.OpHeal {
 		peers = numbers(len(parts))

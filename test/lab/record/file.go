@@ -20,8 +20,8 @@ const suffix = ".record.json.gz"
 // Write stores the record in a folder, under a name that holds its machine's index.
 func (r *Record) Write(folder string) error {
 	var packed bytes.Buffer
-	packer := gzip.NewWriter(&packed)
-	if err := errors.Join(json.NewEncoder(packer).Encode(r), packer.Close(), os.MkdirAll(folder, 0o755)); err != nil {
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // The level is a valid one.
+	if err := errors.Join(json.NewEncoder(packer).Encode(r.packed()), packer.Close(), os.MkdirAll(folder, 0o755)); err != nil {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(folder, fmt.Sprintf("machine-%04d%s", r.Machine, suffix)), packed.Bytes(), 0o644)

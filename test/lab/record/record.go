@@ -24,8 +24,10 @@ type Record struct {
 	Run              Run
 	Machine          int
 	Processes, Cores int
-	Peers            []Peer
-	Figures          Figures
+	Peers            Table[Peer]
+	// Streams are those that have been moved out of Peers, as they are in a file.
+	Streams Table[SharedStream] `json:",omitempty"`
+	Figures Figures
 	// Backlog is the number of backlog messages in each channel that this machine posted.
 	Backlog map[string]uint64 `json:",omitempty"`
 	// Audits are whole histories, read after the run.
@@ -50,6 +52,7 @@ type Run struct {
 	Name                    string
 	Seed                    int64
 	StartUnixMS, DurationMS int64
+	TraceDigest             uint64
 	// CalmMS is how long the run is free of faults.
 	CalmMS                           int64
 	Peers, Shards, Bridges, Machines int

@@ -165,13 +165,18 @@ func (s *Site) NetworkKey() ed25519.PrivateKey { return s.Key("network") }
 // IssuerKey signs grants.
 func (s *Site) IssuerKey() ed25519.PrivateKey { return s.Key("issuer") }
 
-// Listen listens on exactly a loopback address, and on every interface for any other, since the
-// address by which others know a host need not be one of its own.
-func Listen(address netip.AddrPort) (net.Listener, error) {
-	if !address.Addr().IsLoopback() {
-		address = netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
+// Bound returns exactly a loopback address, and every interface for any other, since the address by
+// which others know a host need not be one of its own.
+func Bound(address netip.AddrPort) netip.AddrPort {
+	if address.Addr().IsLoopback() {
+		return address
 	}
-	return net.Listen("tcp4", address.String())
+	return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
+}
+
+// Listen accepts a node's connections.
+func Listen(address netip.AddrPort) (net.Listener, error) {
+	return net.Listen("tcp4", Bound(address).String())
 }
 
 func number(ip netip.Addr) uint32 { return binary.BigEndian.Uint32(ip.AsSlice()) }
