@@ -75,6 +75,7 @@ func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, rejec
 	if !known {
 		return arrival, nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
+	arrival.Primary = hello.Primary
 	arrival.Key, arrival.Shard, arrival.Urgent, arrival.MaxLinks = s.link.Remote, hello.Shard, hello.Urgent, s.peerLinks
 	if arrival.Rights, rejected = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange); arrival.Rights.User == "" {
 		return arrival, rejected, s.shutOut(hello, rejected)

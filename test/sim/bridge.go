@@ -121,7 +121,7 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 			Key: remote.key, Shard: hello.Shard, Rights: b.world.rights,
 			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
 			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
-			Urgent:    hello.Urgent,
+			Urgent:    hello.Urgent, Primary: hello.Primary,
 		}, hello.Role == wire.Role_ROLE_PRIMARY)
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	standbyWait = 30 * time.Second
 	// shedChoices is how many standbys are looked at for one to shed.
-	shedChoices = 8
+	shedChoices = 32
 )
 
 // Arrival is a peer whose Hello the driver has checked.
@@ -26,6 +26,8 @@ type Arrival struct {
 	Returning bool
 	// Urgent is set on a standby that the peer is likely to promote at once.
 	Urgent bool
+	// Primary is the signer of a standby's primary.
+	Primary uint32
 	// MaxLinks, if set, is all that the bridge's open files allow, where the map would allow more.
 	MaxLinks int
 }
@@ -78,19 +80,19 @@ func (r *Roster) makeLinkRoom(needed bool, maxLinks int) *wire.Problem {
 		return nil
 	}
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has no room for more links", r.Name)
-	switch {
-	case !needed:
+	if !needed {
 		return problem.WithRetry(standbyWait)
-	case r.standbys.Len() == 0:
-		return problem.WithRetry(time.Second)
 	}
 	// A peer that doubts its primary pings its standby, so the quietest is the least likely to be missed.
-	standbys := r.standbys.Values()
-	quietest := standbys[0]
-	for range shedChoices {
-		if other := standbys[r.Rand.IntN(len(standbys))]; other.heard < quietest.heard {
+	var quietest *member
+	for i, standbys := 0, r.standbys.Values(); i < shedChoices && len(standbys) > 0; i++ {
+		if other := standbys[r.Rand.IntN(len(standbys))]; !r.aboutToMove(other) && (quietest == nil || other.heard < quietest.heard) {
 			quietest = other
 		}
+	}
+	if quietest == nil {
+		// The peer has another seat to try, so it need not wait.
+		return problem.WithRetry(0)
 	}
 	// Its Promote may be on the way, and the peer would then be without a primary for the whole wait.
 	r.dismiss(quietest, problem.WithRetry(0))

@@ -9,7 +9,7 @@ import (
 // seatSilence is two missed counts, and a third that is due.
 const seatSilence = 3 * censusEvery
 
-// hintSilentSeats tells a shard's standbys of a seat whose counts have stopped, so that its peers need not wait
+// hintSilentSeats tells the peers of a seat whose counts have stopped, over their standby links, so that they need not wait
 // for a missed beat. It is only a hint: each of them pings that seat first. A bridge that hears neither
 // of the others, or has been paused, may be the one at fault, and says nothing. Nor need it speak of a
 // seat whose link has ended, since the peers' links have too.
@@ -31,9 +31,19 @@ func (r *Roster) hintSilentSeats(now time.Duration) {
 		count.others[silent].hinted = true
 		hint := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Silent: r.netmap.Seated(shard)[silent].Key.Signer()}
 		for peer := range r.standbys.All {
-			if peer.Shard == shard {
+			if peer.Shard == shard && peer.Primary == hint.Silent {
 				r.Effects.Send(peer.link, hint)
 			}
 		}
 	}
+}
+
+// aboutToMove reports whether a standby's primary has been found silent.
+func (r *Roster) aboutToMove(peer *member) bool {
+	for seat, other := range r.count(peer.Shard).others {
+		if other.hinted && r.netmap.Seated(peer.Shard)[seat].Key.Signer() == peer.Primary {
+			return true
+		}
+	}
+	return false
 }

@@ -125,6 +125,7 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 		hello.Role = wire.Role_ROLE_PRIMARY
 	} else {
 		c.urgent, u.crowding.turnedAway = now >= u.urgentAt(), false
+		hello.Primary = u.primary.bridge.Key.Signer()
 	}
 	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
 	u.Effects.Send(c.link, hello)

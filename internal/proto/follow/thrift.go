@@ -7,7 +7,8 @@ const (
 	clubSize = 100
 	// Each channel may cause this many deliveries a second outside rounds, and save up for savingTime.
 	promptRate = 1000
-	savingTime = 4 * time.Second
+	savingTime = 16 * time.Second
+	silence    = 4 * time.Second
 )
 
 // Thrift decides which of a channel's messages go at once, and which wait for a round. It goes by what
@@ -16,12 +17,14 @@ const (
 type Thrift struct {
 	// paidAt is when the channel's recent deliveries will have been paid for.
 	paidAt time.Duration
+	// silentAt is from when the channel counts as silent.
+	silentAt time.Duration
 }
 
 // Prompt notes some messages, and reports whether they are to go at once.
 func (t *Thrift) Prompt(now time.Duration, messages, audience int) bool {
-	owed := max(t.paidAt-now, 0)
-	total := owed + time.Duration(messages)*time.Duration(audience)*time.Second/promptRate
-	t.paidAt = now + min(total, savingTime)
-	return audience < clubSize || owed == 0 || total <= savingTime
+	owed := max(t.paidAt-now, 0) + time.Duration(messages)*time.Duration(audience)*time.Second/promptRate
+	prompt := audience < clubSize || now >= t.silentAt || owed <= savingTime
+	t.paidAt, t.silentAt = now+min(owed, savingTime), now+silence
+	return prompt
 }

@@ -1,0 +1,103 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// tape is a rig that notes each beat, with its time.
+type tape struct {
+	*rig
+	beats map[wire.LinkID][]time.Duration
+	hints []string
+	stale []uint32
+}
+
+func (r *tape) Send(link wire.LinkID, m wire.Message) {
+	if beat, ok := m.(*wire.Beat); ok && beat.Silent != 0 {
+		r.hints = append(r.hints, fmt.Sprint(link, " at ", r.now))
+	} else if ok {
+		r.beats[link] = append(r.beats[link], r.now)
+	}
+	r.rig.Send(link, m)
+}
+
+func (r *tape) Stale(time.Duration) []uint32 { return r.stale }
+
+func newTape() *tape {
+	r := &tape{rig: newRig(netmap.DefaultLimits()), beats: map[wire.LinkID][]time.Duration{}}
+	r.Effects, r.Feeds = r, r
+	r.netmap.Bridges = []netmap.Bridge{{Name: "a", Key: identity.Key{1}}, {Name: "b", Key: identity.Key{2}}, {Name: "c", Key: identity.Key{3}}}
+	return r
+}
+
+func longestGap(times []time.Duration) (longest time.Duration) {
+	for i := 1; i < len(times); i++ {
+		longest = max(longest, times[i]-times[i-1])
+	}
+	return longest
+}
+
+func TestAPeerWithoutAStandbyGetsBeatsTwiceAsOften(t *testing.T) {
+	r := newTape()
+	r.admit(1, true, false)
+	r.admit(2, true, false)
+	r.Receive(0, 2, wire.Wrap(&wire.Ping{Alone: true}))
+	r.wait(10 * time.Second)
+	if usual, brisk := longestGap(r.beats[1]), longestGap(r.beats[2]); usual != wire.BeatEvery || brisk != wire.BeatEvery/2 {
+		t.Errorf("the beats were %v and %v apart", usual, brisk)
+	}
+}
+
+func TestAHomeThatTurnsStaleIsToldAtOnceToThoseWhoFollowIt(t *testing.T) {
+	r := newTape()
+	for link := range wire.LinkID(20) {
+		if r.admit(link+1, true, false); link < 10 {
+			r.join(link+1, "club")
+		}
+	}
+	r.wait(time.Second)
+	clear(r.beats)
+	r.stale = []uint32{0}
+	r.wait(2 * slotTime)
+	for link := range wire.LinkID(10) {
+		if len(r.beats[link+1]) == 0 {
+			t.Errorf("link %d was not told", link+1)
+		}
+	}
+	if len(r.beats) > 12 {
+		t.Errorf("%d peers were woken", len(r.beats))
+	}
+}
+
+func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		speaking, want []string
+	}{
+		"both speak":    {[]string{"b", "c"}, nil},
+		"one is silent": {[]string{"c"}, []string{"1 at 1.6s"}},
+		"both are":      {nil, nil},
+	} {
+		r := newTape()
+		for link, primary := range []identity.Key{{2}, {3}} {
+			r.admit(wire.LinkID(link+1), false, true)
+			r.members[wire.LinkID(link+1)].Primary = primary.Signer()
+		}
+		r.wait(time.Second + 1)
+		for speaking := []string{"b", "c"}; r.now < 5*time.Second; speaking = c.speaking {
+			for _, seat := range speaking {
+				r.Census(r.now, seat, &wire.Census{})
+			}
+			r.wait(censusEvery + 1)
+		}
+		if !slices.Equal(r.hints, c.want) {
+			t.Errorf("%s: the hints were %v", name, r.hints)
+		}
+	}
+}
