@@ -53,6 +53,20 @@ func TestEachRoomImportsOnlyThoseBelowIt(t *testing.T) {
 	}
 }
 
+func TestAPeerBuildsForOtherSystems(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the standard library twice")
+	}
+	t.Parallel()
+	for _, target := range [][]string{{"GOOS=windows", "GOARCH=amd64"}, {"GOOS=linux", "GOARCH=386"}} {
+		build := exec.CommandContext(t.Context(), "go", "build", ".", "./cmd/shardline-peer")
+		build.Env = append(build.Environ(), target...)
+		if output, err := build.CombinedOutput(); err != nil {
+			t.Errorf("%v: %v\n%s", target, err, output)
+		}
+	}
+}
+
 func TestAppsDoNotLinkTheBridge(t *testing.T) {
 	t.Parallel()
 	for _, dependency := range list(t, `{{join .Deps " "}}`, ".") {

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/base/logqueue"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -39,7 +40,7 @@ type Options struct {
 	Bridges []string
 	// Grant returns a JWT for the peer's identity, from the app's backend. It is called at the
 	// start, before each grant expires, and when a bridge denies the last one. It must return once ctx
-	// ends. A call whose ctx has ended may overlap the next.
+	// ends. A call whose ctx has ended may overlap the next, or outlast Close.
 	Grant func(ctx context.Context, identity string) (string, error)
 
 	// Dir keeps the identity key, the map and the peer's place in its shard. It is locked while
@@ -61,7 +62,8 @@ type Options struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// NoWait has Open return without waiting for a bridge.
 	NoWait bool
-	// Logger gets changes of state, and warnings. The default discards them.
+	// Logger gets changes of state, and warnings. The default discards them. One that blocks loses
+	// lines, and holds nothing up.
 	Logger *slog.Logger
 }
 
@@ -71,6 +73,7 @@ type Peer struct {
 	folder  *peer.Folder
 	key     ed25519.PrivateKey
 	network identity.Key
+	log     logqueue.Handler
 }
 
 // Open starts a peer and waits until a bridge has welcomed it. ctx bounds only that wait; from
@@ -111,10 +114,11 @@ func (p *Peer) start(options Options) (err error) {
 			return err
 		}
 	}
+	p.log = logqueue.New(cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).Handler())
 	config := peer.Config{
 		Key: p.key, Network: p.network, Seeds: options.Bridges, Channels: options.Channels, Grant: options.Grant,
 		Listener: options.Listener, Dial: options.Dial, Folder: p.folder,
-		Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		Logger: slog.New(p.log),
 	}
 	if options.Shard != nil {
 		config.Shard = new(uint32(*options.Shard))
@@ -169,5 +173,6 @@ func (p *Peer) AddGrant(token string) error {
 // Close drops the peer's connections. Unsettled sends end as unknown, and loops end with [ErrClosed].
 func (p *Peer) Close() error {
 	p.node.Close()
+	p.log.Flush()
 	return p.folder.Close()
 }

@@ -48,11 +48,10 @@ func peerCommand() *cobra.Command {
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the loopback address of the HTTP API; DIR/api.json names it and the token")
 	flags.StringVar(&f.tokenFile, "token-file", "", "a file that holds the API's token (default: a random one, kept in DIR/api.json)")
 	Require(cmd, "network", "bridge", "dir", "grant")
-	logger := LogFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	RunAsNode(cmd, func(logger *slog.Logger) error {
 		f.options.Shard = IfSet(cmd, "shard", shard)
-		return UnlessSignalled(cmd, f.run(cmd.Context(), logger()))
-	}
+		return UnlessSignalled(cmd, f.run(cmd.Context(), logger))
+	})
 	return cmd
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,8 @@ import (
 
 // DefaultDir is where `up` keeps its network, and where the other commands look for one.
 const DefaultDir = ".shardline"
+
+const lastWordsTime = 5 * time.Second
 
 // release is set by the linker in release archives.
 var release string
@@ -29,6 +32,8 @@ type Group struct {
 // Main runs a program that has a peer's commands and the given ones.
 func Main(name string, groups ...Group) {
 	if err := newRoot(name, groups).ExecuteContext(untilSignal()); err != nil {
+		// Standard error may be a pipe that nobody reads.
+		time.AfterFunc(lastWordsTime, func() { os.Exit(1) })
 		fmt.Fprintf(os.Stderr, "%s: %s\n", name, printableLines(err.Error()))
 		os.Exit(1)
 	}

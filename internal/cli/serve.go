@@ -7,9 +7,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/base/logqueue"
 )
 
 const (
@@ -18,17 +22,22 @@ const (
 	idleTime = 5 * time.Minute
 )
 
-// LogFlags adds a node's logging flags, and returns what makes its logger once they are parsed.
-func LogFlags(cmd *cobra.Command) func() *slog.Logger {
+// RunAsNode adds a node's logging flags, and has the command run with that log. Nothing that happens
+// to standard error holds the node up or ends it.
+func RunAsNode(cmd *cobra.Command, run func(*slog.Logger) error) {
 	var level slog.Level
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
 	asJSON := cmd.Flags().Bool("log-json", false, "log JSON Lines in place of key=value text")
-	return func() *slog.Logger {
+	cmd.RunE = func(*cobra.Command, []string) error {
+		signal.Ignore(syscall.SIGPIPE)
 		options := &slog.HandlerOptions{Level: level}
+		var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 		if *asJSON {
-			return slog.New(slog.NewJSONHandler(os.Stderr, options))
+			handler = slog.NewJSONHandler(os.Stderr, options)
 		}
-		return slog.New(slog.NewTextHandler(os.Stderr, options))
+		queued := logqueue.New(handler)
+		defer queued.Flush()
+		return run(slog.New(queued))
 	}
 }
 

@@ -20,17 +20,21 @@ var (
 	ErrTerminated  = errors.New("terminated")
 )
 
-// untilSignal ends at the first SIGINT or SIGTERM. A second one ends the process.
+// untilSignal ends at the first SIGINT, SIGTERM or SIGHUP. A second SIGINT or SIGTERM ends the
+// process, but a terminal that closes may send SIGHUP twice.
 func untilSignal() context.Context {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
 	go func() {
-		cause := errInterrupted
-		if <-signals == syscall.SIGTERM {
-			cause = ErrTerminated
+		cause := ErrTerminated
+		if <-signals == syscall.SIGINT {
+			cause = errInterrupted
 		}
-		signal.Stop(signals)
+		signal.Reset(syscall.SIGINT, syscall.SIGTERM)
 		cancel(cause)
 	}()
 	return ctx

@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -106,5 +106,5 @@ func (f *Folder) store(self identity.Key, current func() (*netmap.Map, uplink.Me
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(f.path(), text, 0o600)
+	return durable.WriteFile(f.path(), text, 0o600)
 }

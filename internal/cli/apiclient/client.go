@@ -15,9 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
@@ -47,7 +46,7 @@ func (c Client) Save(dir string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, addressFile), text, 0o600)
+	return durable.WriteFile(filepath.Join(dir, addressFile), text, 0o600)
 }
 
 // open returns the body of a successful answer. An empty header value is left out.

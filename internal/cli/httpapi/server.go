@@ -57,7 +57,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if err := s.serve(w, r); err != nil {
 		discardBody(r)
-		problemOf(err).write(w)
+		if problem := problemOf(err); !retryLater(w, r, problem) {
+			problem.write(w)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ type stream struct {
 }
 
 func openStream(w http.ResponseWriter, mark *bookmark, onFullBatch func()) *stream {
-	w.Header().Set("Content-Type", "text/event-stream")
+	beginEvents(w)
 	s := &stream{w: w, mark: mark, onFullBatch: onFullBatch}
 	s.mu.Lock()
 	defer s.mu.Unlock()

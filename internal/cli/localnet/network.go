@@ -54,6 +54,9 @@ func Start(ctx context.Context, options Options) (_ *Network, err error) {
 }
 
 func (n *Network) start(ctx context.Context) (err error) {
+	if err := checkStrays(n.plan); err != nil {
+		return err
+	}
 	if err := os.Remove(n.plan.path(NodesFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

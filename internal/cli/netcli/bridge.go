@@ -29,6 +29,7 @@ type bridgeFlags struct {
 	dir, key, mapFile    string
 	listen, admin        string
 	web, webCert, webKey string
+	adminNames           []string
 	drainTime            time.Duration
 }
 
@@ -38,7 +39,7 @@ func bridgeCommand() *cobra.Command {
 		Use:   "bridge --key FILE --map FILE --dir DIR",
 		Short: "Run a bridge",
 		Long: "Run a bridge. Its key says which of the map's bridges it is.\n" +
-			"SIGTERM drains it first: leadership and peers move to other bridges. SIGINT stops it at once.",
+			"SIGTERM or SIGHUP drains it first: leadership and peers move to other bridges. SIGINT stops it at once.",
 		Args: cli.Arguments(0, 0),
 	}
 	flags := cmd.Flags()
@@ -47,14 +48,14 @@ func bridgeCommand() *cobra.Command {
 	flags.StringVar(&f.dir, "dir", "", "the folder for messages; it holds only what other bridges can restore")
 	flags.StringVar(&f.listen, "listen", "", "the address for links (default: the map's port, on every interface)")
 	flags.StringVar(&f.admin, "admin", defaultAdmin, "the address for /livez, /readyz, /metrics and /status")
+	flags.StringSliceVar(&f.adminNames, "admin-name", nil, "a DNS name by which monitoring reaches that address, if it is not the map's")
 	flags.StringVar(&f.web, "web", "", "the address for browsers' WebSocket links (default: none)")
 	flags.StringVar(&f.webCert, "web-cert", "", "a certificate chain in PEM, to serve wss://")
 	flags.StringVar(&f.webKey, "web-key", "", "that certificate's key")
 	flags.DurationVar(&f.drainTime, "drain-time", 30*time.Second, "the longest that draining may take")
 	cli.Require(cmd, "key", "map", "dir")
 	cmd.MarkFlagsRequiredTogether("web-cert", "web-key")
-	logger := cli.LogFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), logger()) }
+	cli.RunAsNode(cmd, func(logger *slog.Logger) error { return f.run(cmd.Context(), logger) })
 	return cmd
 }
 
@@ -121,7 +122,8 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 	adminRoutes := http.NewServeMux()
 	adminRoutes.Handle("/", node.AdminHandler())
 	adminRoutes.Handle(operate.BackupRoute, operate.BackupHandler(identity.Of(config.Key), node.Backup))
-	defer cli.ServeHTTP(admin, adminRoutes, logger)()
+	names := append(f.adminNames, f.admin, config.Map.WithKey(identity.Of(config.Key)).Address)
+	defer cli.ServeHTTP(admin, onlyAs(names, adminRoutes), logger)()
 	if web != nil {
 		web = node.WebListener(web)
 	}

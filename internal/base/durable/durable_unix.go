@@ -1,4 +1,5 @@
-// Package durable writes files that must survive a power cut.
+//go:build !windows
+
 package durable
 
 import (

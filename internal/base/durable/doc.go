@@ -1,0 +1,2 @@
+// Package durable writes files that must survive a power cut.
+package durable
