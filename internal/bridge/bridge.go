@@ -56,10 +56,10 @@ type Config struct {
 
 // Bridge is a running bridge.
 type Bridge struct {
+	succession
 	config    Config
 	name      string
 	netmap    atomic.Pointer[netmap.Map]
-	adopting  sync.Mutex
 	notary    access.Notary
 	checker   access.Checker
 	endpoint  *link.Endpoint

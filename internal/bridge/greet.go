@@ -63,6 +63,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	defer time.AfterFunc(guestTime, l.Close).Stop()
+	defer b.reserver.CompareAndSwap(l, nil)
 	_ = l.Serve(func(frame *wire.Frame) error {
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Map:
@@ -74,7 +75,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			if rights.OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
-			report, err := json.Marshal(b.Status(kind.Inspect.Channel))
+			report, err := json.Marshal(b.inspect(l, kind.Inspect))
 			l.Send(wire.Report(report))
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// receiveMap adopts a newer map, and answers an older one with the bridge's own.
+// receiveMap adopts a map that follows the bridge's own, and answers an earlier one with that.
 func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string) error {
 	if signed == b.netmap.Load().Signed {
 		return nil
@@ -20,7 +20,7 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string)
 	if err := b.adopt(m); err != nil {
 		return err
 	}
-	if current := b.netmap.Load(); current.Version > m.Version {
+	if current := b.netmap.Load(); current.Follows(m) {
 		from.Send(wire.SignedMap(current.Signed))
 	}
 	return nil
@@ -30,11 +30,15 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
 	current := b.netmap.Load()
-	if m.Version <= current.Version {
+	switch {
+	case current.Includes(m):
 		return nil
-	}
-	if err := current.CheckSuccessor(m); err != nil {
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	case len(m.Shards) != len(current.Shards):
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", current.CheckSuccessor(m))
+	case !m.Replaces(current):
+		// The link stays: whoever showed it is not to blame, and may get by with its own map.
+		b.noteRival(current, m)
+		return nil
 	}
 	if b.config.SaveMap != nil {
 		if err := b.config.SaveMap(m); err != nil {

@@ -71,6 +71,8 @@ type Peer struct {
 	fatal   bool
 	warning warning
 	unsaved bool
+	// displaced is a map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses.
+	displaced *netmap.Map
 }
 
 // Start begins to connect, and returns without waiting.
@@ -211,6 +213,10 @@ func (p *Peer) receive(id wire.LinkID, frame *wire.Frame) error {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Welcome:
 		p.remember(kind.Welcome.Pass != nil)
+		if p.displaced != nil && kind.Welcome.Pass != nil {
+			p.hub.Send(id, wire.SignedMap(p.displaced.Signed))
+			p.displaced = nil
+		}
 		p.signal()
 	case *wire.Frame_Goodbye:
 		if refusal := p.core.Uplink.Refusal; refusal != nil {
@@ -238,8 +244,13 @@ func (p *Peer) receiveMap(from wire.LinkID, signed string) error {
 		// A peer without a grant dials no seat, so this is its only sign that it is online.
 		p.renewal.Heard(now, wallTime())
 	}
-	if p.remember(p.core.SetMap(now, m)); m.Version < p.core.Map.Version {
-		p.hub.Send(from, wire.SignedMap(p.core.Map.Signed))
+	held := p.core.Map
+	if p.remember(p.core.SetMap(now, m)); held != nil && !m.Includes(held) {
+		// It is newer, or else the maps have forked, and only a bridge can tell the operator.
+		p.hub.Send(from, wire.SignedMap(held.Signed))
+		if held != p.core.Map {
+			p.displaced = held
+		}
 	}
 	return nil
 }

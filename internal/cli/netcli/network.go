@@ -32,15 +32,15 @@ func networkCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(),
-		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand())
+		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), reconcileCommand())
 	return cmd
 }
 
 func say(line string) { fmt.Println(cli.Printable(line)) }
 
-func warnOfWeaknesses(m *netmap.Map) {
-	for _, weakness := range operate.Weaknesses(m) {
-		say("warning: " + weakness)
+func warn(warnings []string) {
+	for _, warning := range warnings {
+		say("warning: " + warning)
 	}
 }
 
@@ -94,7 +94,7 @@ func createCommand() *cobra.Command {
 		showMap(network.Map)
 		fmt.Println()
 		say("Copy " + filepath.Join(*dir, operate.MapFile) + " to each bridge. Keep the two .pem files beside it secret.")
-		warnOfWeaknesses(network.Map)
+		warn(operate.Weaknesses(network.Map))
 		return nil
 	}
 	return cmd
@@ -155,7 +155,7 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnOfWeaknesses(network.Map)
+		warn(survey.Warnings(network.Map))
 		if faults := survey.Faults(network.Map); len(faults) > 0 {
 			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
 		}

@@ -25,7 +25,7 @@ func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, err
 		if err != nil {
 			return err
 		}
-		warnOfWeaknesses(network.Map)
+		warn(operate.Weaknesses(network.Map))
 		return settleMoves(cmd.Context(), network)
 	})
 }
@@ -146,7 +146,7 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		if _, err := network.Impose(cmd.Context(), edit, say); err != nil {
+		if err := network.Impose(cmd.Context(), edit, say); err != nil {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")

@@ -1,58 +1,78 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Change signs and publishes the next map, unless that could stall a shard or lose a message, and
-// waits until each bridge that gains a seat is cleared. It tells say how it is getting on.
+// Change signs and publishes the next map, unless that could stall a shard, lose a message or
+// undo another change, and waits until each bridge that gains a seat is cleared. It tells say how
+// it is getting on.
 func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error {
-	survey, err := n.Survey(ctx, "")
+	var before Survey
+	var moves []Move
+	opened := n.Map
+	holders, err := n.amend(ctx, say, func(survey Survey) (Edit, error) {
+		draft, err := n.Preview(edit)
+		if err == nil {
+			before, moves = survey, movesBetween(n.Map, draft)
+			err = n.checkChange(ctx, survey, draft, moves)
+		}
+		if err != nil && n.Map != opened {
+			err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
+		}
+		return seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
+	})
+	if err == nil && holders == 0 {
+		err = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
+	}
 	if err != nil {
 		return err
 	}
-	edit = seen(survey.newlyWhole(n.Map), n.Map.Version, edit)
-	draft, err := n.Preview(edit)
-	if err != nil {
-		return err
-	}
-	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
-		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
-	}
-	moves := movesBetween(n.Map, draft)
-	if err := checkMoves(n.Map, survey, moves); err != nil {
-		return err
-	}
-	if err := n.checkAddresses(ctx, survey, draft); err != nil {
-		return err
-	}
-	if err := n.enact(ctx, edit, say); err != nil {
-		return err
-	}
-	return n.awaitMoves(ctx, survey, moves, say)
+	return n.awaitMoves(ctx, before, moves, say)
 }
 
-// enact is Impose, and fails if no bridge has taken the map.
-func (n *Network) enact(ctx context.Context, edit Edit, say func(string)) error {
-	holders, err := n.Impose(ctx, edit, say)
-	if err == nil && holders == 0 {
-		return errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
-	}
+// Impose signs and publishes the map that follows the folder's, however few bridges answer.
+func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error {
+	previewed := n.Map
+	_, err := n.amend(ctx, say, func(Survey) (Edit, error) {
+		if n.Map != previewed {
+			return nil, errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
+		}
+		return edit, nil
+	})
 	return err
 }
 
-// Impose signs and publishes the next map, whatever state the bridges are in, and counts those
-// that hold it.
-func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) (holders int, err error) {
-	if err := n.Sign(edit); err != nil {
+// amend makes the change that plan chooses while the bridges are reserved, and counts those that take it.
+func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey) (Edit, error)) (holders int, err error) {
+	survey, release, err := n.reserve(ctx)
+	if err != nil {
 		return 0, err
 	}
-	survey, err := n.Publish(ctx)
+	defer release()
+	if err := survey.refuseForks(n.Map); err != nil {
+		return 0, err
+	}
+	edit, err := plan(survey)
+	if err != nil {
+		return 0, err
+	}
+	if err := n.signAs(survey.versionAfter(n.Map), edit); err != nil {
+		return 0, err
+	}
+	return n.announce(ctx, say)
+}
+
+// announce hands out a map that has just been signed.
+func (n *Network) announce(ctx context.Context, say func(string)) (holders int, err error) {
+	survey, err := n.handOut(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -68,6 +88,52 @@ func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) (hold
 		say(fmt.Sprintf("the others get it from those that do, or start them with a copy of %s", MapFile))
 	}
 	return holders, nil
+}
+
+// Publish hands the folder's map to every bridge in it, unless it has forked from one's, and
+// reports on them once they hold it.
+func (n *Network) Publish(ctx context.Context) (Survey, error) {
+	survey, release, err := n.reserve(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := survey.refuseForks(n.Map); err != nil {
+		return nil, err
+	}
+	return n.handOut(ctx)
+}
+
+func (n *Network) handOut(ctx context.Context) (Survey, error) {
+	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{publish: true})
+	return survey, cmp.Or(err, n.learnFrom(survey))
+}
+
+func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.Map, moves []Move) error {
+	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
+		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
+	}
+	if err := checkMoves(n.Map, survey, moves); err != nil {
+		return err
+	}
+	if !survey.majority(n.Map) && !onlyListsHosts(*n.Map, *draft) {
+		err := errors.New("nothing was changed: more than half of the seated bridges must answer, or this could undo another change")
+		for _, report := range survey {
+			if report.Status == nil {
+				err = errors.Join(err, errors.New(survey.Absent(n.Map, report.Name)))
+			}
+		}
+		return err
+	}
+	return n.checkAddresses(ctx, survey, draft)
+}
+
+// onlyListsHosts reports whether a draft only adds bridges or says where they are. That must work
+// with most bridges down, since it is how they are brought back.
+func onlyListsHosts(old, draft netmap.Map) bool {
+	grows := len(draft.Bridges) >= len(old.Bridges)
+	draft.Version, draft.Lineage, draft.Bridges, draft.Retired = old.Version, old.Lineage, old.Bridges, old.Retired
+	return grows && reflect.DeepEqual(old, draft)
 }
 
 // checkAddresses keeps a mistyped address from cutting a running bridge off.

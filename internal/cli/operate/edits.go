@@ -124,8 +124,8 @@ func Force(shards []uint32, survivors []string) Edit {
 				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q: "+
 					"if a survivor has had a seat there, give it back with --replace HOLDER=SURVIVOR", shard, m.Shards[shard].Seats)
 			}
-			m.Shards[shard].Epoch++
-			m.Shards[shard].Survivor, m.Shards[shard].Seen, m.Shards[shard].Empty = survivors[first], 0, false
+			s := &m.Shards[shard]
+			s.Epoch, s.Survivor, s.Forced, s.Seen, s.Empty = s.Epoch+1, survivors[first], m.Version, 0, false
 		}
 		return nil
 	}

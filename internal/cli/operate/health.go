@@ -10,6 +10,8 @@ import (
 // Absent says why a bridge is not running on the given map, or returns "".
 func (s Survey) Absent(m *netmap.Map, name string) string {
 	switch report := s.Of(name); {
+	case report.forked(m):
+		return fmt.Sprintf("%s holds map %s, which has forked from this folder's %s: %s", name, report.held.ID(), m.ID(), wayOutOfFork)
 	case report.Status == nil:
 		return fmt.Sprintf("%s does not answer: %s", name, report.Error)
 	case report.Status.MapVersion != m.Version:
@@ -101,5 +103,5 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 			}
 		}
 	}
-	return faults
+	return append(faults, s.rivalNotes(m, true)...)
 }

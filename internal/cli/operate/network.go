@@ -56,7 +56,7 @@ func Create(dir string, draft netmap.Map) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{Dir: dir}
-	return n, n.adopt(m)
+	return n, n.store(m)
 }
 
 // Open reads a network's folder.
@@ -68,31 +68,35 @@ func Open(dir string) (*Network, error) {
 	return &Network{Dir: dir, Map: m}, err
 }
 
-// adopt stores a newer map, unless another command has stored a different one since Open.
-func (n *Network) adopt(m *netmap.Map) error {
+// store replaces the folder's map, unless another command has stored a different one since.
+func (n *Network) store(m *netmap.Map) error {
 	path := filepath.Join(n.Dir, MapFile)
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
-	if stored, err := ReadMap(path); err == nil && stored.Version >= m.Version && stored.Signed != m.Signed {
-		return fmt.Errorf("another command has just changed %s: try again", path)
+	stored, err := ReadMap(path)
+	switch {
+	case err != nil || m.Includes(stored) || n.Map != nil && stored.Signed == n.Map.Signed:
+		n.Map = m
+		return WriteMap(path, m)
+	case stored.Replaces(m):
+		n.Map = stored
+		return nil
 	}
-	n.Map = m
-	return WriteMap(path, m)
+	return fmt.Errorf("another command has just changed %s: try again", path)
 }
 
-// Learn keeps a bridge's map if it is newer than the folder's.
+// Learn keeps a bridge's map if it follows the folder's, and fails if the two have forked.
 func (n *Network) Learn(m *netmap.Map) error {
 	switch {
-	case m.Network != n.Map.Network || m.Version < n.Map.Version || m.Signed == n.Map.Signed:
+	case m.Network != n.Map.Network || n.Map.Includes(m):
 		return nil
-	case m.Version == n.Map.Version:
-		return fmt.Errorf("a bridge holds another map of version %d, signed from another copy of this folder: "+
-			"replace %s with the bridge's file", m.Version, filepath.Join(n.Dir, MapFile))
+	case m.Replaces(n.Map):
+		return n.store(m)
 	}
-	return n.adopt(m)
+	return fmt.Errorf("a bridge holds map %s, which has forked from %s in this folder: start the bridges, and %s", m.ID(), n.Map.ID(), wayOutOfFork)
 }
 
 // Edit changes a draft of the next map.
@@ -100,28 +104,44 @@ type Edit func(draft *netmap.Map) error
 
 // Preview returns the next map, unsigned.
 func (n *Network) Preview(edit Edit) (*netmap.Map, error) {
-	draft := *n.Map
-	draft.Version++
+	return n.draft(n.Map.Version+1, edit)
+}
+
+// cloneOf returns a copy that may be edited.
+func cloneOf(m *netmap.Map) *netmap.Map {
+	draft := *m
 	draft.Bridges, draft.Shards = slices.Clone(draft.Bridges), slices.Clone(draft.Shards)
 	draft.Issuers, draft.DialRanges = slices.Clone(draft.Issuers), slices.Clone(draft.DialRanges)
 	draft.Retired = slices.Clone(draft.Retired)
-	if err := edit(&draft); err != nil {
+	return &draft
+}
+
+func (n *Network) draft(version uint64, edit Edit) (*netmap.Map, error) {
+	draft := cloneOf(n.Map)
+	draft.Version, draft.Lineage = version, netmap.LineageOf(n.Map)
+	if err := edit(draft); err != nil {
 		return nil, err
 	}
-	for _, move := range movesBetween(n.Map, &draft) {
+	for _, move := range movesBetween(n.Map, draft) {
 		shard := &draft.Shards[move.Shard]
 		shard.Since[slices.Index(shard.Seats[:], move.To)] = draft.Version
 	}
-	return &draft, nil
+	return draft, nil
 }
 
-// Sign makes the next map and stores it. It is stored before any bridge sees it, so that one
-// version is never signed twice.
-func (n *Network) Sign(edit Edit) error {
-	draft, err := n.Preview(edit)
+// Sign makes the next map and stores it, and asks no bridge.
+func (n *Network) Sign(edit Edit) error { return n.signAs(n.Map.Version+1, edit) }
+
+func (n *Network) signAs(version uint64, edit Edit) error {
+	draft, err := n.draft(version, edit)
 	if err != nil {
 		return err
 	}
+	return n.signDraft(draft)
+}
+
+// signDraft stores the map before any bridge sees it, so that one folder never signs a version twice.
+func (n *Network) signDraft(draft *netmap.Map) error {
 	path := filepath.Join(n.Dir, NetworkKeyFile)
 	key, err := keyfile.Read(path)
 	if err != nil {
@@ -134,7 +154,7 @@ func (n *Network) Sign(edit Edit) error {
 	if err != nil {
 		return err
 	}
-	return n.adopt(next)
+	return n.store(next)
 }
 
 func (n *Network) issuer() (ed25519.PrivateKey, error) {

@@ -11,12 +11,11 @@ import (
 // news. Hosts that are rebuilt with that map then know that the epoch has begun, and a bridge that
 // has lost a seat knows that its copy is spare.
 func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) error {
-	shards := survey.newlyWhole(n.Map)
-	if len(shards) == 0 {
+	if len(survey.newlyWhole(n.Map)) == 0 {
 		return nil
 	}
 	say("recording in the map that the shards' present seats hold their messages")
-	return n.enact(ctx, seen(shards, n.Map.Version, func(*netmap.Map) error { return nil }), say)
+	return n.Change(ctx, func(*netmap.Map) error { return nil }, say)
 }
 
 // newlyWhole lists the shards whose three seats are cleared and hold a log, which the map does not say yet.

@@ -26,7 +26,10 @@ type Report struct {
 	Error  string         `json:"error,omitempty"`
 	Status *bridge.Status `json:"status,omitempty"`
 
-	held *netmap.Map
+	key identity.Key
+	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
+	held   *netmap.Map
+	rivals []*netmap.Map
 }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
@@ -64,16 +67,11 @@ func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
 	}
 }
 
-// Publish hands the folder's map to every bridge in it, and reports on them once they hold it.
-func (n *Network) Publish(ctx context.Context) (Survey, error) {
-	survey, err := n.visitAll(ctx, n.Map.Bridges, visit{publish: true})
-	return survey, cmp.Or(err, n.learnFrom(survey))
-}
-
+// learnFrom leaves forks to Faults.
 func (n *Network) learnFrom(survey Survey) (err error) {
 	for _, report := range survey {
-		if report.held != nil && err == nil {
-			err = n.Learn(report.held)
+		if report.held != nil && err == nil && report.held.Replaces(n.Map) {
+			err = n.store(report.held)
 		}
 	}
 	return err
@@ -83,6 +81,8 @@ func (n *Network) learnFrom(survey Survey) (err error) {
 type visit struct {
 	channel string
 	publish bool
+	// giveUp, if set, makes the visit reserve its bridge until the context ends. It is called if another has.
+	giveUp context.CancelCauseFunc
 
 	own      *netmap.Map
 	endpoint *link.Endpoint
@@ -102,7 +102,7 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	var visits sync.WaitGroup
 	for i, target := range bridges {
 		visits.Go(func() {
-			survey[i].Name = target.Name
+			survey[i].Name, survey[i].key = target.Name, target.Key
 			if err := v.run(ctx, target, &survey[i]); err != nil {
 				survey[i].Error, survey[i].Status = err.Error(), nil
 			}
@@ -112,19 +112,19 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	return survey, context.Cause(ctx)
 }
 
-func (v visit) run(ctx context.Context, target netmap.Bridge, report *Report) error {
-	ctx, cancel := context.WithTimeout(ctx, visitTime)
+func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) error {
+	ctx, cancel := context.WithTimeout(outer, visitTime)
 	defer cancel()
 	l, err := v.endpoint.Dial(ctx, target.Address, target.Key)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, l.Close)
+	keepOpen := context.AfterFunc(ctx, l.Close)
 	l.Queue(&wire.Hello{Version: wire.Version, Network: v.own.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{v.grant}})
 	if v.publish {
 		l.Queue(wire.SignedMap(v.own.Signed))
 	}
-	l.Send(&wire.Inspect{Channel: v.channel})
+	l.Send(&wire.Inspect{Channel: v.channel, Reserve: v.giveUp != nil})
 	for {
 		frame, err := l.Read()
 		switch {
@@ -139,7 +139,28 @@ func (v visit) run(ctx context.Context, target netmap.Bridge, report *Report) er
 				return err
 			}
 		case frame.GetReport() != nil:
-			return json.Unmarshal(frame.GetReport(), &report.Status)
+			if v.giveUp != nil && keepOpen() {
+				context.AfterFunc(outer, l.Close)
+			}
+			return v.read(frame.GetReport(), report)
 		}
 	}
+}
+
+func (v visit) read(text []byte, report *Report) error {
+	var answer bridge.Inspection
+	if err := json.Unmarshal(text, &answer); err != nil {
+		return err
+	}
+	if report.Status = &answer.Status; answer.Taken && v.giveUp != nil {
+		v.giveUp(errReserved)
+	}
+	for _, signed := range answer.Rivals {
+		rival, err := netmap.Parse(signed, v.own.Network)
+		if err != nil {
+			return err
+		}
+		report.rivals = append(report.rivals, rival)
+	}
+	return nil
 }

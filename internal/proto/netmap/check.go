@@ -11,8 +11,8 @@ import (
 
 func (m *Map) check() error {
 	switch {
-	case m.Format != Format:
-		return fmt.Errorf("it has format %d, and this release reads format %d", m.Format, Format)
+	case m.Format < 1 || m.Format > Format:
+		return fmt.Errorf("it has format %d, and this release reads formats 1 to %d", m.Format, Format)
 	case m.Version == 0:
 		return errors.New("its version must be at least 1")
 	case len(m.Shards) == 0 || len(m.Shards) > chain.MaxShards:

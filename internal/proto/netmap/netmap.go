@@ -11,17 +11,19 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// Format is the version of the map's layout.
-const Format = 1
+// Format is the version of the map's layout. Format 1 lacks Lineage, Shard.Forced and Shard.Empty.
+const Format = 2
 
 // Seats is the number of bridges in each shard.
 const Seats = 3
 
 // Map is one version of a network's layout. It is not changed once it is signed.
 type Map struct {
-	Format  int      `json:"format"`
-	Name    string   `json:"name"`
-	Version uint64   `json:"version"`
+	Format  int    `json:"format"`
+	Name    string `json:"name"`
+	Version uint64 `json:"version"`
+	// Lineage names the latest maps that this one was made from, oldest first.
+	Lineage []ID     `json:"lineage,omitempty"`
 	Bridges []Bridge `json:"bridges"`
 	// Retired are the keys of bridges that have left the map, which an old list of hosts must not bring back.
 	Retired []identity.Key `json:"retired,omitempty"`
@@ -56,6 +58,8 @@ type Shard struct {
 	Epoch uint32 `json:"epoch"`
 	// Survivor is the bridge from whose disk this epoch starts. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
+	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
+	Forced uint64 `json:"forced,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing.
 	Empty bool `json:"empty,omitempty"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a

@@ -3864,8 +3864,10 @@ func (x *Census) GetMembers() uint32 {
 type Inspect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: a channel and a user to report on as well.
-	Channel       string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Channel string `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	User    string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// Keeps other operators' commands from reserving the bridge until this link ends.
+	Reserve       bool `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3912,6 +3914,13 @@ func (x *Inspect) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Inspect) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 var File_proto_wire_wire_proto protoreflect.FileDescriptor
@@ -4182,10 +4191,11 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\x04R\athrough\"8\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"7\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\"Q\n" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user*\xb8\x02\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve*\xb8\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x0f\n" +

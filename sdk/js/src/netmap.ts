@@ -7,11 +7,14 @@ import { PublicKey } from "./identity.js";
 import { sha256 } from "./sha256.js";
 import { provedStatement, sealStatement } from "./statements.js";
 
-const FORMAT = 1;
+const FORMATS = [1, 2];
+/** A map is named by its version, and by this much of its signature. */
+const ID_CHARS = 11;
 
 interface MapClaim {
   format: number;
   version: number;
+  lineage?: string[];
   bridges: { name: string; key: string; web?: string }[];
   shards: { seats: string[]; epoch: number }[];
 }
@@ -50,10 +53,19 @@ export class NetworkMap {
     }).catch(() => {
       throw new ShardlineError("incompatible", `the map is not signed by network ${network.text}`);
     });
-    if (payload.map?.format !== FORMAT) {
-      throw new ShardlineError("incompatible", `the map is not of format ${FORMAT}, which this release reads`);
+    if (!payload.map || !FORMATS.includes(payload.map.format)) {
+      throw new ShardlineError(
+        "incompatible",
+        `the map is not of format ${FORMATS.join(" or ")}, which this release reads`,
+      );
     }
     return new NetworkMap(network, signed, payload.map);
+  }
+
+  /** Whether this map is the other, or says that it was made from it. */
+  includes({ signed, version }: NetworkMap): boolean {
+    const signature = signed.slice(signed.lastIndexOf(".") + 1);
+    return signed === this.signed || !!this.claim.lineage?.includes(`${version}.${signature.slice(0, ID_CHARS)}`);
   }
 
   /** The shard that orders and stores a channel. */

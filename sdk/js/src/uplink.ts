@@ -42,6 +42,8 @@ export class Uplink implements LinkOwner {
   readonly grants: Grants;
 
   private readonly links = new Set<Link>();
+  /** A map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses. */
+  private displaced?: NetworkMap;
   private enabled = true;
   private clockOffsetMs = 0;
 
@@ -133,7 +135,7 @@ export class Uplink implements LinkOwner {
   }
 
   async received(link: Link, frame: Incoming): Promise<void> {
-    if (frame.case === "map") await this.takeMap(frame.value);
+    if (frame.case === "map") await this.takeMap(link, frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
     // Once a grant is over, the bridge's denials would end posts and subscriptions that only need the next.
@@ -208,9 +210,13 @@ export class Uplink implements LinkOwner {
     this.primary?.close(reason);
   }
 
-  private async takeMap(signed: string): Promise<void> {
+  private async takeMap(from: Link, signed: string): Promise<void> {
     const map = await NetworkMap.parse(signed, this.settings.network);
+    const held = this.map && !map.includes(this.map) ? this.map : undefined;
+    // It is newer, or else the maps have forked, and only a bridge can tell the operator.
+    if (held) from.send({ case: "map", value: held.signed });
     if (map.version <= (this.map?.version ?? 0)) return;
+    this.displaced = held ?? this.displaced;
     this.map = map;
     this.profile.saveMap(map);
     this.dialler.useMap(map);
@@ -232,6 +238,8 @@ export class Uplink implements LinkOwner {
     }
     this.dialler.welcomed(performance.now());
     this.grants.forgetFailures();
+    if (this.displaced) link.send({ case: "map", value: this.displaced.signed });
+    this.displaced = undefined;
     this.user = welcome.user;
     this.error = undefined;
     if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);

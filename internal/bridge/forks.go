@@ -1,0 +1,55 @@
+package bridge
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const maxRivals = 4
+
+// succession is a bridge's part in keeping the network to one line of maps.
+type succession struct {
+	// reserver is the link of the operator's command that may sign the next map.
+	reserver atomic.Pointer[link.Link]
+
+	// adopting puts the maps that arrive in order, and guards rivals.
+	adopting sync.Mutex
+	// rivals are maps that have forked from the bridge's. Only an operator can join them to it.
+	rivals []*netmap.Map
+}
+
+// Inspection is the answer to an operator's Inspect.
+type Inspection struct {
+	Status
+	// Taken is set if the bridge could not be reserved, since another command has.
+	Taken bool `json:"taken,omitempty"`
+	// Rivals are signed maps.
+	Rivals []string `json:"rivals,omitempty"`
+}
+
+// inspect reserves first, so that the status is of a map that no other command is replacing.
+func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
+	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
+	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
+	b.adopting.Lock()
+	defer b.adopting.Unlock()
+	b.rivals = slices.DeleteFunc(b.rivals, b.netmap.Load().Includes)
+	for _, rival := range b.rivals {
+		answer.Rivals = append(answer.Rivals, rival.Signed)
+	}
+	return answer
+}
+
+// noteRival needs adopting to be locked.
+func (b *Bridge) noteRival(current, rival *netmap.Map) {
+	tips := netmap.Tips(append(slices.DeleteFunc(slices.Clone(b.rivals), current.Includes), rival)...)
+	if len(tips) <= maxRivals && slices.Contains(tips, rival) {
+		b.rivals = tips
+		b.config.Logger.Error("another node's map has forked from this bridge's: run `shardline network reconcile`", "ours", current.ID(), "theirs", rival.ID())
+	}
+}

@@ -1,0 +1,70 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Copies of the operator's folder know nothing of each other, so the bridges put their commands in
+// order. A command reserves every bridge that answers, signs, publishes, and then lets go. Two
+// that each hold a majority cannot overlap, and the later one has seen the earlier one's map.
+
+const (
+	// reserveWait outlasts the reservations of a command that has hung.
+	reserveWait = 40 * time.Second
+	// reservePause is the most that a command waits before it tries again.
+	reservePause = 300 * time.Millisecond
+)
+
+var errReserved = errors.New("nothing was changed: another command is changing the map, so try again")
+
+// reserve is Survey, and keeps other commands from reserving the bridges that answer until release.
+func (n *Network) reserve(ctx context.Context) (survey Survey, release func(), err error) {
+	for deadline := time.Now().Add(reserveWait); ; time.Sleep(rand.N(reservePause)) {
+		asked := n.Map
+		held, giveUp := context.WithCancelCause(ctx)
+		release = func() { giveUp(nil) }
+		survey, err = n.visitAll(held, asked.Bridges, visit{giveUp: giveUp})
+		if err = cmp.Or(err, n.learnFrom(survey)); err == nil && n.Map == asked && !slices.ContainsFunc(survey, Report.overtaken) {
+			return survey, release, nil
+		}
+		release()
+		if err != nil && !errors.Is(err, errReserved) || time.Now().After(deadline) {
+			return nil, nil, cmp.Or(err, errReserved)
+		}
+	}
+}
+
+// overtaken reports whether the bridge took another map between greeting the visit and answering it.
+func (r Report) overtaken() bool {
+	return r.Status != nil && r.held != nil && r.Status.MapVersion != r.held.Version
+}
+
+// majority reports whether more than half of a map's seated bridges have answered.
+func (s Survey) majority(m *netmap.Map) bool {
+	seated, answering := 0, 0
+	for _, bridge := range m.Bridges {
+		if len(m.ShardsOf(bridge.Name)) == 0 {
+			continue
+		}
+		if seated++; s.Of(bridge.Name).Status != nil {
+			answering++
+		}
+	}
+	return 2*answering > seated
+}
+
+// versionAfter numbers the map that follows m. Without a majority's word, there may be newer maps
+// than m, which peers hold and backups remember. The Unix time is above all of those.
+func (s Survey) versionAfter(m *netmap.Map) uint64 {
+	if s.majority(m) {
+		return m.Version + 1
+	}
+	return max(m.Version+1, uint64(time.Now().Unix()))
+}
