@@ -65,6 +65,18 @@ The first witness was itself a way to lose a bridge. A garbled file kept it from
 first entry. One wrong digit, or another bridge's file under a shared map, made a sound seat ask for an operator. A witness that is missing only
 proves less, so now a bridge believes nothing but its own intact file, and logs the rest.
 
+## An empty survivor
+A seat moved after the backups were taken, and the restore named both bridges as survivors. The new holder's backup had nothing of the shard, so it began
+the epoch empty, and history was whole with 0 of 50 messages. No seat can see a former holder's backup. Asking every bridge would miss one that is still
+on the shelf. So only the operator's `--empty` allows it, and `force` moves seats before it picks survivors, which lets the backup's bridge have its seat back.
+
+## Ready, and two newcomers
+A cleared seat stayed ready when it was cut off. Knowing a leader is no test, since a mute follower hears one. A seat now confirms a read twice a second,
+and a backup confirms one first. Two followers that cannot reach each other both pass that, so `network check` also looks at every link.
+
+`replace` excused any seat that waited for the dead bridge's answer, also a newcomer, and so made two. Seats now report that they are newcomers, and a move back to a
+bridge that has kept the data needs nothing of the other two.
+
 ## Two old disks
 The floor already saves what the third seat holds. What only the two had is gone, and the most that can be done is to stall. The third's
 commit index cannot show it, since one old disk and one seat that lagged look the same: with that rule 40 of 300 random runs fail. What all
