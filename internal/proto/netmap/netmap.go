@@ -86,6 +86,7 @@ type Limits struct {
 	ChannelMessageBurst int `json:"channel_message_burst"`
 	ChannelByteRate     int `json:"channel_byte_rate"`
 	ChannelByteBurst    int `json:"channel_byte_burst"`
+	Budgets
 
 	// TickMs is the time between a bridge's rounds. Zero stands for DefaultTick.
 	TickMs int `json:"tick_ms,omitempty"`

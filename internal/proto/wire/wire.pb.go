@@ -2800,6 +2800,10 @@ type Ack struct {
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Set if a leader answers.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	// Set while the home's log is full: the bytes that the sender may have unanswered there.
+	Window uint32 `protobuf:"varint,11,opt,name=window,proto3" json:"window,omitempty"`
+	// This is no answer. The leader holds the link's attempts up to this one, and their answers will follow.
+	Held bool `protobuf:"varint,12,opt,name=held,proto3" json:"held,omitempty"`
 	// Between bridges: the Send's route, via and home shard, and the leader's name if it is known.
 	Route         uint64 `protobuf:"varint,6,opt,name=route,proto3" json:"route,omitempty"`
 	Shard         uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2879,6 +2883,20 @@ func (x *Ack) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Ack) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Ack) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 func (x *Ack) GetRoute() uint64 {
@@ -4106,7 +4124,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x1b\n" +
-	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xfe\x01\n" +
+	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xaa\x02\n" +
 	"\x03Ack\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x0e\n" +
@@ -4114,7 +4132,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\bsaved_by\x18\x04 \x03(\tR\asavedBy\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04term\x18\n" +
-	" \x01(\x04R\x04term\x12\x14\n" +
+	" \x01(\x04R\x04term\x12\x16\n" +
+	"\x06window\x18\v \x01(\rR\x06window\x12\x12\n" +
+	"\x04held\x18\f \x01(\bR\x04held\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\x04R\x05route\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\b \x01(\tR\x06leader\x12\x10\n" +
