@@ -7,24 +7,25 @@ export type Review = (problem: Problem) => Problem;
 
 /**
  * A denial says only that the bridge had no grant for it. It is final once the backend has had its say:
- * the request must have left under a grant that was asked for after the app made it, or after its last success.
+ * the request must have left under a grant that was asked for after the app made it, or after its last success,
+ * and that grant must not have run out.
  */
 export class Appeal {
   /** Only a later call of the backend settles it. Unset from a success until the next denial. */
   private afterCall?: number;
 
-  constructor(private readonly grants: Pick<Grants, "calls" | "answered" | "demand">) {
+  constructor(private readonly grants: Grants) {
     this.afterCall = grants.calls;
   }
 
   /** Call it as a request leaves, and pass that request's problems through the result. */
   attempt(): Review {
-    const shown = this.grants.answered;
+    const { answered: shown, current: grant } = this.grants;
     return (problem) => {
       if (problem.code !== Code.DENIED) return problem;
       this.afterCall ??= this.grants.calls;
-      if (shown > this.afterCall) return problem;
-      this.grants.demand(this.afterCall);
+      if (shown > this.afterCall && !this.grants.seemsOver(grant)) return problem;
+      this.grants.demand(Math.max(this.afterCall, shown));
       return create(ProblemSchema, { code: Code.UNAVAILABLE, detail: `${problem.detail}; waiting for a new grant` });
     };
   }

@@ -7,7 +7,7 @@ import { checkKind } from "./limits.js";
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
 const LEAST_GAP_MS = 500;
-/** A call that is this old when the device's network comes back has probably been lost. */
+/** A call that is this old may have been lost, so neither a new link nor a network that is back waits for it. */
 const HUNG_MS = 1000;
 const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
@@ -19,9 +19,6 @@ export interface Grant {
   readonly renewAtMs: number;
   readonly expiresMs: number;
 }
-
-export const lapsed = (grant: Grant | undefined, networkMs: number) =>
-  !grant || networkMs + MARGIN_MS >= grant.expiresMs;
 
 function parse(answer: string): Grant {
   checkKind("its result", typeof answer === "string", "the JWT as a string");
@@ -63,9 +60,15 @@ export class Grants {
     if (this.due && free && now >= this.backoff.notBefore) void this.fetch();
   }
 
-  /** The grant for a new link. It may look expired by this device's clock, and the bridge decides. */
+  /** By this device's clock, which may be wrong. So it is a reason to wait or to ask again, never to give a grant up. */
+  seemsOver(grant: Grant | undefined): boolean {
+    return !grant || this.networkMs() + MARGIN_MS >= grant.expiresMs;
+  }
+
+  /** The grant for a new link. It may seem over, and the bridge decides. */
   async forLink(): Promise<Grant> {
-    if (lapsed(this.current, this.networkMs())) await this.waiting?.over.promise;
+    if (this.current && this.seemsOver(this.current)) await this.waiting?.over.within(HUNG_MS);
+    if (!this.current) await this.waiting?.over.promise;
     if (!this.current) throw this.error ?? new ShardlineError("denied", "there is no grant");
     return this.current;
   }
@@ -85,17 +88,6 @@ export class Grants {
   discard(reason: Error): void {
     this.error = reason;
     this.current = undefined;
-  }
-
-  /** The grant is over. An issuer that caches it is asked again once the margin has passed. */
-  expire(): Error {
-    const reason = this.error ?? new ShardlineError("denied", "the grant has expired");
-    if (this.current) {
-      this.backoff.reset();
-      this.backoff.fail(performance.now(), MARGIN_MS);
-    }
-    this.discard(reason);
-    return reason;
   }
 
   /** A bridge has taken the grant. */

@@ -3,7 +3,7 @@ import { Dialler } from "./dialler.js";
 import { asError, fromProblem, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
 import { type Beat, Code, type Problem, Role, type Welcome } from "./gen/wire_pb.js";
-import { Grants, lapsed } from "./grants.js";
+import { Grants } from "./grants.js";
 import type { Identity } from "./identity.js";
 import { PROTOCOL_VERSION } from "./limits.js";
 import { Link, type LinkOwner } from "./link.js";
@@ -138,11 +138,7 @@ export class Uplink implements LinkOwner {
     if (frame.case === "map") await this.takeMap(link, frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
-    // Once a grant is over, the bridge's denials would end posts and subscriptions that only need the next.
-    else if (lapsed(this.grants.current, this.networkMs() + link.rttMs)) this.dropAll(this.grants.expire());
-    else if (lapsed(link.grant, this.networkMs() + link.rttMs)) {
-      link.close(new ShardlineError("unavailable", `the new grant has not reached ${link.target.name} in time`));
-    } else if (frame.case === "beat") this.takeBeat(link, frame.value);
+    else if (frame.case === "beat") this.takeBeat(link, frame.value);
     else if (link === this.primary || link === this.standby) await this.client.received(frame);
     this.client.wake();
   }

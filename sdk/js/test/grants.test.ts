@@ -104,3 +104,37 @@ test("a device whose clock is ahead, and that reaches no bridge, asks its backen
     model.hold({});
     expect(await msUntilConnected(client)).toBeLessThan(3000);
   }));
+
+test.each([
+  [2, "fails", down],
+  [2, "hangs", never],
+  [-2, "fails", down],
+])("a clock that steps by %i h costs no grant while the backend %s", (hours, _, answer) =>
+  Model.play({ rttMs: 80 }, async (model) => {
+    const { backend, client, heard } = await phone(model, 3600);
+    const step = (ms: number) => {
+      vi.setSystemTime(Date.now() + ms);
+      model.clockErrorMs += ms;
+    };
+    backend.answer = answer;
+    step(hours * 3600_000);
+    void say(client, "club", ["on a live link"]).catch(() => {});
+    await until(() => heard.texts.length === 1);
+    client.disconnect();
+    step(hours * 3600_000);
+    client.connect();
+    expect(await msUntilConnected(client)).toBeLessThan(3000);
+    await say(client, "club", ["on a new link"]);
+  }),
+);
+
+test("a post that has outlived a renewal is not lost when that grant runs out too", () =>
+  Model.play({ rttMs: 80 }, async (model) => {
+    const { backend, client } = await phone(model, 8);
+    model.stall();
+    const post = await client.send("club", "stuck");
+    await client.refreshGrant();
+    backend.answer = down;
+    await sleep(20_000);
+    expect(client.outbox).toEqual([post]);
+  }));
