@@ -44,7 +44,7 @@ type Options struct {
 // Build compiles the product and the audit into a folder.
 func Build(bin string) error {
 	const module = "github.com/shardline/shardline"
-	if output, err := exec.Command("go", "build", "-o", bin+"/", module+"/cmd/shardline", module+"/audit").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", bin+"/", module+"/cmd/shardline", module+"/test/audit").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
 	return nil

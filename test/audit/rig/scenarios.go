@@ -57,6 +57,8 @@ var Scenarios = []Scenario{
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
 	{Name: "moves", About: "a seat of each shard moved and given back, and a bridge removed", play: moves},
 	{Name: "drain", About: "a rolling restart with SIGTERM", play: drain},
+	{Name: "procedures", About: "a rolling restart, a replacement, a move and settings from two operators at once, amid cuts, a freeze and kills", play: procedures, conditions: true, Phones: 2},
+	{Name: "mishaps", About: "a seat moved behind a firewall and given back; a restore after a move, from an old copy of the operator's folder", play: mishaps, conditions: true, Phones: 2},
 	{Name: "force", About: "two shards forced back from a survivor that had fallen behind", play: force},
 	{Name: "force-alive", About: "the same, and the two bridges given up for lost wake again", play: forceAlive},
 	{Name: "restore", About: "all disks lost, and backups restored", play: restore},

@@ -27,3 +27,14 @@ func TestAConnectionThatItsServerClosedIsNotOpenThoughItsClientHasNotHeard(t *te
 		t.Errorf("the open connections are from %q, want only %q", got, want)
 	}
 }
+
+func TestASocketThatIsListedTwiceCountsOnce(t *testing.T) {
+	const table = `  sl  local_address rem_address   st
+   7: 0100007F:1CE8 0100007F:9C40 01
+   8: 0100007F:1CE8 0100007F:9C41 01
+   9: 0100007F:1CE8 0100007F:9C40 01
+`
+	if got := clientsIn(table, netip.MustParseAddrPort("127.0.0.1:7400")); !slices.Equal(got, []string{"127.0.0.1:40000", "127.0.0.1:40001"}) {
+		t.Errorf("the open connections are from %q", got)
+	}
+}

@@ -54,8 +54,8 @@ func (r *rig) loseTwo(what string, lost []*node, change func()) {
 }
 
 // loseAll changes every disk to one that has what was acknowledged before a time.
-func (r *rig) loseAll(what string, whole record.Time, change func()) {
-	r.forceLate(what, r.bridges, change, withSurvivors(r.forceShardsOf(), r.bridges), record.Window{Kind: record.Forced, From: whole})
+func (r *rig) loseAll(what string, whole record.Time, change func(), flags ...string) {
+	r.forceLate(what, r.bridges, change, append(withSurvivors(r.forceShardsOf(), r.bridges), flags...), record.Window{Kind: record.Forced, From: whole})
 }
 
 func twoEmptied(r *rig) {
@@ -65,7 +65,7 @@ func twoEmptied(r *rig) {
 
 func allEmptied(r *rig) {
 	const beforeAnyPost = 1
-	r.loseAll("every data folder emptied at once", beforeAnyPost, wipeAll(r.bridges))
+	r.loseAll("every data folder emptied at once", beforeAnyPost, wipeAll(r.bridges), "--empty")
 	r.awaitHealth()
 	r.loseAll("every host rebuilt at once, with its key and the operator's map", beforeAnyPost, func() {
 		wipeAll(r.bridges)()
@@ -75,7 +75,7 @@ func allEmptied(r *rig) {
 			}
 			r.copyMapTo(b)
 		}
-	})
+	}, "--empty")
 }
 
 // oldDisks puts back copies that `backup` did not make, and so did not mark.
