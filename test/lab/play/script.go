@@ -159,7 +159,7 @@ func (p *plan) epilogue(played []trace.Event) (events []trace.Event) {
 		}
 	}
 	if bridgeFrozen {
-		resume.Bridges = numbers(p.Network.Bridges)
+		resume.Bridges = numbers(p.Bridges)
 	}
 	if bridgeFrozen || len(resume.Peers) > 0 {
 		events = append(events, resume)
