@@ -11,13 +11,13 @@ import (
 func TestEverySystemRuns(t *testing.T) {
 	var table, log bytes.Buffer
 	command := newCommand()
-	command.SetArgs([]string{"--rows", "cost,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
+	command.SetArgs([]string{"--rows", "cost,leaves,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
 	command.SetOut(&table)
 	command.SetErr(&log)
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		t.Fatalf("%v\n%s", err, &log)
 	}
-	for _, name := range []string{"Shardline", "GossipSub", "JetStream, 1 stream", "JetStream, push", "JetStream, direct get"} {
+	for _, name := range []string{"Shardline", "GossipSub", "Centrifuge", "JetStream, 1 stream", "JetStream, push", "JetStream, direct get"} {
 		_, cells, found := strings.Cut(table.String(), "| "+name+" | ")
 		if !found || strings.HasPrefix(cells, "0 ") || strings.HasPrefix(cells, " ") {
 			t.Errorf("%s has no first figure in:\n%s", name, &table)

@@ -28,7 +28,7 @@ type bench struct {
 func (b *bench) build(ctx context.Context) error {
 	for _, args := range [][]string{
 		{"build", "-C", "../..", "-o", b.dir, "./cmd/shardline", "./cmd/shardline-lab", "./cmd/shardline-lab-peer"},
-		{"build", "-o", b.dir, "./gossipsub", "github.com/nats-io/nats-server/v2"},
+		{"build", "-o", b.dir, "./gossipsub", "./centrifuge", "github.com/nats-io/nats-server/v2"},
 	} {
 		if output, err := child.Command(ctx, "go", args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("building, which must be done from test/baselines: %w\n%s", err, output)

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/test/baselines/internal/base/meter"
 	"github.com/shardline/shardline/test/baselines/internal/child"
+	"github.com/shardline/shardline/test/baselines/internal/meter"
 	"github.com/shardline/shardline/test/baselines/internal/report"
 	"github.com/shardline/shardline/test/lab/trace"
 )
@@ -29,12 +29,15 @@ type playback struct {
 	verdict error
 }
 
-func (b *bench) play(ctx context.Context, under system, spec trace.Spec) (*playback, error) {
+func (b *bench) play(ctx context.Context, under system, spec trace.Spec, changes ...func(*trace.Trace)) (*playback, error) {
 	ctx, cancel := context.WithTimeout(ctx, runLimit)
 	defer cancel()
 	script, err := b.generate(spec)
 	if err != nil {
 		return nil, err
+	}
+	for _, change := range changes {
+		change(script)
 	}
 	tracePath, reportPath := filepath.Join(b.dir, "trace.jsonl"), filepath.Join(b.dir, "report.json")
 	var text, output bytes.Buffer
@@ -97,6 +100,24 @@ func cost(spec trace.Spec) runFunc {
 			float64(used.CPU.Microseconds()) / deliveries, float64(used.WireBytes) / deliveries, played.Cost.CopiesPerDelivery,
 			played.DeliveryMS.P99, played.DeliveryMS.Max, float64(played.lostOrLate()), float64(played.Broken["misordered"]),
 		}, played.verdict
+	}
+}
+
+func serverCost(changes ...func(*trace.Trace)) runFunc {
+	return func(ctx context.Context, b *bench, under system, seed int64) ([]float64, error) {
+		played, err := b.play(ctx, under, trace.Spec{Peers: 10_000, Shards: 1, Bridges: 3, Duration: 30 * time.Second, Seed: seed}, changes...)
+		if err != nil {
+			return nil, err
+		}
+		return []float64{
+			played.Rates.ServerCPUUS, played.Rates.ServerBytes, played.DeliveryMS.P50, played.DeliveryMS.P99, played.DeliveryMS.Max, float64(played.lostOrLate()),
+		}, played.verdict
+	}
+}
+
+func onlyLeaves(script *trace.Trace) {
+	for i := range script.Peers {
+		script.Peers[i].Reachable = false
 	}
 }
 

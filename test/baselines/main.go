@@ -1,4 +1,4 @@
-// Command baselines measures Shardline side by side with GossipSub and NATS JetStream, and prints the tables.
+// Command baselines measures Shardline side by side with GossipSub, Centrifuge and NATS JetStream, and prints the tables.
 package main
 
 import (
@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/test/baselines/internal/base/meter"
+	"github.com/shardline/shardline/test/baselines/internal/meter"
 )
 
 func main() {
@@ -31,7 +31,7 @@ func main() {
 func newCommand() *cobra.Command {
 	var b bench
 	var rowNames []string
-	long := "Measure Shardline side by side with GossipSub and NATS JetStream. Run it in test/baselines.\n\nRows:"
+	long := "Measure Shardline side by side with GossipSub, Centrifuge and NATS JetStream. Run it in test/baselines.\n\nRows:"
 	for _, listed := range rows {
 		long += fmt.Sprintf("\n  %-10s %s", listed.name, listed.title)
 		rowNames = append(rowNames, listed.name)

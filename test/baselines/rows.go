@@ -38,6 +38,8 @@ const shardlineName = "Shardline"
 
 var (
 	shardline       = system{name: shardlineName, player: []string{"shardline-lab", "run", "--unlimited", "--peer-program", "./shardline-lab-peer"}, start: startShardline}
+	packed          = system{name: shardlineName, player: []string{"shardline-lab", "run", "--peers-per-process", "250", "--warm-up", "10s"}}
+	centrifuge      = system{name: "Centrifuge", player: []string{"centrifuge", "run"}}
 	gossipByChannel = system{name: "GossipSub", player: []string{"gossipsub", "run"}}
 	gossipByShard   = system{name: "GossipSub, shard topics", player: []string{"gossipsub", "run", "--topic-per-shard"}}
 	// Where most peers are behind NATs, the reachable ones prune them, which a wide mesh avoids at a price.
@@ -54,6 +56,7 @@ var (
 	oneChannel = trace.Spec{Scenario: "one-channel", Peers: 500, Duration: 15 * time.Second}
 
 	costMeasures     = lower("CPU µs/delivery", "bytes/delivery", "copies", "p99 ms", "max ms", "lost or late", "misordered")
+	serverMeasures   = lower("server µs/delivery", "server bytes/delivery", "p50 ms", "p99 ms", "max ms", "lost or late")
 	failoverMeasures = lower("ack gap ms", "slowest ack ms", "refusals")
 	fetchMeasures    = []measure{{"MB/s", true}, {"all done, s", false}, {"server CPU s", false}}
 )
@@ -66,6 +69,8 @@ var rows = []row{
 	},
 	{"peak", "500 peers in one channel, highest rate with none lost or late", []measure{{"posts/s", true}}, []system{shardline, gossipByChannel}, peakRate},
 	{"idle", "the median idle peer in 5 channels", lower("resident MB", "CPU µs/s"), []system{shardline, gossipByChannel}, idle},
+	{"fan-out", "10,000 peers under the traffic model", serverMeasures, []system{packed, centrifuge}, serverCost()},
+	{"leaves", "the same, with no peer that can relay", serverMeasures, []system{packed, centrifuge}, serverCost(onlyLeaves)},
 	{"ack", "saving 3,000 posts/s", lower("p50 ms", "p99 ms", "max ms", "refusals"), []system{shardline, oneStream, fourStreams}, ack},
 	{"save", "saving with 4,096 posts in flight", []measure{{"posts/s", true}, {"server CPU µs/post", false}}, []system{shardline, oneStream, fourStreams}, saturate},
 	{"kill", "150 posts/s while the leader is killed", failoverMeasures, []system{shardline, oneStream}, failover(syscall.SIGKILL)},

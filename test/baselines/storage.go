@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/test/baselines/internal/bridges"
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
 	"github.com/shardline/shardline/test/baselines/internal/jetstream"
 	"github.com/shardline/shardline/test/baselines/internal/report"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 	"github.com/shardline/shardline/test/lab/trace"
 )
 

@@ -17,6 +17,8 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+
+	"github.com/shardline/shardline/test/baselines/internal/player"
 )
 
 const (
@@ -30,7 +32,7 @@ type node struct {
 	host    host.Host
 	router  *pubsub.PubSub
 	topics  map[string]*pubsub.Topic
-	checker *checker
+	checker *player.Checker
 }
 
 // serve answers the player's three questions, then relays until it is stopped.
@@ -50,25 +52,18 @@ func serve(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := n.dial(ctx, targets); err != nil {
 		return err
 	}
-	var times schedule
+	var times player.Schedule
 	if err := errors.Join(answers.Encode(true), questions.Decode(&times)); err != nil {
 		return err
 	}
-	for _, sent := range n.part.Sends {
-		time.Sleep(time.Until(times.Start.Add(sent.At)))
-		if err := n.publish(ctx, sent); err != nil {
-			return err
-		}
-	}
-	time.Sleep(time.Until(times.End))
-	select {
-	case <-n.checker.complete:
-	case <-time.After(time.Until(times.End.Add(promise))):
-	}
-	if err := answers.Encode(n.checker.record(times.Start)); err != nil {
+	record, err := n.part.Play(times, n.checker, func(channel string, payload []byte) error { return n.publish(ctx, channel, payload) })
+	if err != nil {
 		return err
 	}
-	_, err := io.Copy(io.Discard, input)
+	if err := answers.Encode(record); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, input)
 	return err
 }
 
@@ -86,7 +81,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.checker = newChecker(n.part.Seed, n.part.Expects)
+	n.checker = player.NewChecker(n.part.Seed, n.part.Expects)
 	parameters := pubsub.DefaultGossipSubParams()
 	parameters.Dhi = n.part.Settings.MaxDegree
 	// For 1 KB payloads, IDONTWANT costs more CPU and bytes than it saves.
@@ -95,7 +90,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictSign), pubsub.WithValidateWorkers(1),
 		pubsub.WithValidateQueueSize(queueLength), pubsub.WithPeerOutboundQueueSize(queueLength),
 		pubsub.WithAppSpecificRpcInspector(func(_ peer.ID, rpc *pubsub.RPC) error {
-			n.checker.copies.Add(int64(len(rpc.Publish)))
+			n.checker.Copies.Add(int64(len(rpc.Publish)))
 			return nil
 		}))
 	for _, name := range n.part.Topics {
@@ -144,16 +139,16 @@ func (n *node) subscribe(ctx context.Context, name string) error {
 	}
 	go func() {
 		for message, err := subscription.Next(ctx); err == nil; message, err = subscription.Next(ctx) {
-			n.checker.receive(message.Data, time.Now())
+			n.checker.Receive(message.Data, time.Now())
 		}
 	}()
 	return nil
 }
 
-func (n *node) publish(ctx context.Context, sent post) error {
-	topic, err := n.topic(sent.Topic)
+func (n *node) publish(ctx context.Context, channel string, payload []byte) error {
+	topic, err := n.topic(n.part.topicOf(channel))
 	if err != nil {
 		return err
 	}
-	return topic.Publish(ctx, sent.payload(n.part.Seed))
+	return topic.Publish(ctx, payload)
 }

@@ -1,82 +1,50 @@
 package main
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/baselines/internal/player"
 	"github.com/shardline/shardline/test/lab/trace"
 )
 
 // dialsPerTopic gives a mean of 12 connections in a topic, from which the mesh picks about 6.
 const dialsPerTopic = 6
 
-// post is a send of the trace. Its index leads its payload.
-type post struct {
-	Index          uint64
-	At             time.Duration
-	Sender, Bytes  int
-	Channel, Topic string
-}
-
-func (p *post) payload(seed int64) []byte {
-	payload := trace.Payload(seed, p.Index, max(p.Bytes, 8))
-	binary.BigEndian.PutUint64(payload, p.Index)
-	return payload
-}
-
 // part is all that one peer must know before it starts.
 type part struct {
-	Settings  settings
-	Seed      int64
-	Reachable bool
-	Topics    []string
-	Sends     []post
-	Expects   []post
+	player.Part
+	Settings settings
+	Shards   int
+	Topics   []string
 	// dials are the numbers of the peers that it connects to.
 	dials []int
 }
 
-func plan(script *trace.Trace, chosen settings) ([]part, error) {
-	if len(script.Backlog) > 0 || slices.ContainsFunc(script.Peers, func(peer trace.Peer) bool { return peer.Offline }) {
-		return nil, errors.New("GossipSub keeps no history, so it cannot play a backlog or an offline peer")
+func (p *part) topicOf(channel string) string {
+	if p.Settings.TopicPerShard {
+		shards := netmap.Map{Shards: make([]netmap.Shard, p.Shards)}
+		return strconv.Itoa(int(shards.Home(channel)))
 	}
-	shards := netmap.Map{Shards: make([]netmap.Shard, script.Network.Shards)}
-	topicOf := func(channel string) string {
-		if chosen.TopicPerShard {
-			return strconv.Itoa(int(shards.Home(channel)))
-		}
-		return channel
+	return channel
+}
+
+func plan(script *trace.Trace, chosen settings) (parts []part, err error) {
+	shares, err := player.Parts(script)
+	if err != nil {
+		return nil, err
 	}
-	parts, members := make([]part, len(script.Peers)), map[string][]int{}
-	for number, peer := range script.Peers {
-		own := &parts[number]
-		own.Settings, own.Seed, own.Reachable = chosen, script.Network.Seed, peer.Reachable
-		for _, channel := range peer.Channels {
-			members[channel] = append(members[channel], number)
-			if topic := topicOf(channel); !slices.Contains(own.Topics, topic) {
+	for _, share := range shares {
+		own := part{Part: share, Settings: chosen, Shards: script.Network.Shards}
+		for _, channel := range share.Channels {
+			if topic := own.topicOf(channel); !slices.Contains(own.Topics, topic) {
 				own.Topics = append(own.Topics, topic)
 			}
 		}
-	}
-	for index, event := range script.Events {
-		if event.Op != trace.OpSend {
-			return nil, fmt.Errorf("only sends can be played, and the trace has op %q: make it with --no-churn", event.Op)
-		}
-		sent := post{
-			Index: uint64(index), At: time.Duration(event.AtMS) * time.Millisecond, Sender: event.Peer, Bytes: event.Bytes,
-			Channel: event.Channel, Topic: topicOf(event.Channel),
-		}
-		parts[event.Peer].Sends = append(parts[event.Peer].Sends, sent)
-		for _, member := range members[event.Channel] {
-			parts[member].Expects = append(parts[member].Expects, sent)
-		}
+		parts = append(parts, own)
 	}
 	connect(parts, rand.New(rand.NewPCG(uint64(script.Network.Seed), 0)))
 	return parts, nil
@@ -99,7 +67,7 @@ func connect(parts []part, random *rand.Rand) {
 			used[topic] = true
 		}
 		for _, sent := range own.Sends {
-			used[sent.Topic] = true
+			used[own.topicOf(sent.Channel)] = true
 		}
 		for _, topic := range slices.Sorted(maps.Keys(used)) {
 			wanted, candidates := dialsPerTopic, reachable[topic]

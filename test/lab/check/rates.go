@@ -11,7 +11,9 @@ import (
 
 // Rates are what the network spent in one part of a run.
 type Rates struct {
-	CPUUSPerDelivery float64 `json:"cpu_us_per_delivery"`
+	CPUUSPerDelivery       float64 `json:"cpu_us_per_delivery"`
+	BridgeCPUUSPerDelivery float64 `json:"bridge_cpu_us_per_delivery"`
+	BridgeBytesPerDelivery float64 `json:"bridge_bytes_per_delivery"`
 	// PeerSecond is for each of the trace's peers, and leaves out traffic between bridges.
 	PeerSecond struct {
 		CPUUS           float64 `json:"cpu_us"`
@@ -57,6 +59,7 @@ func ratesBetween(records []*record.Record, from, to int) (rates Rates) {
 	peers, each := float64(records[0].Run.Peers), &rates.PeerSecond
 	cores, writes := map[int]float64{}, map[int]float64{}
 	var bridgeHosts, peerHosts []float64
+	var bridgeUS, bridgeBytes float64
 	for _, machine := range records {
 		before, after := machine.Totals[from], machine.Totals[to]
 		if after.AtUS <= before.AtUS {
@@ -73,7 +76,9 @@ func ratesBetween(records []*record.Record, from, to int) (rates Rates) {
 		each.PeerDials += perS(after.PeerDials-before.PeerDials) / peers
 		for bridge, used := range after.BridgeCPUUS {
 			cores[bridge] = perS(used-before.BridgeCPUUS[bridge]) / 1e6
+			bridgeUS += 1e6 * cores[bridge]
 		}
+		bridgeBytes += perS(after.BridgeBytes - before.BridgeBytes)
 		for bridge, count := range after.BridgeWrites {
 			writes[bridge] += perS(count - before.BridgeWrites[bridge])
 		}
@@ -84,11 +89,9 @@ func ratesBetween(records []*record.Record, from, to int) (rates Rates) {
 			peerHosts = append(peerHosts, busyBetween(machine, from, to))
 		}
 	}
-	if allUS := each.CPUUS * peers; each.Deliveries > 0 {
-		for _, used := range cores {
-			allUS += used * 1e6
-		}
-		rates.CPUUSPerDelivery = rounded(allUS / peers / each.Deliveries)
+	if deliveries := each.Deliveries * peers; deliveries > 0 {
+		rates.CPUUSPerDelivery = rounded((each.CPUUS*peers + bridgeUS) / deliveries)
+		rates.BridgeCPUUSPerDelivery, rates.BridgeBytesPerDelivery = rounded(bridgeUS/deliveries), rounded(bridgeBytes/deliveries)
 	}
 	for _, figure := range []*float64{&each.CPUUS, &each.Deliveries, &each.Writes, &each.Segments, &each.Resent,
 		&each.SignatureChecks, &each.BridgeDials, &each.PeerDials} {

@@ -50,7 +50,7 @@ func (m *machine) read(traffic *trafficMeter) reading {
 		r.PeerCPUUS += r.peers[i].CPUUS
 	}
 	traffic.read(m.peers, processes)
-	r.Traffic, r.BridgeWrites = traffic.peerFacing, maps.Clone(traffic.bridgeWrites)
+	r.Traffic, r.BridgeBytes, r.BridgeWrites = traffic.peerFacing, traffic.bridgeBytes, maps.Clone(traffic.bridgeWrites)
 	return r
 }
 

@@ -17,6 +17,7 @@ type socket struct {
 	remote    netip.AddrPort
 	localPort uint16
 	sent      record.Traffic
+	sentBytes int64
 	// received and receivedAll count segments, with data and in all.
 	received, receivedAll int64
 }
@@ -60,8 +61,8 @@ func inspect(fd int) (cookie uint64, s socket, isConnection bool) {
 	cookie, err = unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
 	return cookie, socket{
 		remote: netip.AddrPortFrom(netip.AddrFrom4(remote.Addr), uint16(remote.Port)), localPort: uint16(local.Port),
-		sent:     record.Traffic{Writes: int64(info.Data_segs_out) - int64(info.Total_retrans), Segments: int64(info.Segs_out), Resent: int64(info.Total_retrans)},
-		received: int64(info.Data_segs_in), receivedAll: int64(info.Segs_in),
+		sent:      record.Traffic{Writes: int64(info.Data_segs_out) - int64(info.Total_retrans), Segments: int64(info.Segs_out), Resent: int64(info.Total_retrans)},
+		sentBytes: int64(info.Bytes_sent - info.Bytes_retrans), received: int64(info.Data_segs_in), receivedAll: int64(info.Segs_in),
 	}, err == nil
 }
 
@@ -74,6 +75,7 @@ type trafficMeter struct {
 	// peerFacing is right only when summed over all machines.
 	peerFacing   record.Traffic
 	bridgeWrites map[int]int64
+	bridgeBytes  int64
 }
 
 // read takes one reading of the given processes.
@@ -105,6 +107,7 @@ func (t *trafficMeter) countPeerFacing(now, before socket) {
 // addresses tell who is at the other end. The end that answered is then taken out of the peers'
 // traffic, into which its machine has put it.
 func (t *trafficMeter) countOfBridge(bridge int, now, before socket) {
+	t.bridgeBytes += now.sentBytes - before.sentBytes
 	answered := now.localPort == t.site.Address(site.BridgeNode(bridge)).Port()
 	other := t.site.NodeAt(now.remote)
 	if answered || !other.Bridge || other.Number < 0 || other.Number >= t.site.Bridges {

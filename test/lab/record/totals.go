@@ -19,6 +19,8 @@ type Totals struct {
 	// Traffic leaves out what passed between bridges.
 	Traffic
 	Counts
+	// BridgeBytes were sent by its bridges, to anyone.
+	BridgeBytes int64
 	BridgeCPUUS map[int]int64 `json:",omitempty"`
 	// BridgeWrites are by their writer, on the links that this machine's bridges dialled.
 	BridgeWrites map[int]int64 `json:",omitempty"`

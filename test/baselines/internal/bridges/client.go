@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 )
 
 type client struct{ peer *shardline.Peer }

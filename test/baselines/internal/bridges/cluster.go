@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 )
 
 type cluster struct {

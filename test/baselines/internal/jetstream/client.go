@@ -8,7 +8,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 )
 
 const (

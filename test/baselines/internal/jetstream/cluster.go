@@ -18,7 +18,7 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/baselines/internal/child"
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 )
 
 // The limits are raised until no workload meets one.

@@ -12,7 +12,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/test/baselines/internal/home/store"
+	"github.com/shardline/shardline/test/baselines/internal/store"
 )
 
 // ReadMethod is a way to read one channel. A client reads all its channels in parallel, and is told

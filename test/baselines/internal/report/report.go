@@ -1,5 +1,5 @@
-// Package report holds the part of the lab's report that a comparison uses. The GossipSub player
-// writes the same shape.
+// Package report holds the part of the lab's report that a comparison uses. The other players
+// write the same shape.
 package report
 
 import (
@@ -21,6 +21,11 @@ type Report struct {
 	Cost       struct {
 		CopiesPerDelivery float64 `json:"copies_per_delivery"`
 	} `json:"cost"`
+	// Rates are what the servers spent on a delivery.
+	Rates struct {
+		ServerCPUUS float64 `json:"bridge_cpu_us_per_delivery"`
+		ServerBytes float64 `json:"bridge_bytes_per_delivery"`
+	} `json:"rates"`
 }
 
 // Spread sums up waits, in milliseconds.

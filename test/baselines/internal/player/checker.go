@@ -1,4 +1,4 @@
-package main
+package player
 
 import (
 	"bytes"
@@ -8,8 +8,10 @@ import (
 	"time"
 )
 
-// record is what one peer saw.
-type record struct {
+const promise = 5 * time.Second
+
+// Record is what one peer saw.
+type Record struct {
 	Waits  []time.Duration
 	Broken map[string]int
 	Copies int
@@ -20,13 +22,14 @@ type stream struct {
 	channel string
 }
 
-// checker compares every delivery to one peer with the trace.
-type checker struct {
+// Checker compares every delivery to one peer with the trace.
+type Checker struct {
 	seed    int64
-	expects map[uint64]post
+	expects map[uint64]Post
 	// complete is closed when every expected post has come.
 	complete chan struct{}
-	copies   atomic.Int64
+	// Copies counts the payloads that arrived, wanted or not.
+	Copies atomic.Int64
 
 	mutex    sync.Mutex
 	arrivals map[uint64]time.Time
@@ -34,9 +37,10 @@ type checker struct {
 	broken   map[string]int
 }
 
-func newChecker(seed int64, expects []post) *checker {
-	c := &checker{
-		seed: seed, expects: map[uint64]post{}, complete: make(chan struct{}),
+// NewChecker returns the checker of a peer that must get the given posts.
+func NewChecker(seed int64, expects []Post) *Checker {
+	c := &Checker{
+		seed: seed, expects: map[uint64]Post{}, complete: make(chan struct{}),
 		arrivals: map[uint64]time.Time{}, newest: map[stream]uint64{}, broken: map[string]int{},
 	}
 	for _, expected := range expects {
@@ -48,14 +52,15 @@ func newChecker(seed int64, expects []post) *checker {
 	return c
 }
 
-func (c *checker) receive(payload []byte, now time.Time) {
+// Receive notes a delivery.
+func (c *Checker) Receive(payload []byte, now time.Time) {
 	sent, expected := c.expects[binary.BigEndian.Uint64(payload)]
 	if !expected {
 		return // A shard's topic also brings channels that this peer has not joined.
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !bytes.Equal(payload, sent.payload(c.seed)) {
+	if !bytes.Equal(payload, sent.Payload(c.seed)) {
 		return // It stays missing, and so counts as lost.
 	}
 	if _, seen := c.arrivals[sent.Index]; seen {
@@ -72,10 +77,10 @@ func (c *checker) receive(payload []byte, now time.Time) {
 	}
 }
 
-func (c *checker) record(start time.Time) record {
+func (c *Checker) record(start time.Time) Record {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	own := record{Copies: int(c.copies.Load()), Broken: map[string]int{
+	own := Record{Copies: int(c.Copies.Load()), Broken: map[string]int{
 		"lost": len(c.expects) - len(c.arrivals), "duplicated": c.broken["duplicated"], "misordered": c.broken["misordered"],
 	}}
 	for index, arrived := range c.arrivals {
