@@ -1,7 +1,8 @@
-import type { Client, Message, Progress, Status } from "@shardline/client";
-import { isDamage } from "./device.js";
-import { arrange, count, describe, find, html, onSubmit } from "./dom.js";
+import { type Client, type Message, PartialHistoryError, type Progress, type Status } from "@shardline/client";
+import { Composer } from "./composer.js";
+import { arrange, count, find, html, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
+import { notify } from "./notice.js";
 import { Room, SCREENFUL } from "./room.js";
 import { Timeline } from "./timeline.js";
 
@@ -9,23 +10,17 @@ const FIRST_CHANNELS = { general: 0, "garden-club": 0, "book-swap": 0, "bike-rep
 const NEAR_EDGE_PX = 120;
 const CAUGHT_UP_SHOWN_MS = 4000;
 
-export function notify(problem: unknown): void {
-  const notice = find("#notice");
-  notice.hidden = !problem;
-  notice.textContent = problem instanceof Error ? describe(problem) : "";
-  if (isDamage(problem)) notice.append(". Reload the page to go on.");
-}
-
 function parseChannels(text: string): [string, number][] {
   const channels: [string, number][] = JSON.parse(text);
   return channels.filter(([name, readSeq]) => typeof name === "string" && Number.isInteger(readSeq));
 }
 
-/** The channel list, the open room and the composer. */
+/** The channel list and the open room. */
 export class Chat {
   private readonly rooms = new Map<string, Room>();
   private readonly tabs = new Map<Room, HTMLElement>();
   private readonly timeline: Timeline;
+  private readonly composer: Composer;
   private open?: Room;
   private frame = 0;
   private state?: Status["state"];
@@ -40,6 +35,7 @@ export class Chat {
     private readonly memoryKey: string,
   ) {
     this.timeline = new Timeline(user, client.identity);
+    this.composer = new Composer(client);
   }
 
   async start(): Promise<void> {
@@ -54,6 +50,7 @@ export class Chat {
     const stored = await Promise.all(channels.map(([name]) => client.stored(name, SCREENFUL)));
     for (const [i, [name, readSeq]] of channels.entries()) this.join(name, readSeq, stored[i] ?? []);
     this.listen();
+    for (const control of document.querySelectorAll(":disabled")) control.removeAttribute("disabled");
     this.showStatus(client.status);
     const first = channels[0]?.[0] ?? "general";
     await this.enter(new URLSearchParams(location.search).get("channel") || first).catch((error) => {
@@ -81,46 +78,38 @@ export class Chat {
     history.replaceState(null, "", url);
     this.render();
     find("#scroller").scrollTop = 0;
-    find("#composer textarea").focus();
+    this.composer.open(name);
+  }
+
+  /** Its unsent posts are still sent. */
+  private async leave(room: Room): Promise<void> {
+    const next = [...this.rooms.keys()].find((name) => name !== room.name);
+    if (next === undefined) return;
+    this.rooms.delete(room.name);
+    this.tabs.delete(room);
+    await Promise.all([room.leave(), this.enter(next)]);
   }
 
   private listen(): void {
     const { client } = this;
-    const text = find<HTMLTextAreaElement>("#composer textarea");
     const channel = find<HTMLInputElement>("#join input");
     const scroller = find("#scroller");
-    const earlier = () => this.open?.loadEarlier().catch(notify);
-    onSubmit("#composer", () => this.send(text));
-    text.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
-      event.preventDefault();
-      this.send(text);
-    });
+    const earlier = () => this.open?.loadEarlier();
     onSubmit("#join", () => {
-      this.enter(channel.value.trim()).catch(notify);
+      // The list shows each name after a #, so people type one.
+      this.enter(channel.value.replace(/^[\s#]+/, "").trim()).catch(notify);
       channel.value = "";
     });
     find("#toggle").addEventListener("click", () =>
       this.state === "offline" ? client.connect() : client.disconnect(),
     );
+    find("#leave").addEventListener("click", () => this.open && this.leave(this.open).catch(notify));
     find("#earlier").addEventListener("click", earlier);
     // The scroller is reversed: 0 is the bottom, and scrolling up goes below it.
     scroller.addEventListener("scroll", () => {
       if (!this.open) return;
       this.open.browsing = scroller.scrollTop < -NEAR_EDGE_PX;
       if (scroller.scrollHeight + scroller.scrollTop - scroller.clientHeight < NEAR_EDGE_PX) void earlier();
-    });
-  }
-
-  private send(input: HTMLTextAreaElement): void {
-    const text = input.value;
-    if (!this.open || text.trim() === "") return;
-    input.value = "";
-    notify(undefined);
-    find("#scroller").scrollTop = 0;
-    this.client.send(this.open.name, text).catch((error) => {
-      input.value = input.value === "" ? text : `${text}\n${input.value}`;
-      notify(error);
     });
   }
 
@@ -137,7 +126,9 @@ export class Chat {
   /** Asked before the link is up, so that it leaves with the first frames and comes ahead of the catch-up. */
   private async showNewest(): Promise<void> {
     // If the link stays down this fails, which is harmless: the subscriptions bring the same messages.
-    const pages = await this.client.history([...this.rooms.keys()], { limit: SCREENFUL }).catch(() => []);
+    const pages = await this.client
+      .history([...this.rooms.keys()], { limit: SCREENFUL })
+      .catch((error) => (error instanceof PartialHistoryError ? error.pages : []));
     for (const { channel, messages } of pages) this.rooms.get(channel)?.merge(messages);
   }
 
@@ -171,8 +162,8 @@ export class Chat {
       rooms.map((room) => this.tab(room)),
     );
     find("#title").textContent = open.name;
-    find("#summary").textContent = count(open.head, "message");
-    find<HTMLTextAreaElement>("#composer textarea").placeholder = `Message #${open.name}`;
+    find("#summary").textContent = open.loaded ? count(open.head, "message") : "not loaded";
+    find("#leave").hidden = rooms.length < 2;
     this.timeline.render(open);
   }
 

@@ -1,8 +1,9 @@
-import { Chat, notify } from "./chat.js";
+import type { Client, Options } from "@shardline/client";
+import { Chat } from "./chat.js";
 import { openClient } from "./device.js";
-import { find, onSubmit } from "./dom.js";
-import { recall, remember } from "./memory.js";
+import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
+import { notify } from "./notice.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
   const response = await fetch(path, body && { method: "POST", body: JSON.stringify(body) });
@@ -10,33 +11,30 @@ async function ask<T>(path: string, body?: object): Promise<T> {
   return response.json();
 }
 
-/** Each name has its own key and storage, so two tabs under two names can talk to each other. */
-function chooseUser(): string {
-  const named = new URLSearchParams(location.search).get("user");
-  const user = named || recall("user", String) || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
-  if (!named) remember("user", user);
-  const input = find<HTMLInputElement>("#rename input");
-  input.value = user;
-  onSubmit("#rename", () => {
-    const query = new URLSearchParams(location.search);
-    query.set("user", input.value.trim());
-    location.search = String(query);
-  });
-  return user;
+/** Each try waits a while for the other tab to let go. */
+async function openWhenFree(device: string, options: Options): Promise<Client> {
+  for (;;) {
+    try {
+      return await openClient(device, options);
+    } catch (error) {
+      if ((error as { code?: string }).code !== "locked") throw error;
+      notify(new Error(`${options.user} is chatting in another tab. Close it to go on here, or change the name.`));
+    }
+  }
 }
 
 async function start(): Promise<void> {
+  let client: Client | undefined;
   const user = chooseUser();
+  offerRename(user, () => client?.outbox.length ?? 0);
+  const view = new NetworkView(() => client?.status ?? { state: "offline" });
+  void view.poll();
   const { network, bridges } = await ask<{ network: string; bridges: string[] }>("config");
   const device = `commonhall ${network} ${user}`;
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
-  const client = await openClient(device, { network, bridges, grant }).catch((error) => {
-    const advice = `${user} is chatting in another tab. Close it, or post under another name.`;
-    throw error.code === "locked" ? new Error(advice) : error;
-  });
-  const view = new NetworkView(() => client.status);
+  client = await openWhenFree(device, { network, bridges, user, grant });
+  notify(undefined);
   client.on("status", () => view.draw());
-  void view.poll();
   await new Chat(client, user, device).start();
 }
 

@@ -1,17 +1,19 @@
-// What the page keeps in localStorage is a convenience, so one that is full, barred or damaged stops nothing.
+// What the page keeps here is a convenience, so a place that is full, barred or damaged stops nothing.
 
-export function recall<T>(key: string, parse: (text: string) => T): T | undefined {
+type Place = "localStorage" | "sessionStorage";
+
+export function recall<T>(key: string, parse: (text: string) => T, place: Place = "localStorage"): T | undefined {
   try {
-    const text = localStorage.getItem(key);
+    const text = window[place].getItem(key);
     return text === null ? undefined : parse(text);
   } catch {
     return undefined;
   }
 }
 
-export function remember(key: string, text: string): void {
+export function remember(key: string, text: string, place: Place = "localStorage"): void {
   try {
-    localStorage.setItem(key, text);
+    window[place].setItem(key, text);
   } catch {
     // The next change tries again.
   }

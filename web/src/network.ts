@@ -45,13 +45,18 @@ export class NetworkView {
   private bridges: Bridge[] = [];
   private readonly savedRates: number[] = new Array(SAMPLES).fill(0);
   private polledAt = 0;
+  /** The page's own server is out of reach, which says nothing of the bridges. */
+  private blind = false;
 
   constructor(private readonly status: () => Status) {}
 
   async poll(): Promise<void> {
-    const reports: (Report | null)[] = await fetch("bridges")
+    const answer: (Report | null)[] | undefined = await fetch("bridges")
       .then((response) => response.json())
-      .catch(() => this.bridges.map(() => null));
+      .catch(() => undefined);
+    const reports = answer ?? this.bridges.map(() => null);
+    this.blind = !answer;
+    find("#blind").hidden = !this.blind;
     const seconds = (performance.now() - this.polledAt) / 1000;
     this.polledAt = performance.now();
     this.bridges = reports.map((report, i) => {
@@ -83,8 +88,10 @@ export class NetworkView {
     const shardY = (shard: number) => ((shards.indexOf(shard) + 0.5) * height) / shards.length;
     const leads = ({ bridge, leader }: (typeof seats)[number]) => bridge.up && leader === bridge.report.name;
 
+    const [failed, noBridge, noLeader] = this.blind ? ["unknown", "no news", "no news"] : ["down", "down", "no leader"];
+
     const edges = seats.map((seat) => {
-      const kind = leads(seat) ? "leads" : seat.bridge.up ? "seat" : "lost";
+      const kind = leads(seat) ? "leads" : seat.bridge.up || this.blind ? "seat" : "lost";
       return curve(kind, [COLUMN.bridge + BOX.width, bridgeY(seat.row)], [COLUMN.shard, shardY(seat.shard)]);
     });
     const bridgeBoxes = bridges.flatMap(({ report: { name }, up, savedRate }, row) => {
@@ -94,11 +101,11 @@ export class NetworkView {
       return [
         ...(edge ? [edge] : []),
         box(
-          up ? "bridge" : "bridge down",
+          up ? "bridge" : `bridge ${failed}`,
           COLUMN.bridge,
           bridgeY(row),
           name,
-          up ? `${rate(savedRate)} saved/s` : "down",
+          up ? `${rate(savedRate)} saved/s` : noBridge,
         ),
       ];
     });
@@ -106,8 +113,8 @@ export class NetworkView {
       const seated = seats.filter((seat) => seat.shard === shard && seat.bridge.up);
       const peers = seated.reduce((sum, { members }) => sum + members, 0);
       const led = seated.some(leads);
-      const kind = `shard ${led ? "" : "down"} ${shard === ownShard ? "own" : ""}`;
-      return box(kind, COLUMN.shard, shardY(shard), `shard ${shard}`, led ? count(peers, "peer") : "no leader");
+      const kind = `shard ${led ? "" : failed} ${shard === ownShard ? "own" : ""}`;
+      return box(kind, COLUMN.shard, shardY(shard), `shard ${shard}`, led ? count(peers, "peer") : noLeader);
     });
     const place = { class: "you", transform: `translate(${COLUMN.you} ${height / 2})` };
     const you = svg("g", place, svg("circle", { r: 15 }), svg("text", { y: 4 }, "you"));
@@ -121,9 +128,10 @@ export class NetworkView {
     const total = (of: "savedRate" | "pushedRate") => bridges.reduce((sum, bridge) => sum + bridge[of], 0);
     savedRates.shift();
     savedRates.push(total("savedRate"));
-    find("#saved-rate").textContent = rate(total("savedRate"));
-    find("#pushed-rate").textContent = rate(total("pushedRate"));
-    find("#bridges-up").textContent = `${bridges.filter(({ up }) => up).length}/${bridges.length}`;
+    const show = (figure: string, text: string) => find(figure).replaceChildren(this.blind ? "?" : text);
+    show("#saved-rate", rate(total("savedRate")));
+    show("#pushed-rate", rate(total("pushedRate")));
+    show("#bridges-up", `${bridges.filter(({ up }) => up).length}/${bridges.length}`);
     const top = Math.max(...savedRates, 5);
     const points = savedRates
       .map((sample, i) => `${(i * WIDTH) / (SAMPLES - 1)},${42 - (sample / top) * 38}`)

@@ -17,7 +17,11 @@ export class Room {
   expiredThrough = 0;
   /** Why no new messages come. */
   stopped?: Error;
-  private loading = false;
+  loadingEarlier = false;
+  /** Why the last call for earlier messages brought none. */
+  earlierProblem?: Error;
+  private caughtUp = false;
+  private resubscribe?: ReturnType<typeof setTimeout>;
 
   constructor(
     readonly name: string,
@@ -31,6 +35,11 @@ export class Room {
     return this.messages.at(-1)?.seq ?? 0;
   }
 
+  /** Until then, having no messages does not mean that the channel has none. */
+  get loaded(): boolean {
+    return this.caughtUp || this.messages.length > 0;
+  }
+
   get hasEarlier(): boolean {
     return (this.messages[0]?.seq ?? 0) > this.expiredThrough + 1;
   }
@@ -39,12 +48,19 @@ export class Room {
     this.client.subscribe(this.name, (event) => this.take(event), { start: { last: SCREENFUL } });
   }
 
+  leave(): Promise<void> {
+    clearTimeout(this.resubscribe);
+    return this.client.forget(this.name);
+  }
+
   take(event: ChannelEvent): void {
     if (event.kind === "ended") {
       this.stopped = event.error;
-      setTimeout(() => this.follow(), RESUBSCRIBE_MS);
+      this.resubscribe = setTimeout(() => this.follow(), RESUBSCRIBE_MS);
     }
-    if (event.kind === "caught-up") this.stopped = undefined;
+    if (event.kind === "stalled") this.stopped = event.error;
+    if (event.kind === "caught-up" || event.kind === "resumed") this.stopped = this.earlierProblem = undefined;
+    if (event.kind === "caught-up") this.caughtUp = true;
     if (event.kind === "messages") this.merge(event.messages);
     if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
     if (event.kind === "reset") {
@@ -87,19 +103,28 @@ export class Room {
   }
 
   async loadEarlier(): Promise<void> {
-    if (this.loading || !this.hasEarlier) return;
-    this.loading = this.browsing = true;
+    if (this.loadingEarlier || !this.hasEarlier) return;
+    this.loadingEarlier = this.browsing = true;
+    this.earlierProblem = undefined;
+    this.changed();
     try {
-      if (this.client.status.state === "connected") {
-        const page = await this.client.history(this.name, { before: this.messages[0]?.id, limit: SCREENFUL });
-        if (!page.more) this.expiredThrough = (page.messages[0] ?? this.messages[0] ?? { seq: 1 }).seq - 1;
-        this.merge(page.messages);
-      } else {
-        this.merge(await this.client.stored(this.name, this.messages.length + SCREENFUL));
-      }
-    } finally {
-      this.loading = false;
-      this.changed();
+      await (["connected", "stale"].includes(this.client.status.state) ? this.fetchEarlier() : this.recallEarlier());
+    } catch (error) {
+      this.earlierProblem = error as Error;
     }
+    this.loadingEarlier = false;
+    this.changed();
+  }
+
+  private async fetchEarlier(): Promise<void> {
+    const page = await this.client.history(this.name, { before: this.messages[0]?.id, limit: SCREENFUL });
+    if (!page.more) this.expiredThrough = (page.messages[0] ?? this.messages[0] ?? { seq: 1 }).seq - 1;
+    this.merge(page.messages);
+  }
+
+  private async recallEarlier(): Promise<void> {
+    const [first] = this.messages;
+    this.merge(await this.client.stored(this.name, this.messages.length + SCREENFUL));
+    if (this.messages[0] === first) throw new Error("this device has none of them, and is not connected");
   }
 }

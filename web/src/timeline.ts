@@ -44,6 +44,14 @@ function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement
   return item;
 }
 
+/** What there is above the first message that is shown. */
+function describeTop({ loaded, hasEarlier, earlierProblem, expiredThrough }: Room): string {
+  if (!loaded) return "This channel has not loaded yet. Its messages will show when the network answers.";
+  if (hasEarlier) return earlierProblem ? `Earlier messages did not load: ${describe(earlierProblem)}.` : "";
+  if (expiredThrough > 0) return `${count(expiredThrough, "earlier message")} expired.`;
+  return "This is the beginning of the channel.";
+}
+
 /** The list of the open room's messages. */
 export class Timeline {
   private readonly rows = new WeakMap<Message | Post, HTMLElement>();
@@ -65,12 +73,10 @@ export class Timeline {
       return mark(item, post.state, post.state === "failed" ? `${doubt}: ${post.error?.message}` : "");
     });
     arrange(find("#messages"), [...saved, ...pending]);
-    find("#earlier").hidden = !room.hasEarlier;
-    const beginning =
-      room.expiredThrough > 0
-        ? `${count(room.expiredThrough, "earlier message")} expired.`
-        : "This is the beginning of the channel.";
-    Object.assign(find("#beginning"), { hidden: room.hasEarlier, textContent: beginning });
+    const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
+    Object.assign(find("#earlier"), { hidden: !room.hasEarlier, textContent: earlier });
+    const top = describeTop(room);
+    Object.assign(find("#beginning"), { hidden: !top, textContent: top });
     const stopped = room.stopped ? `New messages are held up: ${describe(room.stopped)}` : "";
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
   }

@@ -247,3 +247,97 @@ test("what retention has removed does not pass for the channel's beginning", asy
   await expect.poll(async () => (await neighbour.history("general")).expiredThrough).toBe(3);
   await shown(await visit("latecomer"), "#beginning:visible").toEqual(["3 earlier messages expired."]);
 });
+
+async function joinChannel(page: Page, name: string): Promise<void> {
+  await page.fill("#join input", name);
+  await page.keyboard.press("Enter");
+}
+
+test("a channel that has not loaded says so, and so do earlier messages", async () => {
+  const neighbour = await network.client("neighbour");
+  await Promise.all([say(neighbour, "general", numbered("old", 60)), say(neighbour, "club", ["hello"])]);
+  const page = await visit("latecomer");
+  await shown(page, "#summary").toEqual(["60 messages"]);
+  await page.click("#toggle");
+  await page.locator("#earlier").dispatchEvent("click");
+  await shown(page, "#beginning:visible").toEqual([expect.stringContaining("not connected")]);
+  await joinChannel(page, "club");
+  await shown(page, "#summary, #beginning:visible").toEqual(["not loaded", expect.stringContaining("has not loaded")]);
+  await page.click("#toggle");
+  await shown(page, "#summary, #beginning:visible").toEqual(["1 message", expect.stringContaining("the beginning")]);
+
+  const frozen = network.bridges.slice(1);
+  for (const { name } of frozen) await network.freeze(name);
+  await joinChannel(page, "empty");
+  await shown(page, "#stopped:visible")
+    .toEqual([expect.stringContaining("held up")])
+    .finally(() => {
+      for (const { name } of frozen) network.signal(name, "SIGCONT");
+    });
+  await shown(page, "#summary, #stopped:visible").toEqual(["0 messages"]);
+});
+
+test("the name that is shown is the one that posts, and no change of it strands a post", async () => {
+  const page = await visit("before");
+  await page.click("#toggle");
+  await type(page, "unsent");
+  await shown(page, '[data-state="queued"] .text').toEqual(["unsent"]);
+  await page.fill("#rename input", "after");
+  await page.keyboard.press("Enter");
+  await shown(page, "#notice").toEqual([expect.stringContaining("1 unsent post")]);
+  expect(await page.inputValue("#rename input")).toBe("before");
+  await page.click("#toggle");
+  await shown(page, '[data-state="saved"] .text').toEqual(["unsent"]);
+
+  await page.fill("#composer textarea", "half a thought");
+  await page.fill("#rename input", "after");
+  await Promise.all([page.waitForURL(/user=after/), page.keyboard.press("Tab")]);
+  await expect.poll(() => page.inputValue("#composer textarea")).toBe("half a thought");
+  await page.keyboard.press("Enter");
+  await shown(page, "#messages bdi").toEqual(["before", "after"]);
+});
+
+test("a draft stays with its channel, a typed # is no part of a name, and a channel can be left", async () => {
+  const page = await visit("wanderer");
+  await page.fill("#composer textarea", "for general");
+  await page.click("#channels >> text=book-swap");
+  await shown(page, "#title").toEqual(["book-swap"]);
+  expect(await page.inputValue("#composer textarea")).toBe("");
+  await page.click("#leave");
+  await page.click("#channels >> text=garden-club");
+  await joinChannel(page, " #general");
+  await expect.poll(() => page.inputValue("#composer textarea")).toBe("for general");
+  await page.reload();
+  await shown(page, "#channels bdi").toEqual(["general", "garden-club", "bike-repair"]);
+});
+
+test("a browser that is offline calls no bridge down", async () => {
+  const page = await visit("tunnel");
+  await shown(page, "#bridges-up").toEqual(["3/3"]);
+  await browser.setOffline(true);
+  await shown(page, "#picture .bridge .detail").toEqual(["no news", "no news", "no news"]);
+  await shown(page, "#bridges-up, #picture .down").toEqual(["?"]);
+  await browser.setOffline(false);
+  await shown(page, "#bridges-up").toEqual(["3/3"]);
+});
+
+test("a second tab takes no input until the first is closed, and then takes over", async () => {
+  const [first, second] = [await visit("twin"), await visit("twin", "starting")];
+  await shown(second, "#notice").toEqual([expect.stringContaining("another tab")]);
+  await shown(second, ":is(button, textarea, #join input):enabled:visible").toEqual([]);
+  await first.close();
+  await type(second, "mine now");
+  await shown(second, '#notice:visible, [data-state="saved"] .text').toEqual(["mine now"]);
+});
+
+test("on a phone's screen the composer is in sight", async () => {
+  await say(await network.client("neighbour"), "general", numbered("line", 60));
+  const page = await visit("thumbs");
+  await page.setViewportSize({ width: 390, height: 720 });
+  await shown(page, "#summary").toEqual(["60 messages"]);
+  const edges = await page.evaluate(() => {
+    const { bottom, right } = (document.querySelector("#composer") as Element).getBoundingClientRect();
+    return [bottom + scrollY, Math.max(right, document.documentElement.scrollWidth)];
+  });
+  expect(edges).toEqual([expect.toSatisfy((bottom) => bottom <= 720), 390]);
+});

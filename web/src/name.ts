@@ -1,0 +1,39 @@
+import { count, find, onSubmit } from "./dom.js";
+import { recall, remember } from "./memory.js";
+import { notify } from "./notice.js";
+
+/** Each name has its own key and storage, so two tabs under two names can talk to each other. */
+export function chooseUser(): string {
+  const named = new URLSearchParams(location.search).get("user");
+  const user = named || recall("user", String) || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
+  if (!named) remember("user", user);
+  return user;
+}
+
+function obstacle(user: string, unsent: number): string | undefined {
+  // They would stay behind in this name's storage.
+  if (unsent > 0) return `${user} has ${count(unsent, "unsent post")}. Change the name once all are saved.`;
+  return navigator.onLine ? undefined : "The name can be changed only while the browser is online.";
+}
+
+/** The field always shows the name under which posts go: leaving it loads the page under a new one, or puts the old back. */
+export function offerRename(user: string, unsent: () => number): void {
+  const input = find<HTMLInputElement>("#rename input");
+  input.value = user;
+  onSubmit("#rename", () => input.blur());
+  input.addEventListener("change", () => {
+    const name = input.value.trim();
+    const why = obstacle(user, unsent());
+    if (name === "" || name === user || why) {
+      input.value = user;
+      if (why) notify(new Error(why));
+      return;
+    }
+    document.body.inert = true;
+    const query = new URLSearchParams(location.search);
+    query.set("user", name);
+    location.search = String(query);
+  });
+  // The browser may keep this page for its Back button.
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+}
