@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/peer"
+	"github.com/shardline/shardline/internal/peer/peercore"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -38,6 +39,16 @@ func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 		return heads, &PartialError{Failed: failed}
 	}
 	return heads, nil
+}
+
+// Home returns the shard that orders and stores a channel, or -1 before the peer has a map.
+func (p *Peer) Home(channel string) (shard int) {
+	p.node.Inspect(func(core *peercore.Core, _ State, _ int) {
+		if shard = -1; core.Map != nil {
+			shard = int(core.Map.Home(channel))
+		}
+	})
+	return shard
 }
 
 // locate finds a position in each channel, and its head, as a quorum confirms them. A channel that

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -19,7 +20,8 @@ const digestBytes = 4
 // comes the time of each that is past the start, as a signed varint of the step from the one before.
 // The names stay out, since a request that resumes gives them again, and nothing in it is
 // particular to one peer. A channel that has no place yet has seq 0 and, against the rule, an epoch
-// of 0 after it. If there is one, the time that stands for its "now" comes last.
+// of 0 after it. If there is one, the time that stands for its "now" comes last. With many channels,
+// the levels follow the digest, and only the channels that are at none have a seq and a time.
 type bookmark struct {
 	channels []string
 	cursors  []shardline.Cursor
@@ -27,8 +29,15 @@ type bookmark struct {
 	unplaced []bool
 	startsMs int64
 	resumed  bool
-	digest   []byte
-	scratch  []byte
+	// levels has each channel's, or nil. A channel reaches the newest when its cursor is at its goal.
+	levels []*level
+	newest *level
+	goals  []shardline.Cursor
+	// repeated counts the cursors that have been written since that level was made.
+	repeated int
+
+	digest, scratch []byte
+	own             []int
 }
 
 func newBookmark(sortedChannels []string) *bookmark {
@@ -40,13 +49,17 @@ func newBookmark(sortedChannels []string) *bookmark {
 		channels: sortedChannels,
 		cursors:  make([]shardline.Cursor, len(sortedChannels)),
 		unplaced: make([]bool, len(sortedChannels)),
+		levels:   make([]*level, len(sortedChannels)),
+		goals:    make([]shardline.Cursor, len(sortedChannels)),
 		digest:   hash.Sum(nil)[:digestBytes],
 	}
 }
 
 func (b *bookmark) set(channel string, cursor shardline.Cursor) {
 	if i, found := slices.BinarySearch(b.channels, channel); found {
-		b.cursors[i], b.unplaced[i] = cursor, false
+		if b.cursors[i], b.unplaced[i], b.levels[i] = cursor, false, nil; cursor == b.goals[i] && cursor.Seq > 0 {
+			b.levels[i] = b.newest
+		}
 	}
 }
 
@@ -55,75 +68,81 @@ func (b *bookmark) set(channel string, cursor shardline.Cursor) {
 func (b *bookmark) begin(cursors map[string]shardline.Cursor, starts time.Time) {
 	for i, channel := range b.channels {
 		if cursor, placed := cursors[channel]; placed {
-			b.set(channel, cursor)
-		} else if !b.resumed {
+			b.cursors[i], b.unplaced[i] = cursor, false
+		} else if !b.resumed && b.levels[i] == nil {
 			b.unplaced[i], b.startsMs = true, starts.UnixMilli()
 		}
 	}
 }
 
 func (b *bookmark) appendText(dst []byte) []byte {
-	raw := append(b.scratch[:0], b.digest...)
-	for i, cursor := range b.cursors {
-		if cursor.Epoch == 0 && !b.unplaced[i] {
+	raw, own := append(b.scratch[:0], b.digest...), b.own[:0]
+	if len(b.channels) > fewChannels {
+		dst = append(dst, levelsMark)
+		raw, own = b.appendLevels(raw, own)
+	} else {
+		own = b.appendAll(own)
+	}
+	for _, i := range own {
+		if cursor := b.cursors[i]; cursor.Epoch == 0 && !b.unplaced[i] {
 			raw = binary.AppendUvarint(raw, cursor.Seq<<1)
 		} else {
 			raw = binary.AppendUvarint(binary.AppendUvarint(raw, cursor.Seq<<1|1), uint64(cursor.Epoch))
 		}
 	}
 	var lastMs int64
-	for _, cursor := range b.cursors {
-		if cursor.Seq > 0 {
+	for _, i := range own {
+		if cursor := b.cursors[i]; cursor.Seq > 0 {
 			raw, lastMs = binary.AppendVarint(raw, cursor.TimeMs-lastMs), cursor.TimeMs
 		}
 	}
 	if slices.Contains(b.unplaced, true) {
 		raw = binary.AppendVarint(raw, b.startsMs)
 	}
-	b.scratch = raw
+	b.scratch, b.own, b.repeated = raw, own, b.repeated+len(own)
 	return base64.RawURLEncoding.AppendEncode(dst, raw)
+}
+
+func (b *bookmark) appendAll(own []int) []int {
+	for i := range b.channels {
+		own = append(own, i)
+	}
+	return own
 }
 
 func (b *bookmark) parse(text string) error {
 	wrong := problemf(CodeInvalid, "Last-Event-ID %.40q is not an event's id from a stream of exactly these channels", text)
+	text, levelled := strings.CutPrefix(text, string(levelsMark))
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	raw, sameChannels := bytes.CutPrefix(raw, b.digest)
-	if err != nil || !sameChannels {
+	if err != nil || !sameChannels || levelled && len(b.channels) <= fewChannels {
 		return wrong
 	}
-	rest := bytes.NewReader(raw)
-	for i := range b.cursors {
+	rest, own := &numbers{Reader: bytes.NewReader(raw)}, b.appendAll(nil)
+	if levelled {
+		own = b.readLevels(rest)
+	}
+	for _, i := range own {
 		var epoch uint64
-		place, err := binary.ReadUvarint(rest)
-		if err == nil && place&1 == 1 {
-			epoch, err = binary.ReadUvarint(rest)
-		}
-		if err != nil || epoch > math.MaxUint32 {
-			return wrong
+		place := rest.upTo(math.MaxUint64)
+		if place&1 == 1 {
+			epoch = rest.upTo(math.MaxUint32)
 		}
 		b.cursors[i], b.unplaced[i] = shardline.Cursor{Seq: place >> 1, Epoch: uint32(epoch)}, place == 1 && epoch == 0
 	}
-	if err = b.readTimes(rest); err == nil && slices.Contains(b.unplaced, true) {
-		b.startsMs, err = binary.ReadVarint(rest)
-	}
-	if err != nil || rest.Len() > 0 {
-		return wrong
-	}
-	b.resumed = true
-	return nil
-}
-
-func (b *bookmark) readTimes(rest *bytes.Reader) error {
 	var lastMs int64
-	for i := range b.cursors {
+	for _, i := range own {
 		if b.cursors[i].Seq > 0 {
-			step, err := binary.ReadVarint(rest)
-			if err != nil {
-				return err
-			}
-			lastMs += step
+			lastMs += rest.signed()
 			b.cursors[i].TimeMs = lastMs
 		}
 	}
+	if slices.Contains(b.unplaced, true) {
+		b.startsMs = rest.signed()
+	}
+	if rest.err != nil || rest.Len() > 0 {
+		return wrong
+	}
+	b.resumed = true
 	return nil
 }

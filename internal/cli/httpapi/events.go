@@ -62,8 +62,18 @@ func (f From) position() (position shardline.Position, err error) {
 	return shardline.AfterID(id), nil
 }
 
+// sharedAfter returns the ID after which all the channels begin, if there is one.
+func (r EventsRequest) sharedAfter() (id shardline.ID, shared bool) {
+	first := r.Channels[0].After
+	if slices.ContainsFunc(r.Channels, func(from From) bool { return from.After == nil || *from.After != *first }) {
+		return id, false
+	}
+	id, err := shardline.ParseID(*first)
+	return id, err == nil
+}
+
 // startingPlaces lets Last-Event-ID win, since a client that reconnects repeats its first request.
-func startingPlaces(request EventsRequest, lastEventID string) (map[string]shardline.Position, *bookmark, error) {
+func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[string]shardline.Position, *bookmark, error) {
 	if len(request.Channels) == 0 {
 		return nil, nil, problemf(CodeInvalid, "name at least one channel")
 	}
@@ -86,7 +96,9 @@ func startingPlaces(request EventsRequest, lastEventID string) (map[string]shard
 		return nil, nil, err
 	}
 	for i, channel := range mark.channels {
-		if mark.unplaced[i] {
+		if level := mark.levels[i]; level != nil {
+			positions[channel] = level.position(s.peer.Home(channel))
+		} else if mark.unplaced[i] {
 			positions[channel] = positions[channel].AsOf(time.UnixMilli(mark.startsMs))
 		} else {
 			positions[channel] = shardline.At(mark.cursors[i])
@@ -96,7 +108,7 @@ func startingPlaces(request EventsRequest, lastEventID string) (map[string]shard
 }
 
 func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
-	positions, mark, err := startingPlaces(request, r.Header.Get("Last-Event-ID"))
+	positions, mark, err := s.startingPlaces(request, r.Header.Get("Last-Event-ID"))
 	if err != nil {
 		return err
 	}
@@ -105,6 +117,9 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		return err
 	}
 	defer subscription.Close()
+	if id, shared := request.sharedAfter(); shared && !mark.resumed && len(positions) > fewChannels {
+		mark.startAfter(id, s.peer.Home)
+	}
 	out := openStream(w, mark, s.OnFullBatch)
 	defer out.close()
 	out.ready(subscription.Cursors(), subscription.Starts())
@@ -114,6 +129,7 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 			break
 		}
 		out.event(event, subscription.Buffered())
+		out.keepLevel(r.Context(), s.peer, subscription.Buffered())
 		if event.Kind == shardline.EventDenied {
 			if open--; open == 0 {
 				break

@@ -21,6 +21,9 @@ type stream struct {
 	mark        *bookmark
 	keepAlive   *time.Timer
 	onFullBatch func()
+	// looking and lookedAt are about the look for a newer level.
+	looking  bool
+	lookedAt time.Time
 }
 
 func openStream(w http.ResponseWriter, mark *bookmark, onFullBatch func()) *stream {

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline"
+)
+
+const (
+	// A stream looks for a level once its events have repeated each channel's cursor this often on
+	// average, which has cost about as much as the look, and for a newer one after ten times that.
+	firstLevelAfter = 20
+	nextLevelAfter  = 200
+	// levelWait is how long a catch-up pauses for the look, which would otherwise queue behind it.
+	levelWait = 300 * time.Millisecond
+)
+
+// keepLevel keeps the ids of a stream of many channels short. Call it after each event.
+func (s *stream) keepLevel(ctx context.Context, peer *shardline.Peer, catchingUp bool) {
+	s.mu.Lock()
+	due := !s.looking && s.mark.wantsLevel() && time.Since(s.lookedAt) > time.Second
+	s.looking = s.looking || due
+	s.mu.Unlock()
+	if !due {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// The first call picks the IDs. The second begins after they were saved, so it sees all before them.
+		// A channel that fails has no head, and keeps its cursor.
+		earlier, _ := peer.Heads(ctx, s.mark.channels)
+		heads, _ := peer.Heads(ctx, s.mark.channels)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mark.raise(earlier, heads)
+		s.looking, s.lookedAt = false, time.Now()
+	}()
+	if catchingUp {
+		select {
+		case <-done:
+		case <-time.After(levelWait):
+		}
+	}
+}
+
+// raise makes a level of each home's newest earlier head. A channel is at it once its cursor is at its
+// head, unless that has passed the level.
+func (b *bookmark) raise(earlier, heads []shardline.Head) {
+	ids := map[int]shardline.ID{}
+	for _, head := range earlier {
+		if home := int(head.ID.Shard()); head.ID.Compare(ids[home]) > 0 {
+			ids[home] = head.ID
+		}
+	}
+	b.newest, b.repeated = newLevel(ids), 0
+	clear(b.goals)
+	for i, head := range heads {
+		if id := ids[int(head.ID.Shard())]; head.Seq > 0 && head.ID.Compare(id) <= 0 && head.ID.Epoch() == id.Epoch() {
+			if b.goals[i] = shardline.CursorAt(head.ID); b.cursors[i] == b.goals[i] {
+				b.levels[i] = b.newest
+			}
+		}
+	}
+}
+
+// startAfter puts the channels that begin after one ID at a level.
+func (b *bookmark) startAfter(id shardline.ID, homeOf func(channel string) int) {
+	ids := map[int]shardline.ID{}
+	for _, channel := range b.channels {
+		ids[homeOf(channel)] = id
+	}
+	at := newLevel(ids)
+	for i := range b.levels {
+		b.levels[i] = at
+	}
+}
+
+func (b *bookmark) wantsLevel() bool {
+	repeats := b.repeated / len(b.channels)
+	return len(b.channels) > fewChannels && (repeats >= nextLevelAfter || repeats >= firstLevelAfter && b.newest == nil)
+}
