@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -19,8 +19,9 @@ import (
 type Checker struct{ *checked }
 
 type checked struct {
-	keys   *cache.Verifier
 	checks atomic.Uint64
+	// signers are the few bridges from which nearly all that a node checks comes: its shard's seats.
+	signers *lru.Cache[identity.Key, *signer]
 
 	mu sync.Mutex
 	// rounds are digests of the last rounds that proved genuine, since a round's runs come from several parents.
@@ -28,18 +29,39 @@ type checked struct {
 	next   int
 }
 
-// NewChecker returns a checker that keeps the keys of a few bridges prepared, since nearly all that
-// a node checks comes from its shard's seats.
+type signer struct {
+	passed atomic.Int32
+	table  atomic.Pointer[table]
+}
+
+// tableAfter is about the number of checks that pay for making a table.
+const tableAfter = 8
+
+// NewChecker returns a checker that knows no signer yet.
 func NewChecker() Checker {
-	return Checker{&checked{keys: cache.NewVerifier(cache.NewLRUCache(4 * netmap.Seats))}}
+	// It fails only for a size under 1.
+	signers, _ := lru.New[identity.Key, *signer](2 * netmap.Seats)
+	return Checker{&checked{signers: signers}}
 }
 
 // Checks returns how many signatures it has had to check.
 func (c Checker) Checks() uint64 { return c.checks.Load() }
 
-func (c Checker) verify(signer identity.Key, statement, signature []byte) bool {
+func (c Checker) verify(key identity.Key, statement, signature []byte) bool {
 	c.checks.Add(1)
-	return c.keys.Verify(signer[:], statement, signature)
+	s, known := c.signers.Get(key)
+	if !known {
+		s = &signer{}
+		c.signers.Add(key, s)
+	}
+	if t := s.table.Load(); t != nil {
+		return t.verify(statement, signature)
+	}
+	genuine := key.Verify(statement, signature)
+	if genuine && s.passed.Add(1) == tableAfter {
+		s.table.Store(newTable(key))
+	}
+	return genuine
 }
 
 // Seal reports whether the seal vouches for the run. The caller compares its epoch.
