@@ -58,6 +58,9 @@ type Options struct {
 	// Listener makes the peer a relay, if a bridge can reach it there. The peer closes it.
 	// Without one the peer is a leaf.
 	Listener net.Listener
+	// MaxChildren caps how many copies a relay sends, over all its channels, and with that its upload.
+	// Zero means 96. A relay whose link or processor lags takes no more, whatever the cap.
+	MaxChildren int
 	// Dial opens TCP connections. The default is a plain net.Dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// NoWait has Open return without waiting for a bridge.
@@ -117,7 +120,7 @@ func (p *Peer) start(options Options) (err error) {
 	p.log = logqueue.New(cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).Handler())
 	config := peer.Config{
 		Key: p.key, Network: p.network, Seeds: options.Bridges, Channels: options.Channels, Grant: options.Grant,
-		Listener: options.Listener, Dial: options.Dial, Folder: p.folder,
+		Listener: options.Listener, MaxChildren: options.MaxChildren, Dial: options.Dial, Folder: p.folder,
 		Logger: slog.New(p.log),
 	}
 	if options.Shard != nil {
@@ -133,6 +136,8 @@ func (o *Options) check() error {
 		return errors.New("Options.Grant is not set")
 	case o.Identity != nil && len(o.Identity) != ed25519.PrivateKeySize:
 		return errors.New("Options.Identity is not an Ed25519 private key")
+	case o.MaxChildren < 0:
+		return errors.New("the cap on children is negative")
 	case o.Shard != nil && (*o.Shard < 0 || *o.Shard >= chain.MaxShards):
 		return fmt.Errorf("there is no shard %d", *o.Shard)
 	}

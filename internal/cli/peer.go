@@ -45,6 +45,7 @@ func peerCommand() *cobra.Command {
 	flags.StringArrayVar(&f.options.Channels, "channel", nil, "the peer's channels, smallest first, to choose its shard by")
 	shard := flags.Int("shard", 0, "live in this shard only")
 	flags.StringVar(&f.listen, "listen", "", "the address at which to relay to other peers (default: none, a leaf)")
+	flags.IntVar(&f.options.MaxChildren, "max-children", 0, "the most copies that a relay sends, over all its channels (default 96)")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the loopback address of the HTTP API; DIR/api.json names it and the token")
 	flags.StringVar(&f.tokenFile, "token-file", "", "a file that holds the API's token (default: a random one, kept in DIR/api.json)")
 	Require(cmd, "network", "bridge", "dir", "grant")

@@ -29,9 +29,6 @@ import (
 // ErrClosed is the error of a call on a peer that has been closed.
 var ErrClosed = errors.New("the peer or subscription is closed")
 
-// door is ample for a relay's children and a bridge's call back.
-var door = hub.Door{PerSecond: 200, Burst: mesh.MaxInbound, Handshakes: 32}
-
 // Config is what a peer starts from.
 type Config struct {
 	Key      ed25519.PrivateKey
@@ -41,7 +38,9 @@ type Config struct {
 	Shard    *uint32
 	Grant    func(ctx context.Context, identity string) (string, error)
 	Listener net.Listener
-	Dial     link.DialFunc
+	// MaxChildren is the default if zero.
+	MaxChildren int
+	Dial        link.DialFunc
 	// Folder is nil for a peer that keeps nothing.
 	Folder *Folder
 	Logger *slog.Logger
@@ -106,6 +105,7 @@ func Start(config Config) (*Peer, error) {
 	attach.Membership = membership
 	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
+	p.core.Mesh.MaxChildren = cmp.Or(config.MaxChildren, mesh.DefaultChildren)
 	p.renewal = renewal.New(renewing{p}, attach.Rand, wallTime())
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
@@ -113,6 +113,8 @@ func Start(config Config) (*Peer, error) {
 		p.core.SetMap(now, stored)
 	}
 	if config.Listener != nil {
+		// The door is ample for a relay's children and a bridge's call back.
+		door := hub.Door{PerSecond: 200, Burst: mesh.MaxInbound, Handshakes: 32, Shut: p.lagging}
 		p.hub.Accept(config.Listener, endpoint, door, p.serveNeighbour)
 	}
 	return p, nil
@@ -176,6 +178,13 @@ func (p *Peer) Inspect(look func(core *peercore.Core, state uplink.State, links 
 	defer p.hub.Unlock()
 	p.core.Mesh.Counters.SignatureChecks = p.checker.Checks()
 	look(p.core, p.state, p.hub.Len())
+}
+
+// lagging spares a relay the handshakes of children that it would turn away.
+func (p *Peer) lagging() bool {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.core.Mesh.Lagging()
 }
 
 func (p *Peer) serveNeighbour(l *link.Link) {

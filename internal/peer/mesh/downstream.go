@@ -25,15 +25,12 @@ func (ch *channel) edgeTo(other *neighbour) *edge {
 	return nil
 }
 
-// Receptive reports whether the node can take children at all. One that lags must not: it would lose them,
-// have room again, and be handed more.
-func (n *Node) Receptive() bool {
-	return n.inbound < MaxInbound && n.children < n.MaxChildren && n.Uplink.Lag() < relayLag
-}
+// Lagging reports whether the node is too slow to take children. It would lose them, have room again, and be handed more.
+func (n *Node) Lagging() bool { return n.Uplink.Lag() >= relayLag }
 
 // room returns how many more children the channel can take, and how many of them may be leaves.
 func (n *Node) room(ch *channel) (room, leafRoom int) {
-	if ch.depth() >= wire.MaxDepth || !n.Receptive() {
+	if ch.depth() >= wire.MaxDepth || n.inbound >= MaxInbound || n.Lagging() {
 		return 0, 0
 	}
 	room, leafRoom = min(wire.FanOut-len(ch.served), n.MaxChildren-n.children), leafFanOut

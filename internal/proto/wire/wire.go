@@ -11,7 +11,7 @@ import (
 
 const (
 	// Version is the protocol version that Hello carries.
-	Version = 1
+	Version = 2
 	// MaxFrameBytes bounds an encoded frame.
 	MaxFrameBytes = 2 << 20
 	// MaxChannels bounds the channels that a peer joins, and those that one request names.

@@ -1,7 +1,7 @@
 import { utf8 } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
 
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 const MAX_NAME_BYTES = 128;
 export const MAX_PAYLOAD_BYTES = 128 << 10;
 export const MAX_FRAME_BYTES = 2 << 20;

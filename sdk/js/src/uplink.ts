@@ -16,6 +16,8 @@ const PING_GAP_MS = 5000;
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
 
+const signerOf = (link?: Link) => link?.target.key && view(link.target.key.bytes).getUint32(0);
+
 export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
   attached(promoted: boolean): void;
@@ -123,7 +125,8 @@ export class Uplink implements LinkOwner {
     const { shard } = this.dialler;
     const urgent = role === Role.STANDBY && this.state(performance.now()) !== "connected";
     link.urgent = urgent;
-    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass: this.profile.passFor(shard) } });
+    const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
+    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary } });
     link.ping();
     if (this.primary) this.standby = link;
     else this.attach(link, false);
@@ -263,7 +266,7 @@ export class Uplink implements LinkOwner {
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
       watchdog.staleHomes = stale;
-    } else if (primary?.target.key && beat.silent === view(primary.target.key.bytes).getUint32(0)) {
+    } else if (primary && beat.silent === signerOf(primary)) {
       watchdog.hintedAt = now;
       primary.ping();
     } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, stale, now)) {
