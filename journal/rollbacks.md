@@ -31,6 +31,9 @@ The TypeScript client was first measured with the bridges already mended. It ski
 | Gaps inside `Progress` | Snapshots would carry them for free, but every apply would write up to 4 KB. They have their own key, and travel as a nameless mark. |
 | Checking a cursor that has no time | After any election its `seq` may or may not have been reused. So clients refuse it. |
 | An error for a query after a lost ID | The interface fixes that answer's statuses, and the range is right. The end line has the reset, as it has `expired_through`. |
+| Refusing a relay's run from before the peer's last join | After every failover, the messages in flight would all be fetched from the bridges. |
+| Joining again 5 s later, if the head is still a relay's from before the join | Chosen. It costs one frame, for quiet channels only. A replay is still delivered, but its `reset` no longer waits for the next message. |
+| Telling senders | An acknowledged send has returned, so there is no call left to answer. Not built. |
 
 ## What failed
 Seals on lost messages still verify. In the first version a peer that had just been reset was introduced to a relay that had not

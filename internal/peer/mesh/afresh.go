@@ -24,5 +24,22 @@ func (n *Node) startAfresh(now time.Duration, ch *channel) {
 // mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
 // still verify, and a neighbour may not have heard, or may have kept them back to replay.
 func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
-	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < n.Uplink.NetworkMs(ch.newsFrom)
+	return n.predates(run, ch.newsFrom)
+}
+
+func (n *Node) predates(run chain.Run, moment time.Duration) bool {
+	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < n.Uplink.NetworkMs(moment)
+}
+
+// checkDoubts joins the doubted channels again, which has the bridge compare their heads with its
+// own. It waits until the failover that caused the join is over. By then a later message has ended
+// the doubt in all but quiet channels, and the new join shuts out all that is from before the old.
+func (n *Node) checkDoubts(now time.Duration) {
+	var doubted []*channel
+	for ch := range n.channels.All {
+		if ch.doubted && now-ch.joinedAt >= windowAge {
+			doubted = append(doubted, ch)
+		}
+	}
+	n.announce(now, doubted)
 }

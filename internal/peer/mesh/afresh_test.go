@@ -62,3 +62,24 @@ func TestOnlyTheBridgeBringsWhatIsFromLongBeforeAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBridgeIsShownAHeadThatARelayBroughtFromJustBeforeAJoin(t *testing.T) {
+	const joined = time.Minute
+	for savedAt, shown := range map[time.Duration]int{joined - time.Second: 1, joined + time.Second: 0} {
+		r, run := newRig(), twoSavedAt(t, savedAt)
+		r.Checker = trusting{}
+		r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+		r.SetBridge(joined, r.bridge+100, r.shard)
+		r.FromNeighbour(joined+time.Second, parent, wire.Wrap(run.Frame("club", nil)))
+		joins := 0
+		for now := joined + time.Second; now < joined+time.Minute; now += wire.BeatEvery {
+			r.join = nil
+			if r.FromBridge(now, wire.Wrap(&wire.Beat{})); r.join != nil && r.join.Wants[0].GetAfter() == 2 && r.join.Wants[0].Hash == run.Hash().Short() {
+				joins++
+			}
+		}
+		if joins != shown {
+			t.Errorf("a head from %v after the join was shown %d times", savedAt-joined, joins)
+		}
+	}
+}

@@ -122,6 +122,10 @@ type channel struct {
 	// newsFrom is when it last started afresh, or else a window's age before it last joined. Only
 	// the bridge may bring what is older.
 	newsFrom time.Duration
+	// doubted is set while the head is a relay's, and from before joinedAt. The bridge has vouched
+	// only for the head at the join, so a rollback just before that may have lost this one.
+	doubted  bool
+	joinedAt time.Duration
 }
 
 // New returns a node that has joined nothing.
@@ -198,6 +202,7 @@ func (n *Node) announce(now time.Duration, channels []*channel) {
 	join := &wire.Join{}
 	for _, ch := range channels {
 		ch.newsFrom, ch.reported = max(ch.newsFrom, now-windowAge), standing{fed: ch.fed()}
+		ch.doubted, ch.joinedAt = false, now
 		join.Wants = append(join.Wants, ch.window.Head.Want(ch.name, ch.fed()))
 	}
 	n.Effects.Send(n.bridge, join)
@@ -256,6 +261,7 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		}
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
+		n.checkDoubts(now)
 	case *wire.Frame_Introduce:
 		n.introduced(now, kind.Introduce)
 	case *wire.Frame_Joined:

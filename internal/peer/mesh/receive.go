@@ -39,6 +39,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		n.reject(now, from)
 		return
 	}
+	ch.doubted = from != nil && n.predates(run, ch.joinedAt)
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
 	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
