@@ -16,10 +16,12 @@ A map named no parent, and every node took the highest version. At 356f9af, on r
 | A parent's hash alone | A bridge that was down for two changes could not check the third. So a map names its last 32 ancestors, in about 600 bytes. Beyond those the version counts, unless a retired key would return. |
 | The higher side of a fork wins by itself | That is the first fault again. Only the operator knows which change was meant. |
 | Peers refuse a map that is not made from theirs | That is the lock-out again. They take it, and show the bridge the one that it displaced. |
-| Order maps by a signing time, and keep small versions | Seats compare versions with those on their disks, and a restored disk can know a later one than the folder. So the version itself jumps to the Unix time, and only when no majority has vouched for the parent. |
+| Order maps by a signing time, and keep small versions | Seats compare versions with those on their disks, and a restored disk can know a later one than the folder. So the version itself jumps to the Unix time, at a force or when no majority has vouched for the parent. |
 | `reconcile` keeps one side whole | It could unseat the holders with which a shard has been saving. Each shard is taken from the side where it has a leader. |
 
 ## What failed
+A force first trusted a majority too. Hosts that are rebuilt from an old folder and started before the force all agree on the old map.
+
 The displaced map was first sent at once. After a restore the bridges refuse links until they have a quorum, and read nothing from those, so the
 operator never heard of it. A peer now sends it again when it is welcomed.
 

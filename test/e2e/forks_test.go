@@ -225,7 +225,7 @@ func TestAShardThatRunsOnBothSidesOfAForceIsReconciled(t *testing.T) {
 }
 
 // restoreFromAnOldFolder has a peer run through changes that the restore knows nothing of.
-func restoreFromAnOldFolder(t *testing.T, changes func(c *cluster.Cluster)) (*cluster.Cluster, *cluster.Reader) {
+func restoreFromAnOldFolder(t *testing.T, startFirst bool, changes func(c *cluster.Cluster)) (*cluster.Cluster, *cluster.Reader) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.AwaitHealthy()
 	old, survivor := copyOfFolder(t, c), c.Bridges[0]
@@ -242,21 +242,34 @@ func restoreFromAnOldFolder(t *testing.T, changes func(c *cluster.Cluster)) (*cl
 		must(os.Remove(filepath.Join(c.Dir, "config", bridge.Name+".map.witness")))
 	}
 	copyFolder(old, c.Dir)
-	c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
-	startWithTheMap(c)
+	if startFirst {
+		// A peer would hand the bridges its own map.
+		c.Peers[0].Pause()
+		defer c.Peers[0].Resume()
+		startWithTheMap(c)
+		awaitAnswers(t, c.Bridges...)
+	}
+	if c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes"); !startFirst {
+		startWithTheMap(c)
+	}
 	return c, reader
 }
 
 func TestARestoreFromAnOldFolderKeepsItsRunningPeers(t *testing.T) {
 	t.Parallel()
-	c, reader := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
-		for i := range 3 {
-			c.Operate("network", "set", "--user-message-rate", fmt.Sprint(300+i))
-		}
-	})
-	c.AwaitHealthy()
-	wantResetBy(t, c.Peers[0], reader, 2, 1)
-	wantText(t, c.Operate("network", "check"), "whose changes this one lacks")
+	for name, startFirst := range map[string]bool{"forced and then started": false, "started and then forced": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, reader := restoreFromAnOldFolder(t, startFirst, func(c *cluster.Cluster) {
+				for i := range 3 {
+					c.Operate("network", "set", "--user-message-rate", fmt.Sprint(300+i))
+				}
+			})
+			c.AwaitHealthy()
+			wantResetBy(t, c.Peers[0], reader, 2, 1)
+			wantText(t, c.Operate("network", "check"), "whose changes this one lacks")
+		})
+	}
 }
 
 func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
@@ -264,7 +277,7 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 	for forces := 1; forces <= 2; forces++ {
 		t.Run(fmt.Sprint(forces), func(t *testing.T) {
 			t.Parallel()
-			c, reader := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
+			c, reader := restoreFromAnOldFolder(t, false, func(c *cluster.Cluster) {
 				for range forces {
 					c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
 					c.AwaitHealthy()

@@ -64,9 +64,9 @@ func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
 		return containing(cluster.Try(t, "", "status", "--dir", c.Dir).Stdout, "the survivor holds nothing")
 	})
 	wantFailure(t, cluster.Try(t, "", append(force, "--survivor", holder.Name)...), "spare holds nothing of shard 0")
-	wantFailure(t, cluster.Try(t, "", force...), "--replace HOLDER=SURVIVOR")
+	wantFailure(t, cluster.Try(t, "", force...), "--move 0:HOLDER=SURVIVOR")
 
-	cluster.Run(t, append(force, "--replace", holder.Name+"="+former.Name)...)
+	cluster.Run(t, append(force, "--survivor", holder.Name, "--move", "0:"+holder.Name+"="+former.Name)...)
 	c.AwaitHealthy()
 	ledger.Post(c.Peers[0], "talk")
 	ledger.Check(c.Peers...)

@@ -2,9 +2,7 @@ package netcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -107,108 +105,4 @@ func rebalanceCommand() *cobra.Command {
 		say("the seats are as even as the zones allow")
 		return settleMoves(cmd.Context(), network)
 	})
-}
-
-func forceCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "force SHARD... --survivor BRIDGE",
-		Short: "Restart stalled shards from one bridge's disk; this can lose saved messages",
-		Long: "Start a new epoch in each SHARD (or \"all\") from one bridge's disk, and discard what the other seats hold.\n" +
-			"Without --yes it only says what may be lost.",
-		Args: cli.Arguments(1, -1),
-	}
-	flags := cmd.Flags()
-	survivors := flags.StringSlice("survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the first seated in it")
-	replacements := flags.StringToString("replace", nil, "also give a bridge's seats in these shards to another, as `OLD=NEW`")
-	empty := flags.Bool("empty", false, "begin a shard with no messages if its survivor holds nothing of it")
-	yes := flags.Bool("yes", false, "accept the loss")
-	cli.Require(cmd, "survivor")
-	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		survey, err := network.Survey(cmd.Context(), "")
-		if err != nil {
-			return err
-		}
-		shards, err := parseShards(network.Map, args)
-		if err != nil {
-			return err
-		}
-		edit := forceEdit(shards, *survivors, *replacements, *empty)
-		draft, err := network.Preview(edit)
-		if err == nil {
-			err = survey.CheckSurvivors(draft, shards)
-		}
-		if err != nil {
-			return err
-		}
-		for _, shard := range shards {
-			describeLoss(network.Map, survey, shard, draft.Shards[shard])
-		}
-		if !*yes {
-			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
-		}
-		if err := network.Impose(cmd.Context(), edit, say); err != nil {
-			return err
-		}
-		say("each forced shard goes on once all three of its bridges run with this map")
-		return nil
-	})
-}
-
-func parseShards(m *netmap.Map, args []string) (shards []uint32, err error) {
-	if slices.Equal(args, []string{"all"}) {
-		for shard := range uint32(len(m.Shards)) {
-			shards = append(shards, shard)
-		}
-		return shards, nil
-	}
-	for _, arg := range args {
-		shard, err := parseShard(arg)
-		if err != nil {
-			return nil, err
-		}
-		shards = append(shards, shard)
-	}
-	return shards, nil
-}
-
-// forceEdit moves seats first, so that a survivor can be given back the seat that its backup is from.
-func forceEdit(shards []uint32, survivors []string, replacements map[string]string, empty bool) operate.Edit {
-	return func(m *netmap.Map) error {
-		for _, old := range slices.Sorted(maps.Keys(replacements)) {
-			seats := slices.DeleteFunc(m.ShardsOf(old), func(shard uint32) bool { return !slices.Contains(shards, shard) })
-			if len(seats) == 0 || slices.Contains(survivors, old) {
-				return fmt.Errorf("--replace: %q is a survivor, or has no seat in these shards", old)
-			}
-			for _, shard := range seats {
-				if err := (operate.Move{Shard: shard, From: old, To: replacements[old]}).Apply(m); err != nil {
-					return err
-				}
-			}
-		}
-		if err := operate.Force(shards, survivors)(m); err != nil {
-			return err
-		}
-		for _, shard := range shards {
-			m.Shards[shard].Empty = empty
-		}
-		return nil
-	}
-}
-
-func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netmap.Shard) {
-	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
-	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
-	if next.Empty {
-		say("  If that disk holds nothing of the shard, it begins with no messages.")
-	}
-	for _, name := range m.Shards[shard].Seats {
-		if seat := survey.Of(name).Seat(shard); seat != nil {
-			say(fmt.Sprintf("  %s has applied the log up to entry %d.", name, seat.Applied))
-		} else {
-			say(fmt.Sprintf("  %s does not answer, so what it holds is not known.", name))
-		}
-	}
-	if leader := survey.Leader(m, shard); leader != "" {
-		say(fmt.Sprintf("  This shard is not stalled: %s leads it.", leader))
-	}
 }

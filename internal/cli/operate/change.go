@@ -18,7 +18,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	var before Survey
 	var moves []Move
 	opened := n.Map
-	holders, err := n.amend(ctx, say, func(survey Survey) (Edit, error) {
+	holders, err := n.amend(ctx, say, func(survey Survey) (uint64, Edit, error) {
 		draft, err := n.Preview(edit)
 		if err == nil {
 			before, moves = survey, movesBetween(n.Map, draft)
@@ -27,7 +27,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 		if err != nil && n.Map != opened {
 			err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
 		}
-		return seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
+		return survey.versionAfter(n.Map), seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
 	})
 	if err == nil && holders == 0 {
 		err = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
@@ -41,17 +41,18 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 // Impose signs and publishes the map that follows the folder's, however few bridges answer.
 func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error {
 	previewed := n.Map
-	_, err := n.amend(ctx, say, func(Survey) (Edit, error) {
+	_, err := n.amend(ctx, say, func(Survey) (uint64, Edit, error) {
 		if n.Map != previewed {
-			return nil, errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
+			return 0, nil, errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
 		}
-		return edit, nil
+		// Even a majority proves nothing here, since a restore may have given them all an old map.
+		return versionAboveAll(n.Map), edit, nil
 	})
 	return err
 }
 
 // amend makes the change that plan chooses while the bridges are reserved, and counts those that take it.
-func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey) (Edit, error)) (holders int, err error) {
+func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey) (version uint64, _ Edit, _ error)) (holders int, err error) {
 	survey, release, err := n.reserve(ctx)
 	if err != nil {
 		return 0, err
@@ -60,11 +61,11 @@ func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey)
 	if err := survey.refuseForks(n.Map); err != nil {
 		return 0, err
 	}
-	edit, err := plan(survey)
+	version, edit, err := plan(survey)
 	if err != nil {
 		return 0, err
 	}
-	if err := n.signAs(survey.versionAfter(n.Map), edit); err != nil {
+	if err := n.signAs(version, edit); err != nil {
 		return 0, err
 	}
 	return n.announce(ctx, say)

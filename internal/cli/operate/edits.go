@@ -122,7 +122,7 @@ func Force(shards []uint32, survivors []string) Edit {
 			first := slices.IndexFunc(survivors, func(name string) bool { return m.HasSeat(name, shard) })
 			if first < 0 {
 				return fmt.Errorf("no survivor is seated in shard %d, whose bridges are %q: "+
-					"if a survivor has had a seat there, give it back with --replace HOLDER=SURVIVOR", shard, m.Shards[shard].Seats)
+					"if a survivor has had a seat there, give it back with --move %[1]d:HOLDER=SURVIVOR", shard, m.Shards[shard].Seats)
 			}
 			s := &m.Shards[shard]
 			s.Epoch, s.Survivor, s.Forced, s.Seen, s.Empty = s.Epoch+1, survivors[first], m.Version, 0, false

@@ -140,7 +140,7 @@ func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) 
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was changed: name a survivor that has a copy, seating it with --replace if need be, "+
+		return fmt.Errorf("nothing was changed: name a survivor that has a copy, seating it with --move if need be, "+
 			"or begin with no messages with --empty:\n%w", err)
 	}
 	return nil

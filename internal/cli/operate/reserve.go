@@ -60,11 +60,13 @@ func (s Survey) majority(m *netmap.Map) bool {
 	return 2*answering > seated
 }
 
-// versionAfter numbers the map that follows m. Without a majority's word, there may be newer maps
-// than m, which peers hold and backups remember. The Unix time is above all of those.
+// versionAfter numbers the map that follows m. Only a majority can vouch that m is the newest.
 func (s Survey) versionAfter(m *netmap.Map) uint64 {
 	if s.majority(m) {
 		return m.Version + 1
 	}
-	return max(m.Version+1, uint64(time.Now().Unix()))
+	return versionAboveAll(m)
 }
+
+// versionAboveAll is also above the maps that this folder has missed, which peers may hold and backups remember.
+func versionAboveAll(m *netmap.Map) uint64 { return max(m.Version+1, uint64(time.Now().Unix())) }

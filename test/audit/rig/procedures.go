@@ -225,7 +225,7 @@ func (r *rig) restoreAfterAMoveFromAnOldFolder() {
 	r.blackout(func() {
 		putBack()
 		copyFolder(old, r.dir)
-		r.operate(append(command, "--replace", holder.Name+"="+former.Name)...)
+		r.operate(append(command, "--move", "0:"+holder.Name+"="+former.Name)...)
 		for _, b := range r.bridges {
 			r.copyMapTo(b)
 		}
