@@ -74,6 +74,5 @@ func (b *Bridge) spread(m, old *netmap.Map) {
 		}
 	}
 	b.feeds.SetMap(m)
-	b.roster.SetIssuers(m.Issuers)
 	b.roster.SetMap(m)
 }

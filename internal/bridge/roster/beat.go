@@ -115,7 +115,7 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 	case r.draining:
 		r.dismiss(peer, r.checkSeat(peer.Shard))
 	case peer.Rights.Until() <= beat.TimeMs:
-		r.dismiss(peer, wire.Problemf(wire.Code_CODE_DENIED, "the grant has expired"))
+		r.dismiss(peer, peer.Rights.Ended())
 	case now-max(peer.heard, r.resumedAt) > wire.PeerSilence:
 		r.dismiss(peer, nil)
 	case peer.primary:
@@ -123,18 +123,4 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 		r.countSilent(peer, !peer.answering(now))
 		r.callBack(now, peer)
 	}
-}
-
-// stillAllowed ends a membership that no grant covers any more.
-func (r *Roster) stillAllowed(m *membership, networkMs int64) bool {
-	if m.untilMs > networkMs {
-		return true
-	}
-	m.untilMs = m.peer.Rights.ReadUntil(m.topic.name)
-	problem := m.peer.Rights.CheckRead(m.topic.name, networkMs)
-	if problem != nil {
-		r.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
-		r.leave(m)
-	}
-	return problem == nil
 }

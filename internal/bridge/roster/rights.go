@@ -2,11 +2,28 @@ package roster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
+
+// Rights returns what the peer on a link may do, and whether the link is a peer's at all.
+func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
+	if peer := r.members[link]; peer != nil {
+		return peer.Rights, true
+	}
+	return access.Rights{}, false
+}
+
+// Grant widens a peer's rights.
+func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) (err error) {
+	if peer := r.members[link]; peer != nil {
+		peer.Rights, err = peer.Rights.With(grant, r.Feeds.NetworkMs(now))
+	}
+	return err
+}
 
 // Reject tells a peer that one of its grants is not honoured, and has later denials say why.
 func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
@@ -16,8 +33,8 @@ func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
 	}
 }
 
-// SetIssuers ends the grants of all other issuers. The next beats end the channels and links that rested on them.
-func (r *Roster) SetIssuers(issuers []identity.Key) {
+// setIssuers ends the grants of all other issuers. The next beats end the channels and links that rested on them.
+func (r *Roster) setIssuers(issuers []identity.Key) {
 	if slices.Equal(issuers, r.netmap.Issuers) {
 		return
 	}
@@ -37,4 +54,18 @@ func (r *Roster) narrow(peer *member, rights access.Rights, withdrawn []*wire.Re
 	for m := range peer.joined.All {
 		m.untilMs = 0
 	}
+}
+
+// stillAllowed ends a membership that no grant covers any more.
+func (r *Roster) stillAllowed(m *membership, networkMs int64) bool {
+	if m.untilMs > networkMs {
+		return true
+	}
+	m.untilMs = m.peer.Rights.ReadUntil(m.topic.name)
+	problem := m.peer.Rights.CheckRead(m.topic.name, networkMs)
+	if problem != nil {
+		r.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
+		r.leave(m)
+	}
+	return problem == nil
 }

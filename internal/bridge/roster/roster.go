@@ -6,7 +6,6 @@ package roster
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -117,11 +116,7 @@ func New(config Config, m *netmap.Map) *Roster {
 // SetMap passes a newer map on, sends away the peers of shards that the bridge has left, and
 // starts channels afresh where the home has a new epoch.
 func (r *Roster) SetMap(m *netmap.Map) {
-	for _, issuer := range r.netmap.Issuers {
-		if !slices.Contains(m.Issuers, issuer) {
-			r.voidGrants(issuer)
-		}
-	}
+	r.setIssuers(m.Issuers)
 	r.vacateSeats(m)
 	old := r.netmap
 	r.netmap = m
@@ -143,32 +138,6 @@ func (r *Roster) SetMap(m *netmap.Map) {
 			r.restart(t, epoch)
 		}
 	}
-}
-
-// voidGrants ends an issuer's grants. The next beats end the channels and links that rested on them.
-func (r *Roster) voidGrants(issuer identity.Key) {
-	for _, peer := range r.members {
-		peer.Rights = peer.Rights.Without(issuer)
-		for m := range peer.joined.All {
-			m.untilMs = 0
-		}
-	}
-}
-
-// Rights returns what the peer on a link may do, and whether the link is a peer's at all.
-func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
-	if peer := r.members[link]; peer != nil {
-		return peer.Rights, true
-	}
-	return access.Rights{}, false
-}
-
-// Grant widens a peer's rights.
-func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) (err error) {
-	if peer := r.members[link]; peer != nil {
-		peer.Rights, err = peer.Rights.With(grant, r.Feeds.NetworkMs(now))
-	}
-	return err
 }
 
 // Receive handles a peer's frame about its link or its channels.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,12 +27,6 @@ func (r Rights) With(grant *Grant, nowMs int64) (Rights, error) {
 	}
 	kept := slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.ExpiresAt.UnixMilli() <= nowMs })
 	return Rights{User: grant.Subject, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}, nil
-}
-
-// Without returns the rights less the grants that an issuer signed.
-func (r Rights) Without(issuer identity.Key) Rights {
-	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.signer == issuer })
-	return r
 }
 
 // Rejecting returns the same rights, whose denials then say why a grant was turned down.
@@ -84,15 +79,15 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 	if untilMs > nowMs {
 		return nil
 	}
-	return r.Deny(fmt.Sprintf("no current grant allows %s %q", action, channel))
+	if r.rejection != "" {
+		return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q (%s)", action, channel, r.rejection)
+	}
+	return wire.Problemf(wire.Code_CODE_DENIED, "no current grant allows %s %q", action, channel)
 }
 
-// Deny returns a denial, with the reason why a grant was turned down if there is one.
-func (r Rights) Deny(what string) *wire.Problem {
-	if r.rejection != "" {
-		what += " (" + r.rejection + ")"
-	}
-	return wire.Problemf(wire.Code_CODE_DENIED, "%s", what)
+// Ended returns the denial of a link that has no current grant left.
+func (r Rights) Ended() *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_DENIED, "%s", cmp.Or(r.rejection, "the grant has expired"))
 }
 
 // OperateUntil returns when the right to inspect bridges ends.

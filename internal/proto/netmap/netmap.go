@@ -179,14 +179,6 @@ func (m *Map) ShardsOf(name string) (shards []uint32) {
 	return shards
 }
 
-// MayDial reports whether a peer's address lies in the dial ranges.
-func (m *Map) MayDial(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return err == nil && slices.ContainsFunc(m.DialRanges, func(allowed netip.Prefix) bool {
-		return allowed.Contains(parsed.Addr().Unmap())
-	})
-}
-
 // Placement returns every shard in the order that a peer tries them: the homes of its channels,
 // which come smallest first, then the rest in the peer's rendezvous order.
 func (m *Map) Placement(peer identity.Key, channels []string) []uint32 {
