@@ -64,6 +64,7 @@ func TestAPeerIsToldWhyItsRenewalWasTurnedDown(t *testing.T) {
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		p.setBackend(backendAhead(p.network.Issuer, time.Hour))
+		time.Sleep(phoneGrantLife / 2)
 		if err := next(t, p.subscription, shardline.EventDenied).Err; !strings.Contains(err.Error(), "not valid before") {
 			t.Errorf("the subscription ended with: %v", err)
 		}
