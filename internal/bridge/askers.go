@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
@@ -13,6 +14,8 @@ import (
 
 // maxPassing of the largest sends fill a trunk's queue.
 const maxPassing = trunkQueueBytes / chain.MaxPayloadBytes
+
+const followBatch = 32
 
 // asker is another bridge's link to this one's seats.
 type asker struct {
@@ -47,25 +50,28 @@ func (b *Bridge) serveAsker(l *link.Link) {
 	}
 	b.hub.Unlock()
 	b.hub.Serve(id, l, a.receive)
-	for shard := range uint32(len(b.sources)) {
-		b.withSource(shard, func(s *feed.Source) { s.Unfollow(a, nil) })
+	for shard := range uint32(len(b.sources.byShard)) {
+		b.sources.with(shard, func(_ time.Duration, s *feed.Source) { s.Unfollow(a.follower(), nil) })
 	}
 }
+
+func (a *asker) follower() follower { return follower{a.sources, a.link} }
 
 func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Send:
 		a.take(id, kind.Send)
 	case *wire.Frame_Probe:
-		a.confirm(kind.Probe)
+		a.host.ReportBacklog(kind.Probe.Shard, time.Duration(kind.Probe.BacklogMs)*time.Millisecond)
+		a.sources.with(kind.Probe.Shard, func(now time.Duration, s *feed.Source) { s.Probe(now, a.follower(), kind.Probe) })
 	case *wire.Frame_Follow:
-		for _, want := range kind.Follow.Wants {
-			a.withSource(kind.Follow.Shard, func(s *feed.Source) { s.Follow(a, kind.Follow.Epoch, want) })
-		}
+		a.follow(kind.Follow)
 	case *wire.Frame_Unfollow:
-		a.withSource(kind.Unfollow.Shard, func(s *feed.Source) { s.Unfollow(a, kind.Unfollow.Channels) })
+		a.sources.with(kind.Unfollow.Shard, func(_ time.Duration, s *feed.Source) { s.Unfollow(a.follower(), kind.Unfollow.Channels) })
 	case *wire.Frame_Locate:
-		a.hub.Go(func() { a.locate(kind.Locate) })
+		a.sources.with(kind.Locate.Shard, func(now time.Duration, s *feed.Source) {
+			s.Await(now, func(word *wire.Fresh, problem *wire.Problem) { go a.locate(kind.Locate, word, problem) })
+		})
 	case *wire.Frame_Fetch:
 		a.hub.Go(func() { a.fetch(kind.Fetch) })
 	case *wire.Frame_Census:
@@ -112,21 +118,26 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 	})
 }
 
-func (a *asker) confirm(probe *wire.Probe) {
-	a.host.ReportBacklog(probe.Shard, time.Duration(probe.BacklogMs)*time.Millisecond)
-	a.host.Confirm(probe.Shard, func(c group.Confirmation, problem *wire.Problem) {
-		if problem == nil {
-			a.withSource(probe.Shard, func(s *feed.Source) {
-				s.Confirmed(a, &wire.Fresh{Shard: probe.Shard, Echo: probe.Stamp, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch})
-			})
-		}
-	})
+// follow lets go of the source now and then, since it reads the disk for each channel.
+func (a *asker) follow(request *wire.Follow) {
+	for wants := range slices.Chunk(request.Wants, followBatch) {
+		a.sources.with(request.Shard, func(_ time.Duration, s *feed.Source) {
+			for _, want := range wants {
+				s.Follow(a.follower(), request.Epoch, want)
+			}
+		})
+	}
 }
 
-func (a *asker) locate(request *wire.Locate) {
-	ctx, cancel := context.WithTimeout(a.ctx, callTime)
+// locate needs the outcome of a quorum check that began after the request came.
+func (a *asker) locate(request *wire.Locate, word *wire.Fresh, problem *wire.Problem) {
+	ctx, cancel := context.WithTimeout(a.ctx, feed.CallTime)
 	defer cancel()
-	if spans, problem := a.host.Locate(ctx, request.Shard, request.Queries); problem != nil {
+	var spans []*wire.Span
+	if problem == nil {
+		spans, problem = a.host.Resolve(ctx, request.Shard, group.Confirmation{Epoch: word.Epoch, TimeMs: word.TimeMs}, request.Queries)
+	}
+	if problem != nil {
 		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 	} else {
 		a.link.Send(&wire.Spans{Id: request.Id, Spans: spans})

@@ -65,7 +65,7 @@ type Bridge struct {
 	endpoint  *link.Endpoint
 	door      *link.Door
 	host      *group.Host
-	sources   []source
+	sources   *sources
 	history   *history.Server
 	metrics   *metrics
 	rollbacks *rollbackSigns
@@ -106,7 +106,7 @@ func Start(config Config) (*Bridge, error) {
 	shares := shareFiles(files.Limit(), len(config.Map.Bridges))
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
-		checker: access.NewChecker(), sources: make([]source, len(config.Map.Shards)), callBacks: make(chan struct{}, shares.callBacks),
+		checker: access.NewChecker(), callBacks: make(chan struct{}, shares.callBacks),
 		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), stays: map[uint32]*stay{},
 		askers: map[wire.LinkID]identity.Key{},
 	}
@@ -120,9 +120,7 @@ func Start(config Config) (*Bridge, error) {
 		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, config.Map)
-	for shard := range b.sources {
-		b.sources[shard].Source = feed.NewSource(seatLog{b})
-	}
+	b.sources = newSources(b, len(config.Map.Shards))
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,

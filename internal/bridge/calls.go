@@ -2,13 +2,10 @@ package bridge
 
 import (
 	"context"
-	"time"
 
+	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
-
-// callTime is shorter than a peer's wait for spans, so that one stalled home holds up no other.
-const callTime = 2500 * time.Millisecond
 
 // stay is the time for which one seat feeds this bridge with a home.
 type stay struct {
@@ -39,7 +36,7 @@ func (b *Bridge) stayAt(shard uint32) *stay {
 // askSource asks the seat that feeds this bridge with a home. If the feed moves first, it asks the
 // new seat instead, so a failed seat holds a read up no longer than it does the feed.
 func askSource[T any](ctx context.Context, b *Bridge, shard uint32, ask func(ctx context.Context, seat string) (T, *wire.Problem)) (T, *wire.Problem) {
-	ctx, cancel := context.WithTimeout(ctx, callTime)
+	ctx, cancel := context.WithTimeout(ctx, feed.CallTime)
 	defer cancel()
 	for {
 		s := b.stayAt(shard)
@@ -54,16 +51,17 @@ func askSource[T any](ctx context.Context, b *Bridge, shard uint32, ask func(ctx
 }
 
 // call sends a request about a shard over a trunk, and waits for its one answer.
-func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64, over wire.LinkID) wire.Message) (*wire.Frame, *wire.Problem) {
+func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
 	answer := make(chan *wire.Frame, 1)
-	b.hub.LockBehind()
+	now := b.hub.LockBehind()
 	b.trunks.lastCall++
 	id, t := b.trunks.lastCall, b.trunks.byLink[b.trunkTo(via.bridge, via.role)]
 	if t == nil {
 		close(answer)
 	} else {
 		t.calls[id] = answer
-		b.hub.Send(t.link, request(id, t.link))
+		t.Asked(now)
+		b.hub.Send(t.link, request(id))
 	}
 	b.hub.Unlock()
 	select {

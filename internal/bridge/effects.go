@@ -16,10 +16,9 @@ func (d driver) Deadline() time.Duration { return min(d.roster.Deadline(), d.fee
 
 func (d driver) Tick(now time.Duration) {
 	d.trunks.now = now
-	if now >= d.feeds.Deadline() {
+	if d.feeds.Tick(now) {
 		d.watchTrunks(now)
 	}
-	d.feeds.Tick(now)
 	d.roster.Tick(now)
 }
 
@@ -46,8 +45,17 @@ func (e effects) Tell(bridge string, message wire.Message) {
 	e.Send(e.bridge.trunkTo(bridge, wire.Role_ROLE_FEED), message)
 }
 
-func (e effects) Deliver(now time.Duration, channel string, run chain.Run) {
-	e.bridge.roster.Deliver(now, channel, run)
+func (e effects) Ask(bridge string, message wire.Message) {
+	if t := e.bridge.trunks.byLink[e.bridge.trunkTo(bridge, wire.Role_ROLE_FEED)]; t != nil {
+		t.Asked(e.bridge.trunks.now)
+		e.Send(t.link, message)
+	}
+}
+
+func (e effects) Members(channel string) int { return e.bridge.roster.Subscribers(channel) }
+
+func (e effects) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
+	e.bridge.roster.Deliver(now, channel, run, held)
 }
 
 func (e effects) Undo(channel string) {

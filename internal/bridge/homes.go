@@ -1,13 +1,14 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
-	"sync"
+	"slices"
 
+	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -17,63 +18,63 @@ type homes struct {
 	access.Notary
 }
 
-func (h homes) Locate(ctx context.Context, queries []*wire.Query) []history.Located {
-	m := h.bridge.netmap.Load()
+func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Located {
+	b, m := h.bridge, h.bridge.netmap.Load()
 	byHome := map[uint32][]int{}
 	for i, query := range queries {
 		shard := m.Home(query.Channel)
 		byHome[shard] = append(byHome[shard], i)
 	}
 	spans := make([]history.Located, len(queries))
-	var calls sync.WaitGroup
+	answers := make(chan func(), len(byHome))
+	now := b.hub.LockBehind()
 	for shard, indices := range byHome {
-		calls.Go(func() {
-			own := make([]*wire.Query, len(indices))
-			for n, i := range indices {
-				own[n] = queries[i]
-			}
-			found, via, problem := h.bridge.locateAt(ctx, shard, own)
-			for n, i := range indices {
-				if n < len(found) && (found[n].Problem != nil || found[n].Epoch == m.Shards[shard].Epoch) {
-					spans[i] = history.Located{Span: found[n], Via: via}
-					if found[n].ResetTo != nil && found[n].Epoch == own[n].After.GetEpoch() {
-						h.bridge.rollbacks.byPeer(shard, own[n].Channel)
-					}
-				} else {
-					spans[i].Span = &wire.Span{Problem: cmp.Or(problem, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "shard %d is changing its epoch", shard))}
+		own := make([]*wire.Query, len(indices))
+		for n, i := range indices {
+			own[n] = queries[i]
+		}
+		if !m.HasSeat(b.name, shard) {
+			// If pages are to follow, their link is dialled while the ranges are found.
+			b.trunkTo(b.feeds.Source(shard), wire.Role_ROLE_PAGES)
+		}
+		b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
+			answers <- func() {
+				for n, i := range indices {
+					spans[i] = b.spanOf(m, shard, own[n], answer, n)
 				}
 			}
 		})
 	}
-	calls.Wait()
+	b.hub.Unlock()
+	for range byHome {
+		select {
+		case take := <-answers:
+			take()
+		case <-b.hub.Context().Done():
+			return slices.Repeat([]history.Located{{Span: &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s is closing", b.name)}}}, len(queries))
+		}
+	}
 	return spans
 }
 
-func (b *Bridge) locateAt(ctx context.Context, shard uint32, queries []*wire.Query) (spans []*wire.Span, via wire.LinkID, problem *wire.Problem) {
-	spans, problem = askSource(ctx, b, shard, func(ctx context.Context, seat string) ([]*wire.Span, *wire.Problem) {
-		if via = 0; seat == b.name {
-			// On the feed link, the answer would wait behind the first runs of channels just joined.
-			return b.host.Locate(ctx, shard, queries)
-		}
-		if !b.netmap.Load().HasSeat(b.name, shard) {
-			// If pages are to follow, their link is dialled while the ranges are found.
-			b.hub.Lock()
-			b.trunkTo(seat, wire.Role_ROLE_PAGES)
-			b.hub.Unlock()
-		}
-		frame, problem := b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_FEED}, func(id uint64, over wire.LinkID) wire.Message {
-			via = over
-			return &wire.Locate{Id: id, Shard: shard, Queries: queries}
-		})
-		return frame.GetSpans().GetSpans(), problem
-	})
-	return spans, via, problem
+func (b *Bridge) spanOf(m *netmap.Map, shard uint32, query *wire.Query, answer feed.Answer, n int) history.Located {
+	if answer.Problem != nil {
+		return history.Located{Span: &wire.Span{Problem: answer.Problem}}
+	}
+	span := answer.Spans[n]
+	if span.Problem == nil && span.Epoch != m.Shards[shard].Epoch {
+		return history.Located{Span: &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "shard %d is changing its epoch", shard)}}
+	}
+	if span.ResetTo != nil && span.Epoch == query.After.GetEpoch() {
+		b.rollbacks.byPeer(shard, query.Channel)
+	}
+	return history.Located{Span: span, Via: answer.Via}
 }
 
 func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
 	b := h.bridge
 	run, problem := b.fetchPage(view.Channel, view.Epoch, after, through)
-	if problem != nil || view.Via == 0 {
+	if problem != nil {
 		return run, problem
 	}
 	b.hub.LockBehind()
@@ -94,7 +95,7 @@ func (b *Bridge) fetchPage(channel string, epoch uint32, after, through uint64) 
 		}
 	}
 	frame, problem := askSource(b.hub.Context(), b, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
-		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64, _ wire.LinkID) wire.Message {
+		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64) wire.Message {
 			return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
 		})
 	})

@@ -13,23 +13,14 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	trunkQueueBytes = 64 << 20
-	trunkPing       = time.Second
-	// trunkDoubt is a ping's interval and its answer, with slack.
-	trunkDoubt = 1600 * time.Millisecond
-	// trunkSilence ends a link whose other end is frozen or cut off. A new one finds a healed path
-	// sooner than TCP's own retries.
-	trunkSilence = 3 * time.Second
-	redialWait   = 100 * time.Millisecond
-)
+const trunkQueueBytes = 64 << 20
 
 // trunks are the links over which this bridge asks other bridges, and itself. They are dialled
 // when first needed.
 type trunks struct {
 	byName map[trunkName]*trunk
 	byLink map[wire.LinkID]*trunk
-	// now is the time of the last tick, which is exact enough for dialling.
+	// now is the time of the last tick, which is exact enough for timing requests.
 	now      time.Duration
 	lastCall uint64
 }
@@ -41,13 +32,11 @@ type trunkName struct {
 
 type trunk struct {
 	trunkName
-	link                    wire.LinkID
-	heard, pinged, redialAt time.Duration
-	// up is whether it has ever carried a frame in.
-	up bool
-	// calls are the requests that wait for their one answer.
-	calls    map[uint64]chan *wire.Frame
-	attempts feed.Attempts
+	feed.Trunk
+	// link is 0 once it has ended.
+	link wire.LinkID
+	// calls are the requests for pages that wait for their one answer.
+	calls map[uint64]chan *wire.Frame
 }
 
 func newTrunks() trunks {
@@ -57,7 +46,7 @@ func newTrunks() trunks {
 // trunkTo returns a link to a bridge, or zero if there is no such bridge or it has just failed.
 func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	name, now := trunkName{bridge, role}, b.trunks.now
-	if t := b.trunks.byName[name]; t != nil && (t.link != 0 || now < t.redialAt) {
+	if t := b.trunks.byName[name]; t != nil && (t.link != 0 || !t.MayRedial(now)) {
 		return t.link
 	}
 	m := b.netmap.Load()
@@ -65,7 +54,7 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	if to == nil {
 		return 0
 	}
-	t := &trunk{trunkName: name, heard: now, calls: map[uint64]chan *wire.Frame{}, attempts: feed.Attempts{From: b.name, To: bridge}}
+	t := &trunk{trunkName: name, Trunk: feed.NewTrunk(now, b.name, bridge), calls: map[uint64]chan *wire.Frame{}}
 	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
 		if bridge == b.name {
 			l = b.dialSelf()
@@ -77,13 +66,14 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
 	b.trunks.byName[name], b.trunks.byLink[t.link] = t, t
 	b.hub.Send(t.link, &wire.Hello{Version: wire.Version, Network: m.Network[:], Role: role, MapVersion: m.Version})
+	b.hub.Send(t.link, &wire.Ping{})
 	return t.link
 }
 
-// hears reports whether the feed link to a bridge is provably alive, and dials it if there is none.
+// hears reports whether the feed link to a bridge answers, and dials it if there is none.
 func (b *Bridge) hears(now time.Duration, bridge string) bool {
 	t := b.trunks.byLink[b.trunkTo(bridge, wire.Role_ROLE_FEED)]
-	return t != nil && t.up && now-t.heard <= trunkDoubt
+	return t != nil && t.Alive(now)
 }
 
 func (b *Bridge) dialSelf() *link.Link {
@@ -94,29 +84,28 @@ func (b *Bridge) dialSelf() *link.Link {
 
 func (b *Bridge) watchTrunks(now time.Duration) {
 	for id, t := range b.trunks.byLink {
-		b.returnAcks(t, t.attempts.Deposed(now-t.heard, b.leaderOf)...)
-		switch silence := now - t.heard; {
-		case silence > trunkSilence && (t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing):
+		verdict, lost := t.Watch(now, b.leaderOf)
+		switch b.returnAcks(t, lost...); verdict {
+		case feed.End:
 			b.endTrunk(now, t, errors.New("it fell silent"))
-		case silence > trunkPing && t.pinged <= t.heard:
-			t.pinged = now
+		case feed.Ping:
 			b.hub.Send(id, &wire.Ping{})
 		}
 	}
 }
 
 func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
-	if t.up {
+	if t.Up {
 		b.config.Logger.Warn("lost the link to a bridge", "other", t.bridge, "role", t.role.String(), "error", cause)
 	}
 	b.hub.Close(t.link, nil)
 	delete(b.trunks.byLink, t.link)
-	t.link, t.redialAt = 0, now+redialWait
+	t.link = 0
 	for _, answer := range t.calls {
 		close(answer)
 	}
 	clear(t.calls)
-	b.returnAcks(t, t.attempts.Lost()...)
+	b.returnAcks(t, t.Ended(now)...)
 	if t.role == wire.Role_ROLE_FEED {
 		b.feeds.LinkDown(now, t.bridge)
 	}
@@ -135,7 +124,7 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		return errors.New(kind.Goodbye.Detail)
 	case *wire.Frame_Ack:
 		b.soon(func(now time.Duration) {
-			if t.heard, t.up = now, true; t.link != 0 {
+			if t.Heard(now); t.link != 0 {
 				b.feeds.NoteLeader(kind.Ack.Shard, kind.Ack.Leader)
 				b.returnAcks(t, kind.Ack)
 			}
@@ -148,21 +137,22 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	}
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	if t.heard, t.up = now, true; t.link == 0 {
+	if t.Heard(now); t.link == 0 {
 		return nil
 	}
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
-		b.feeds.Run(now, t.bridge, kind.Run.Channel, kind.Run.Seal.GetEpoch(), run)
+		b.feeds.Run(now, t.bridge, kind.Run, run)
 	case *wire.Frame_Fresh:
-		b.feeds.Fresh(now, t.bridge, kind.Fresh)
+		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.bridge, kind.Fresh))
 		b.reviewStay(kind.Fresh.Shard)
-		b.history.Observe(kind.Fresh.Shard, now-time.Duration(kind.Fresh.Echo))
 		if b.roster.Chased() {
 			b.history.Hurry()
 		}
 	default:
-		if id := frame.AnswerTo(); t.calls[id] != nil {
+		if id := frame.AnswerTo(); t.role == wire.Role_ROLE_FEED {
+			b.feeds.Located(id, feed.Answer{Spans: frame.GetSpans().GetSpans(), Via: t.link, Problem: frame.GetReadEnd().GetProblem()})
+		} else if t.calls[id] != nil {
 			t.calls[id] <- frame
 			delete(t.calls, id)
 		}
@@ -171,14 +161,15 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 }
 
 func (b *Bridge) passAttempt(over wire.LinkID, to feed.Destination, send *wire.Send) {
-	b.trunks.byLink[over].attempts.Pass(to, send)
+	b.trunks.byLink[over].Asked(b.trunks.now)
+	b.trunks.byLink[over].Pass(to, send)
 	b.hub.Send(over, send)
 }
 
 // returnAcks sends each one step back along the way that its attempt came.
 func (b *Bridge) returnAcks(from *trunk, acks ...*wire.Ack) {
 	for _, ack := range acks {
-		from.attempts.Answer(ack)
+		from.Answer(ack)
 		if asker := wire.LinkID(ack.Via); asker != 0 {
 			ack.Via = 0
 			b.hub.Send(asker, ack)

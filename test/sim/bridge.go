@@ -2,7 +2,6 @@ package sim
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -48,20 +47,30 @@ func (b *bridge) start() {
 func (b *bridge) seat(shard uint32) *seat {
 	s := b.seats.Get(shard)
 	if s == nil {
-		s = &seat{group: b.world.groups[shard]}
+		s = &seat{bridge: b, group: b.world.groups[shard]}
 		s.Source = feed.NewSource(s)
 		b.seats.Put(shard, s)
 	}
 	return s
 }
 
-func (b *bridge) settle() time.Duration { return min(b.roster.Deadline(), b.feeds.Deadline()) }
+func (b *bridge) settle() time.Duration {
+	due := min(b.roster.Deadline(), b.feeds.Deadline())
+	for s := range b.seats.All {
+		due = min(due, s.Deadline())
+	}
+	return due
+}
 
 func (b *bridge) tick() {
-	if b.clock() >= b.feeds.Deadline() {
+	if b.feeds.Tick(b.clock()) {
 		b.watchTrunks()
 	}
-	b.feeds.Tick(b.clock())
+	for s := range b.seats.All {
+		if b.clock() >= s.Deadline() {
+			s.Tick(b.clock())
+		}
+	}
 	b.roster.Tick(b.clock())
 }
 
@@ -79,8 +88,7 @@ func (b *bridge) linkDown(e *end) {
 
 func (b *bridge) receive(from *end, message wire.Message) {
 	if !from.inbound {
-		t := b.trunks.byName.Get(from.far.host.name)
-		t.heard, t.up = b.clock(), true
+		b.trunks.byName.Get(from.far.host.name).Heard(b.clock())
 	}
 	switch m := message.(type) {
 	case *wire.Hello:
@@ -183,7 +191,7 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 	case *wire.Send:
 		b.save(from, m)
 	case *wire.Probe:
-		b.confirm(from, m, b.clock()+confirmTime)
+		b.seat(m.Shard).Probe(b.clock(), from, m)
 	case *wire.Follow:
 		for _, want := range m.Wants {
 			b.seat(m.Shard).Follow(from, m.Epoch, want)
@@ -218,34 +226,16 @@ func (b *bridge) save(from *end, send *wire.Send) {
 	}
 }
 
-// confirmTime is how long a probe waits for its seat to have a leader.
-const confirmTime = time.Second
-
-// confirm answers a probe after the leader has heard from its quorum and the seat has caught up.
-func (b *bridge) confirm(from *end, probe *wire.Probe, deadline time.Duration) {
-	g := b.world.groups[probe.Shard]
-	if !slices.Contains(g.served, b) {
-		if b.clock() < deadline {
-			b.after(5*tendEvery, func() { b.confirm(from, probe, deadline) })
-		}
-		return
-	}
-	epoch, log, leader := g.Epoch, g.log, g.leader.name
-	b.after(b.world.RoundTrip+g.distance(b)+b.diskLag, func() {
-		s := b.seat(g.shard)
-		s.advance(epoch, log)
-		s.Confirmed(from, &wire.Fresh{Shard: g.shard, Echo: probe.Stamp, TimeMs: zeroMs + b.region.now.Milliseconds(), Leader: leader, Epoch: epoch})
-	})
-}
-
-// Deliver, Undo and Backlog complete feed.Effects.
-func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run) {
-	b.roster.Deliver(now, channel, run)
+// Deliver, Undo, Members and Backlog complete feed.Effects.
+func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
+	b.roster.Deliver(now, channel, run, held)
 }
 
 func (b *bridge) Undo(channel string) {
 	b.region.violate("%s took %s for rolled back, which no scenario does", b.name, channel)
 }
+
+func (b *bridge) Members(channel string) int { return b.roster.Subscribers(channel) }
 
 func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -75,6 +76,7 @@ func (g *group) Find(name apply.Name) (chain.Record, error) { return g.records[n
 // seat is a bridge's copy of a group's log: its first entries, in one epoch.
 type seat struct {
 	*feed.Source
+	bridge  *bridge
 	group   *group
 	loaded  bool
 	epoch   uint32
@@ -91,11 +93,33 @@ func (s *seat) advance(epoch uint32, log []apply.ChannelRun) {
 	}
 	for epoch == s.epoch && s.entries < len(log) {
 		s.entries++
-		s.Applied(log[s.entries-1].Channel, epoch, log[s.entries-1].Run)
+		s.Applied(s.bridge.clock(), log[s.entries-1].Channel, epoch, log[s.entries-1].Run)
 	}
 }
 
-// Head and Page make a seat a feed.Log.
+// Confirm, Head and Page make a seat a feed.Seat.
+func (s *seat) Confirm(check *feed.Check) { s.confirm(check, s.bridge.clock()+confirmTime) }
+
+// confirmTime is how long a check waits for its seat to have a leader.
+const confirmTime = time.Second
+
+// confirm ends a check after the leader has heard from its quorum and the seat has caught up.
+func (s *seat) confirm(check *feed.Check, deadline time.Duration) {
+	b, g := s.bridge, s.group
+	switch {
+	case slices.Contains(g.served, b):
+		epoch, log, leader := g.Epoch, g.log, g.leader.name
+		b.after(b.world.RoundTrip+g.distance(b)+b.diskLag, func() {
+			s.advance(epoch, log)
+			s.Confirmed(b.clock(), check, &wire.Fresh{Shard: g.shard, TimeMs: zeroMs + b.region.now.Milliseconds(), Leader: leader, Epoch: epoch}, nil)
+		})
+	case b.clock() < deadline:
+		b.after(5*tendEvery, func() { s.confirm(check, deadline) })
+	default:
+		s.Confirmed(b.clock(), check, nil, errUnavailable)
+	}
+}
+
 func (s *seat) Head(name string) (chain.Run, uint32, *wire.Problem) {
 	if !s.loaded {
 		return chain.Run{}, 0, errUnavailable

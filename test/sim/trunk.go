@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/feed"
@@ -10,36 +9,26 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// The timers of package bridge's links to other bridges.
-const (
-	trunkPing    = time.Second
-	trunkSilence = 3 * time.Second
-	trunkDoubt   = 1600 * time.Millisecond
-	redialWait   = 100 * time.Millisecond
-)
-
 type trunks struct{ byName ordered.Map[string, *trunk] }
 
 type trunk struct {
-	name                    string
-	end                     *end
-	up                      bool
-	heard, pinged, redialAt time.Duration
-	attempts                feed.Attempts
+	feed.Trunk
+	end *end
 }
 
 // trunkTo returns a link to a bridge, or nil if there is no such bridge or it has just failed.
 func (b *bridge) trunkTo(name string) *end {
-	if t := b.trunks.byName.Get(name); t != nil && (t.end != nil || b.clock() < t.redialAt) {
+	if t := b.trunks.byName.Get(name); t != nil && (t.end != nil || !t.MayRedial(b.clock())) {
 		return t.end
 	}
 	to := b.netmap.Named(name)
 	if to == nil {
 		return nil
 	}
-	t := &trunk{name: name, end: b.dial(to.Address), heard: b.clock(), attempts: feed.Attempts{From: b.name, To: name}}
+	t := &trunk{Trunk: feed.NewTrunk(b.clock(), b.name, name), end: b.dial(to.Address)}
 	b.trunks.byName.Put(name, t)
 	t.end.Send(&wire.Hello{Role: wire.Role_ROLE_FEED, MapVersion: b.netmap.Version})
+	t.end.Send(&wire.Ping{})
 	return t.end
 }
 
@@ -47,8 +36,7 @@ func (b *bridge) hears(name string) bool {
 	if b.trunkTo(name) == nil {
 		return false
 	}
-	t := b.trunks.byName.Get(name)
-	return t.up && b.clock()-t.heard <= trunkDoubt
+	return b.trunks.byName.Get(name).Alive(b.clock())
 }
 
 // Tell is part of both the roster's effects and the feeds'.
@@ -58,25 +46,30 @@ func (b *bridge) Tell(name string, message wire.Message) {
 	}
 }
 
+func (b *bridge) Ask(name string, message wire.Message) {
+	if via := b.trunkTo(name); via != nil {
+		b.trunks.byName.Get(name).Asked(b.clock())
+		via.Send(message)
+	}
+}
+
 func (b *bridge) watchTrunks() {
-	now := b.clock()
 	for t := range b.trunks.byName.All {
-		b.returnAcks(t, t.attempts.Deposed(now-t.heard, b.leaderOf)...)
-		switch silence := now - t.heard; {
+		verdict, lost := t.Watch(b.clock(), b.leaderOf)
+		switch b.returnAcks(t, lost...); {
 		case t.end == nil:
-		case silence > trunkSilence && t.pinged > t.heard && now-t.pinged > trunkSilence-trunkPing:
+		case verdict == feed.End:
 			t.end.reset()
-		case silence > trunkPing && t.pinged <= t.heard:
-			t.pinged = now
+		case verdict == feed.Ping:
 			t.end.Send(&wire.Ping{})
 		}
 	}
 }
 
 func (b *bridge) endTrunk(t *trunk) {
-	t.end, t.redialAt = nil, b.clock()+redialWait
-	b.returnAcks(t, t.attempts.Lost()...)
-	b.feeds.LinkDown(b.clock(), t.name)
+	t.end = nil
+	b.returnAcks(t, t.Ended(b.clock())...)
+	b.feeds.LinkDown(b.clock(), t.To)
 }
 
 func (b *bridge) hearTrunk(from *end, message wire.Message) {
@@ -84,7 +77,7 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Run:
 		before, count := b.feeds.Counters, b.region.count()
-		b.feeds.Run(now, name, m.Channel, m.Seal.GetEpoch(), must(chain.ParseRun(m)))
+		b.feeds.Run(now, name, m, must(chain.ParseRun(m)))
 		count.FeedIntake += b.feeds.Counters.Received - before.Received
 		count.FeedDuplicates += b.feeds.Counters.Duplicates - before.Duplicates
 	case *wire.Fresh:
@@ -105,13 +98,14 @@ func (b *bridge) leaderOf(shard uint32) string {
 // passAttempt needs a link to the seat.
 func (b *bridge) passAttempt(seat string, to feed.Destination, send *wire.Send) {
 	t := b.trunks.byName.Get(seat)
-	t.attempts.Pass(to, send)
+	t.Asked(b.clock())
+	t.Pass(to, send)
 	t.end.Send(send)
 }
 
 func (b *bridge) returnAcks(from *trunk, acks ...*wire.Ack) {
 	for _, ack := range acks {
-		from.attempts.Answer(ack)
+		from.Answer(ack)
 		back := cmp.Or(ack.Via, ack.Route)
 		ack.Via = 0
 		b.Send(wire.LinkID(back), ack)

@@ -4,7 +4,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,26 +14,22 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	probeEvery = 200 * time.Millisecond
-	// lateAfter is when the other seats are asked too, and staleAfter when peers are told.
-	lateAfter  = 450 * time.Millisecond
-	staleAfter = 900 * time.Millisecond
-	// homingTime is how long a bridge stays with another seat before it returns to its own.
-	homingTime = 5 * time.Second
-	maxRTT     = 1200 * time.Millisecond
-)
+// watchEvery is how often a reader looks for late homes.
+const watchEvery = 100 * time.Millisecond
 
 // Effects is what a reader asks of its driver.
 type Effects interface {
-	// Tell sends a frame to a bridge, which may be this one, if it can.
+	// Tell sends a frame to a bridge, which may be this one, if it can. Ask is Tell for one that is answered at once.
 	Tell(bridge string, message wire.Message)
-	// Deliver hands on a run that follows the channel's last, or else jumps ahead.
-	Deliver(now time.Duration, channel string, run chain.Run)
+	Ask(bridge string, message wire.Message)
+	// Deliver hands on a run that follows the channel's last, or else jumps ahead. A held one waits for a round.
+	Deliver(now time.Duration, channel string, run chain.Run, held bool)
 	// Undo says that a channel's home no longer has all that was delivered. A jump follows.
 	Undo(channel string)
 	// Backlog is how far the bridge is behind in serving its peers a home's channels.
 	Backlog(home uint32) time.Duration
+	// Members counts the bridge's peers in a channel.
+	Members(channel string) int
 }
 
 // Counters count payloads that came over feeds.
@@ -51,7 +46,11 @@ type Reader struct {
 	netmap   *netmap.Map
 	homes    []home
 	channels map[string]*cursor
-	probeAt  time.Duration
+	// waiting are the homes that have something to say at their next turn.
+	waiting ordered.Map[*home, *home]
+	// wokeAt is when the bridge last came back from a pause of its own.
+	dueAt, watchAt, renewAt, wokeAt time.Duration
+	lastLocate                      uint64
 	// clock is network time less the driver's.
 	clock time.Duration
 }
@@ -63,106 +62,71 @@ type cursor struct {
 	fromEarlier bool
 	// sent is where the source's last run ended.
 	sent follow.Head
-}
-
-// home is the feed from one shard. Freshness is counted from when a probe was sent, and a seat
-// answers only behind its data and with a live quorum. So a backlog, a cut-off seat or a deposed
-// leader cannot pass for "nothing new".
-type home struct {
-	cursors ordered.Map[string, *cursor]
-	// ahead are the cursors that are beyond what the source has sent, as they may be until its next Fresh.
-	ahead ordered.Map[*cursor, *cursor]
-	// source is the seat that feeds this bridge, or "" until one answers.
-	source  string
-	since   time.Duration
-	freshAt time.Duration
-	// trustedAt stands in for freshAt while a new seat's first runs are on their way. It is granted
-	// once, so that a bridge that keeps changing seats is still called stale.
-	trustedAt time.Duration
-	rtt       time.Duration
-	leader    string
-	// clock is the home's group time less the driver's, or 0.
-	clock time.Duration
+	// members is what the source was last told.
+	members int
 }
 
 // NewReader returns the feeds of the named bridge, which follow nothing yet.
 func NewReader(name string, m *netmap.Map, effects Effects) *Reader {
-	return &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}}
+	r := &Reader{name: name, effects: effects, netmap: m, homes: make([]home, len(m.Shards)), channels: map[string]*cursor{}}
+	r.SetMap(m)
+	return r
 }
 
 // SetMap takes a newer map.
 func (r *Reader) SetMap(m *netmap.Map) {
 	old := r.netmap
 	r.netmap = m
-	for shard := range uint32(len(r.homes)) {
+	for shard, chosen := range chooseSeats(r.name, m) {
 		h := &r.homes[shard]
-		if m.Shards[shard].Epoch != old.Shards[shard].Epoch {
-			r.leaveSource(shard)
+		if h.shard, h.chosen = uint32(shard), chosen; m.Shards[shard].Epoch != old.Shards[shard].Epoch {
+			r.leaveSource(h)
 			for c := range h.cursors.All {
 				c.head = follow.Head{}
 			}
 		}
-		if !m.HasSeat(h.source, shard) {
-			r.leaveSource(shard)
+		if !m.HasSeat(h.source, h.shard) {
+			r.leaveSource(h)
 		}
-		if !m.HasSeat(h.leader, shard) {
+		if !m.HasSeat(h.leader, h.shard) {
 			h.leader = ""
 		}
-	}
-}
-
-func (r *Reader) leaveSource(shard uint32) {
-	if h := &r.homes[shard]; h.source != "" {
-		r.effects.Tell(h.source, &wire.Unfollow{Shard: shard})
-		h.source = ""
 	}
 }
 
 // Follow starts a channel's feed at its head or, for peers that have failed over, a few seconds back.
 func (r *Reader) Follow(channel string, fromEarlier bool) {
 	c := &cursor{channel: channel, home: r.netmap.Home(channel), fromEarlier: fromEarlier}
+	h := &r.homes[c.home]
 	r.channels[channel] = c
-	r.homes[c.home].cursors.Put(channel, c)
-	r.ask(c.home, []*cursor{c})
+	if h.cursors.Put(channel, c); h.source != "" {
+		h.joined = append(h.joined, c)
+		r.wantTurn(h)
+	}
 }
 
 // Unfollow ends a channel's feed.
 func (r *Reader) Unfollow(channel string) {
-	shard := r.channels[channel].home
-	h := &r.homes[shard]
+	h := &r.homes[r.channels[channel].home]
 	h.ahead.Delete(r.channels[channel])
 	delete(r.channels, channel)
 	if h.cursors.Delete(channel); h.source != "" {
-		r.effects.Tell(h.source, &wire.Unfollow{Shard: shard, Channels: []string{channel}})
-	}
-}
-
-func (r *Reader) ask(shard uint32, cursors []*cursor) {
-	source := r.homes[shard].source
-	if source == "" {
-		return
-	}
-	for batch := range slices.Chunk(cursors, wire.MaxChannels) {
-		request := &wire.Follow{Shard: shard, Epoch: r.netmap.Shards[shard].Epoch}
-		for _, c := range batch {
-			request.Wants = append(request.Wants, c.head.Want(c.channel, c.fromEarlier))
-		}
-		r.effects.Tell(source, request)
+		h.left = append(h.left, channel)
 	}
 }
 
 // Run takes a run that a bridge sent, already parsed.
-func (r *Reader) Run(now time.Duration, from, channel string, epoch uint32, run chain.Run) {
+func (r *Reader) Run(now time.Duration, from string, frame *wire.Run, run chain.Run) {
 	r.Counters.Received += uint64(run.Len())
 	fresh := 0
-	if c := r.channels[channel]; c != nil && from == r.homes[c.home].source && epoch == r.netmap.Shards[c.home].Epoch {
-		fresh = r.take(now, c, run)
+	if c := r.channels[frame.Channel]; c != nil && from == r.homes[c.home].source && frame.Seal.GetEpoch() == r.netmap.Shards[c.home].Epoch {
+		fresh = r.take(now, c, run, frame.Held)
 	}
 	r.Counters.Duplicates += uint64(run.Len() - fresh)
 }
 
 // take returns how many of the run's records were new.
-func (r *Reader) take(now time.Duration, c *cursor, run chain.Run) int {
+func (r *Reader) take(now time.Duration, c *cursor, run chain.Run, held bool) int {
 	ahead := &r.homes[c.home].ahead
 	if c.sent = follow.HeadOf(run); c.sent.Seq < c.head.Seq {
 		ahead.Put(c, c)
@@ -177,7 +141,7 @@ func (r *Reader) take(now time.Duration, c *cursor, run chain.Run) int {
 	}
 	news := run.Since(c.head.Seq)
 	c.head = c.sent
-	r.effects.Deliver(now, c.channel, news)
+	r.effects.Deliver(now, c.channel, news, held)
 	return news.Len()
 }
 
@@ -186,74 +150,39 @@ func (r *Reader) undo(c *cursor) {
 	r.effects.Undo(c.channel)
 }
 
-// Fresh takes a seat's answer to a probe.
-func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) {
-	if !r.netmap.HasSeat(from, fresh.Shard) || fresh.Epoch != r.netmap.Shards[fresh.Shard].Epoch {
-		return
+// Tick sends what has waited for its turn, and watches the homes. It reports whether it did the latter.
+func (r *Reader) Tick(now time.Duration) (watched bool) {
+	if now < r.dueAt {
+		return false
 	}
-	h, asked := &r.homes[fresh.Shard], time.Duration(fresh.Echo)
-	if asked >= h.freshAt {
-		r.NoteLeader(fresh.Shard, fresh.Leader)
+	if watched = now >= r.watchAt; watched {
+		r.watchHomes(now)
 	}
-	switch {
-	case from == h.source && asked >= h.since:
-		for c := range h.ahead.All {
-			// The source has now sent all that a quorum has.
-			r.undo(c)
-			r.take(now, c, chain.At(c.sent.Seq, c.sent.Hash))
+	r.dueAt = r.watchAt
+	for h := range r.waiting.All {
+		if now >= h.turnAt {
+			r.speak(now, h, false)
+		} else {
+			r.dueAt = min(r.dueAt, h.turnAt)
 		}
-		h.freshAt = max(h.freshAt, asked)
-		h.rtt = min(now-asked, h.rtt+(now-asked)/16, maxRTT)
-		if now-asked < lateAfter+h.rtt || h.clock == 0 {
-			h.clock = time.Duration(fresh.TimeMs)*time.Millisecond - now
-		}
-		if r.clock == 0 {
-			r.clock = h.clock
-		}
-	case from == h.source || asked <= max(h.freshAt, h.since) && h.source != "":
-	case h.late(now) || from == r.name && now-h.since > homingTime:
-		if r.leaveSource(fresh.Shard); h.freshAt >= h.since {
-			h.trustedAt = asked
-		}
-		h.source, h.since, h.rtt = from, now, min(now-asked, maxRTT)
-		h.ahead = ordered.Map[*cursor, *cursor]{}
-		r.ask(fresh.Shard, h.cursors.Values())
-		r.probe(now, fresh.Shard, from)
 	}
+	return watched
 }
 
-func (h *home) answerTime() time.Duration { return h.rtt + h.rtt/4 }
-
-func (h *home) late(now time.Duration) bool {
-	return h.source == "" || now-max(h.freshAt, h.since) > lateAfter+h.answerTime()
-}
-
-// LinkDown says that the link to a bridge has ended, and with it all that was followed there.
-func (r *Reader) LinkDown(now time.Duration, bridge string) {
-	for shard := range uint32(len(r.homes)) {
-		if h := &r.homes[shard]; h.source == bridge {
-			h.source = ""
-			r.probeHome(now, shard)
-		}
+func (r *Reader) watchHomes(now time.Duration) {
+	paused, renew := now-r.watchAt > lateBy, now >= r.renewAt
+	if r.watchAt = now + watchEvery; renew {
+		r.renewAt = now + renewEvery
 	}
-}
-
-// Tick probes the homes.
-func (r *Reader) Tick(now time.Duration) {
-	if now < r.probeAt {
-		return
+	if paused {
+		r.wokeAt = now
 	}
-	paused := now-r.probeAt > lateAfter
-	r.probeAt = now + probeEvery
-	var clocks []time.Duration
-	for shard := range uint32(len(r.homes)) {
-		if paused {
-			// The silence was this bridge's own, and what the source sent meanwhile waits to be read.
-			r.homes[shard].since = now
-		}
-		r.probeHome(now, shard)
-		if clock := r.homes[shard].clock; clock != 0 {
-			clocks = append(clocks, clock)
+	clocks := make([]time.Duration, 0, len(r.homes))
+	for shard := range r.homes {
+		h := &r.homes[shard]
+		r.watch(now, h, renew)
+		if r.endOverdue(now, h); h.clock != 0 {
+			clocks = append(clocks, h.clock)
 		}
 	}
 	if slices.Sort(clocks); len(clocks) > 0 {
@@ -262,26 +191,13 @@ func (r *Reader) Tick(now time.Duration) {
 }
 
 // Deadline returns when Tick is next due.
-func (r *Reader) Deadline() time.Duration { return r.probeAt }
-
-func (r *Reader) probeHome(now time.Duration, shard uint32) {
-	h := &r.homes[shard]
-	for _, seat := range r.netmap.Shards[shard].Seats {
-		if seat == h.source || seat == r.name || h.late(now) {
-			r.probe(now, shard, seat)
-		}
-	}
-}
-
-func (r *Reader) probe(now time.Duration, shard uint32, seat string) {
-	r.effects.Tell(seat, &wire.Probe{Shard: shard, Stamp: uint64(now), BacklogMs: uint32(max(r.effects.Backlog(shard), 0).Milliseconds())})
-}
+func (r *Reader) Deadline() time.Duration { return r.dueAt }
 
 // Stale lists the homes of which there has been no news lately.
 func (r *Reader) Stale(now time.Duration) (shards []uint32) {
-	for shard := range uint32(len(r.homes)) {
-		if h := &r.homes[shard]; now-max(h.freshAt, h.trustedAt) > staleAfter+h.answerTime() {
-			shards = append(shards, shard)
+	for shard := range r.homes {
+		if h := &r.homes[shard]; r.overdue(now, h, h.trustedAt) > staleBy {
+			shards = append(shards, h.shard)
 		}
 	}
 	return shards
@@ -301,33 +217,3 @@ func (r *Reader) NetworkMs(now time.Duration) int64 { return (now + r.clock).Mil
 
 // Source returns the seat from which a home is read, or "".
 func (r *Reader) Source(shard uint32) string { return r.homes[shard].source }
-
-// Leader returns a home's leader as last heard, or "".
-func (r *Reader) Leader(shard uint32) string { return r.homes[shard].leader }
-
-// Route returns the seat to which an attempt goes. known is the leader as the bridge's own seat
-// knows it, or "", and hears reports whether a link to a seat is provably alive.
-func (r *Reader) Route(shard uint32, known string, hedge bool, hears func(seat string) bool) string {
-	h := &r.homes[shard]
-	seat := cmp.Or(known, h.leader)
-	if hedge || !hears(seat) {
-		// The way to the leader may be what is broken. The feed's seat provably reaches it.
-		seat = cmp.Or(h.source, seat)
-	}
-	if hears(seat) {
-		return seat
-	}
-	// Any seat that answers knows of a new leader two round trips before its feed can tell.
-	seats := r.netmap.Shards[shard].Seats[:]
-	if i := slices.IndexFunc(seats, hears); i >= 0 {
-		return seats[i]
-	}
-	return seat
-}
-
-// NoteLeader takes a seat's word on who leads.
-func (r *Reader) NoteLeader(shard uint32, leader string) {
-	if r.netmap.HasSeat(leader, shard) {
-		r.homes[shard].leader = r.netmap.Named(leader).Name
-	}
-}

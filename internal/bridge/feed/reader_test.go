@@ -19,17 +19,19 @@ type listener struct {
 }
 
 func (*listener) Tell(string, wire.Message)    {}
+func (*listener) Ask(string, wire.Message)     {}
+func (*listener) Members(string) int           { return 0 }
 func (*listener) Backlog(uint32) time.Duration { return 0 }
 func (l *listener) Undo(string)                { l.got += "undo " }
 
-func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run) {
+func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool) {
 	l.got += fmt.Sprintf("%d-%d ", run.After(), run.Through())
 }
 
 // answer has a seat answer a probe that was sent just now.
 func (l *listener) answer(seat string) {
 	l.now += time.Millisecond
-	l.Fresh(l.now, seat, &wire.Fresh{Echo: uint64(l.now)})
+	l.Fresh(l.now, seat, &wire.Fresh{Echo: uint64(l.now), Checked: int64(l.now)})
 }
 
 func TestAFeedTellsARollbackFromASeatThatIsBehind(t *testing.T) {
@@ -57,13 +59,13 @@ func TestAFeedTellsARollbackFromASeatThatIsBehind(t *testing.T) {
 		l.Reader = NewReader("far", &netmap.Map{Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}}, l)
 		l.Follow("club", false)
 		l.answer("a")
-		l.Run(l.now, "a", "club", 0, old.Slice(0, 7))
+		l.Run(l.now, "a", &wire.Run{Channel: "club"}, old.Slice(0, 7))
 		l.LinkDown(l.now, "a")
-		early := &wire.Fresh{Echo: uint64(l.now)}
+		early := &wire.Fresh{Echo: uint64(l.now), Checked: int64(l.now)}
 		l.answer("b")
 		l.got = ""
 		for _, run := range c.sent {
-			l.Run(l.now, "b", "club", 0, run)
+			l.Run(l.now, "b", &wire.Run{Channel: "club"}, run)
 			// This answer need not cover what the last seat sent.
 			l.Fresh(l.now, "b", early)
 		}

@@ -3,9 +3,12 @@ package feed
 import (
 	"math"
 	"strings"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -16,68 +19,104 @@ const (
 	catchUpRuns     = 8
 )
 
-// Log is a seat's saved channels.
-type Log interface {
+// A channel's runs wait for a follower's next write if a seat feeds it to wideFollowers, for an audience
+// of at least wideAudience. Smaller ones cost few packets, and are where people talk to each other.
+const (
+	wideFollowers = 8
+	wideAudience  = 100
+)
+
+// Seat is one copy of a shard's log.
+type Seat interface {
 	Head(channel string) (chain.Run, uint32, *wire.Problem)
 	Page(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem)
-}
-
-// Follower is a bridge's link to a source. Send must not block.
-type Follower interface {
-	Send(message wire.Message)
+	// Confirm begins a quorum check, whose outcome goes to Source.Confirmed after it has returned.
+	Confirm(check *Check)
 }
 
 // Source is one seat's end of the feeds of its shard.
 type Source struct {
-	log       Log
+	seat      Seat
 	followers ordered.Map[Follower, *follower]
-	channels  map[string]*ordered.Map[*tap, *tap]
+	channels  map[string]*channel
 	lately    lately
+	dueAt     time.Duration
+
+	// standing counts the followers that are written to each tick.
+	standing int
+	// waiters wait for the next check to begin. last is the newest that succeeded, or nil.
+	waiters               []func(*wire.Fresh, *wire.Problem)
+	checkedAt, checkEvery time.Duration
+	last                  *Check
 }
 
-type follower struct {
-	Follower
-	taps ordered.Map[string, *tap]
-	// behind are the taps that the log could not serve when they last needed it.
-	behind ordered.Map[*tap, *tap]
+// channel is one that somebody follows. members counts the peers behind its taps.
+type channel struct {
+	name    string
+	taps    ordered.Map[*tap, *tap]
+	members int
+	thrift  follow.Thrift
 }
 
 // tap is one follower's cursor in one channel.
 type tap struct {
 	follower *follower
-	channel  string
+	channel  *channel
 	epoch    uint32
+	members  int
 	// placed is whether the follower holds all up to sent. Until then, sent is where it is to begin.
 	placed bool
 	sent   uint64
 }
 
 // NewSource returns a source without followers.
-func NewSource(log Log) *Source {
-	return &Source{log: log, channels: map[string]*ordered.Map[*tap, *tap]{}}
+func NewSource(seat Seat) *Source {
+	return &Source{seat: seat, channels: map[string]*channel{}, dueAt: wire.Never}
+}
+
+func (s *Source) follower(to Follower) *follower {
+	f := s.followers.Get(to)
+	if f == nil {
+		f = &follower{Follower: to, freshAt: wire.Never, flushAt: wire.Never}
+		s.followers.Put(to, f)
+	}
+	return f
+}
+
+func (t *tap) count(members int) {
+	if t != nil {
+		t.channel.members += members - t.members
+		t.members = members
+	}
+}
+
+// Audience estimates a channel's members in the whole network. Each seat feeds about a third.
+func (s *Source) Audience(channel string) int {
+	if c := s.channels[channel]; c != nil {
+		return c.members * netmap.Seats
+	}
+	return 0
 }
 
 // Follow sends a follower what it lacks of a channel, and from then on each new run. One without
 // a cursor begins at the head, or a few seconds back if it is eager. One that lacks nothing is told
 // the head, by which it can see a rollback.
 func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
-	f := s.followers.Get(to)
-	if f == nil {
-		f = &follower{Follower: to}
-		s.followers.Put(to, f)
-	}
+	f := s.follower(to)
 	s.remove(f.taps.Get(want.Channel))
-	t := &tap{follower: f, channel: strings.Clone(want.Channel), epoch: epoch, sent: math.MaxUint64}
+	c := s.channels[want.Channel]
+	if c == nil {
+		c = &channel{name: strings.Clone(want.Channel)}
+		s.channels[c.name] = c
+	}
+	t := &tap{follower: f, channel: c, epoch: epoch, sent: math.MaxUint64}
 	if want.After != nil {
 		t.sent = *want.After
-	} else if after, ok := s.lately.began(t.channel); ok && want.Eager {
+	} else if after, ok := s.lately.began(c.name); ok && want.Eager {
 		t.sent = after
 	}
-	if s.channels[t.channel] == nil {
-		s.channels[t.channel] = &ordered.Map[*tap, *tap]{}
-	}
-	s.channels[t.channel].Put(t, t)
-	f.taps.Put(t.channel, t)
+	c.taps.Put(t, t)
+	f.taps.Put(c.name, t)
 	s.catchUp(t)
 }
 
@@ -94,7 +133,10 @@ func (s *Source) Unfollow(to Follower, channels []string) {
 		for t := range f.taps.All {
 			s.remove(t)
 		}
-		s.followers.Delete(to)
+		if s.followers.Delete(to); f.tick != 0 {
+			s.standing--
+		}
+		f.waiting = nil
 	}
 }
 
@@ -102,32 +144,59 @@ func (s *Source) remove(t *tap) {
 	if t == nil {
 		return
 	}
-	t.follower.taps.Delete(t.channel)
+	t.count(0)
+	t.follower.taps.Delete(t.channel.name)
 	t.follower.behind.Delete(t)
-	if s.channels[t.channel].Delete(t); s.channels[t.channel].Len() == 0 {
-		delete(s.channels, t.channel)
+	if t.channel.taps.Delete(t); t.channel.taps.Len() == 0 {
+		delete(s.channels, t.channel.name)
 	}
 }
 
-// Applied sends newly saved records to the channel's followers.
-func (s *Source) Applied(channel string, epoch uint32, run chain.Run) {
+// Applied passes newly saved records on to the channel's followers. It decides here, for the whole
+// network, whether they wait for rounds.
+func (s *Source) Applied(now time.Duration, channel string, epoch uint32, run chain.Run) {
 	s.lately.note(channel, run)
-	taps := s.channels[channel]
-	if taps == nil {
+	c := s.channels[channel]
+	if c == nil {
 		return
 	}
-	for t := range taps.All {
-		if t.placed && t.epoch == epoch && t.sent >= run.After() {
-			t.send(run)
-		} else {
+	held := !c.thrift.Prompt(now, run.Len(), s.Audience(channel))
+	waits := held || c.taps.Len() >= wideFollowers && c.members >= wideAudience
+	whole := c.frames(epoch, run, held)
+	for t := range c.taps.All {
+		if !t.placed || t.epoch != epoch || t.sent < run.After() {
 			s.catchUp(t)
+			continue
 		}
+		frames := whole
+		if t.sent > run.After() {
+			frames = c.frames(epoch, run.Since(t.sent), held)
+		}
+		for _, frame := range frames {
+			if waits {
+				s.hold(now, t.follower, frame)
+			} else {
+				t.follower.send(frame)
+			}
+		}
+		t.sent = max(t.sent, run.Through())
 	}
+}
+
+// frames cuts a run into pieces that fit a frame.
+func (c *channel) frames(epoch uint32, run chain.Run, held bool) (frames []*wire.Run) {
+	for run.Len() > 0 {
+		piece := run.Cut()
+		frame := piece.Frame(c.name, &wire.Seal{Epoch: epoch})
+		frame.Held, run = held, run.Since(piece.Through())
+		frames = append(frames, frame)
+	}
+	return frames
 }
 
 // Rebuilt says that the log has changed other than by Applied.
 func (s *Source) Rebuilt() {
-	s.lately = lately{}
+	s.lately, s.last = lately{}, nil
 	for f := range s.followers.All {
 		for t := range f.taps.All {
 			f.behind.Put(t, t)
@@ -135,45 +204,26 @@ func (s *Source) Rebuilt() {
 	}
 }
 
-// Confirmed answers a probe, now that the log holds all that was saved when it came. A follower
-// that cannot be brought level gets no answer.
-func (s *Source) Confirmed(to Follower, fresh *wire.Fresh) {
-	if f := s.followers.Get(to); f != nil {
-		for t := range f.behind.All {
-			s.catchUp(t)
-		}
-		if f.behind.Len() > 0 {
-			return
-		}
-	}
-	to.Send(fresh)
-}
-
 func (s *Source) catchUp(t *tap) {
-	t.follower.behind.Put(t, t)
-	head, epoch, problem := s.log.Head(t.channel)
+	f, name := t.follower, t.channel.name
+	f.behind.Put(t, t)
+	head, epoch, problem := s.seat.Head(name)
 	if problem != nil || epoch != t.epoch {
 		return
 	}
 	for runs := 0; t.sent < head.Through() && head.Through()-t.sent <= catchUpMessages && runs < catchUpRuns; runs++ {
-		run, problem := s.log.Page(t.channel, epoch, t.sent, head.Through())
+		run, problem := s.seat.Page(name, epoch, t.sent, head.Through())
 		if problem != nil {
 			break
 		}
-		t.send(run)
+		for _, frame := range t.channel.frames(epoch, run, false) {
+			f.send(frame)
+		}
+		t.placed, t.sent = true, run.Through()
 	}
 	if !t.placed || t.sent < head.Through() {
-		t.follower.Send(head.Frame(t.channel, &wire.Seal{Epoch: epoch}))
+		f.send(head.Frame(name, &wire.Seal{Epoch: epoch}))
 		t.placed, t.sent = true, head.Through()
 	}
-	t.follower.behind.Delete(t)
-}
-
-// send passes on the part of a run that is new, in pieces that fit a frame.
-func (t *tap) send(run chain.Run) {
-	for t.sent < run.Through() {
-		piece := run.Since(t.sent).Cut()
-		t.follower.Send(piece.Frame(t.channel, &wire.Seal{Epoch: t.epoch}))
-		t.placed, t.sent = true, piece.Through()
-	}
+	f.behind.Delete(t)
 }

@@ -14,6 +14,7 @@ type rig struct {
 	chain.Run
 	broken bool
 	got    string
+	check  *Check
 }
 
 func newRig(t *testing.T, messages uint64) *rig {
@@ -39,6 +40,8 @@ func (r *rig) Head(string) (chain.Run, uint32, *wire.Problem) {
 func (r *rig) Page(_ string, _ uint32, after, through uint64) (chain.Run, *wire.Problem) {
 	return r.Slice(after, through), nil
 }
+
+func (r *rig) Confirm(check *Check) { r.check = check }
 
 func (r *rig) Send(message wire.Message) {
 	if frame, ok := message.(*wire.Run); ok {
@@ -66,7 +69,7 @@ func TestWhereAFeedBegins(t *testing.T) {
 		r := newRig(t, head)
 		s := NewSource(r)
 		for seq := range uint64(head) {
-			s.Applied("c", 0, r.Slice(seq, seq+1))
+			s.Applied(0, "c", 0, r.Slice(seq, seq+1))
 		}
 		if s.Follow(r, 0, &wire.Want{Channel: "c", After: c.after, Eager: c.eager}); r.got != c.want {
 			t.Errorf("%s: got %q, want %q", name, r.got, c.want)
@@ -79,9 +82,13 @@ func TestAProbeIsAnsweredOnlyBehindTheData(t *testing.T) {
 	s := NewSource(r)
 	r.broken = true
 	s.Follow(r, 0, &wire.Want{Channel: "c", After: new(uint64(2))})
-	s.Confirmed(r, &wire.Fresh{})
+	probe := func() {
+		s.Probe(0, r, &wire.Probe{Prompt: true})
+		s.Confirmed(0, r.check, &wire.Fresh{}, nil)
+	}
+	probe()
 	r.broken = false
-	if s.Confirmed(r, &wire.Fresh{}); r.got != "2-5 fresh " {
+	if probe(); r.got != "2-5 fresh " {
 		t.Errorf("got %q", r.got)
 	}
 }

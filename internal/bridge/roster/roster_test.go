@@ -163,11 +163,11 @@ func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
 			r.admit(link+1, true, false)
 			r.join(link+1, "club")
 		}
-		r.Deliver(0, "club", chain.At(0, chain.Hash{}))
+		r.Deliver(0, "club", chain.At(0, chain.Hash{}), false)
 		for _, messages := range c.perSecond {
 			r.wait(time.Second)
 			head += messages
-			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}))
+			r.Deliver(r.now, "club", chain.At(head, chain.Hash{}), false)
 			for link := range c.repairing {
 				r.Receive(r.now, link+1, wire.Wrap(&wire.Ping{}))
 				r.Reading(link+1, "club")
@@ -188,13 +188,13 @@ func TestANewEpochVoidsWhatAMeshedMemberWasToldAndSent(t *testing.T) {
 	pull := func() { r.Receive(r.now, 1, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 5}}})) }
 	r.admit(1, true, true)
 	r.Receive(0, 1, wire.Wrap(&wire.Join{Wants: []*wire.Want{{Channel: "club", After: new(uint64(5))}}}))
-	r.Deliver(0, "club", chain.At(900, chain.Hash{}))
+	r.Deliver(0, "club", chain.At(900, chain.Hash{}), false)
 	r.wait(2 * wire.BeatEvery)
 	pull()
 	restored := *r.netmap
 	restored.Shards = []netmap.Shard{{Seats: restored.Shards[0].Seats, Epoch: 1}}
 	r.SetMap(&restored)
-	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}))
+	r.Deliver(r.now, "club", chain.At(6, chain.Hash{}), false)
 	clear(r.pushes)
 	r.wait(2 * wire.BeatEvery)
 	if pull(); r.head != 6 || r.pushes[1] != 1 {

@@ -16,13 +16,13 @@ import (
 // sealEvery is the least time between the pushes of a channel that does not wait for the tick.
 const sealEvery = 30 * time.Millisecond
 
-// Deliver takes a run from the channel's feed. It follows the last one, or else is a jump.
-func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run) {
+// Deliver takes a run from the channel's feed. It follows the last one, or else is a jump. A held one
+// waits for the tick.
+func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
 	t := r.topics.Get(channel)
 	if t == nil {
 		return
 	}
-	held := run.Len() > 0 && !t.thrift.Prompt(now, run.Len(), t.members*min(len(r.netmap.Bridges), 24))
 	if n := len(t.unsealed); n > 0 && t.unsealed[n-1].Through() != run.After() {
 		r.round(now, []*topic{t})
 	}

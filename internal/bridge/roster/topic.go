@@ -32,7 +32,6 @@ type topic struct {
 	unsealed          []chain.Run
 	unsealedBytes     int
 	sealAt, restUntil time.Duration
-	thrift            follow.Thrift
 
 	members int
 	// usedAt is when it was last seen to have members.

@@ -118,6 +118,16 @@ func (h *Host) Locate(ctx context.Context, shard uint32, queries []*wire.Query) 
 	if problem != nil {
 		return nil, problem
 	}
+	return h.Resolve(ctx, shard, confirmation, queries)
+}
+
+// Resolve is Locate for a caller that has a confirmation. Each span holds every message acknowledged
+// before that was asked for.
+func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmation, queries []*wire.Query) (spans []*wire.Span, problem *wire.Problem) {
+	s := h.seat(shard)
+	if s == nil {
+		return nil, notSeated(shard)
+	}
 	needMs, wantMs := timeWanted(queries, confirmation.TimeMs, chain.Stamp(s.committed.Load()))
 	if wantMs != 0 {
 		// An open-ended answer is right with any committed time, so only a bounded one can fail here.
@@ -132,7 +142,6 @@ func (h *Host) Locate(ctx context.Context, shard uint32, queries []*wire.Query) 
 			return nil, problem
 		}
 	}
-	var spans []*wire.Span
 	problem = s.read(confirmation.Epoch, func() error {
 		view, err := s.disk.View()
 		if err != nil {

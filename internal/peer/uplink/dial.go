@@ -161,7 +161,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
 	case !u.primary.welcomed || now >= u.doubtAt():
 		u.drop(now, &u.primary, 0)
-	case c.urgent:
+	case c.urgent || u.primary.stale > 0:
 		u.ping(now, &u.primary)
 		u.ping(now, c)
 	default:

@@ -1483,7 +1483,9 @@ type Run struct {
 	// Between bridges only the epoch is set, since the link vouches for the run.
 	Seal *Seal `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Another run follows in the same write, so a relay waits and passes them on in one write too.
-	More          bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// Between bridges: it waits for the receiver's next round.
+	Held          bool `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1558,13 @@ func (x *Run) GetSeal() *Seal {
 func (x *Run) GetMore() bool {
 	if x != nil {
 		return x.More
+	}
+	return false
+}
+
+func (x *Run) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -3550,12 +3559,20 @@ func (x *Unfollow) GetChannels() []string {
 	return nil
 }
 
+// All times are in nanoseconds on the asker's own clock.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Stamp uint64                 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// How far the asker is behind in serving its own peers.
-	BacklogMs     uint32 `protobuf:"varint,3,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	BacklogMs uint32 `protobuf:"varint,3,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// Asks for one Fresh at once.
+	Prompt bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
+	// With tick_ms, asks for a Fresh at due and every tick from there, until an Unfollow of the shard.
+	Due    int64  `protobuf:"zigzag64,5,opt,name=due,proto3" json:"due,omitempty"`
+	TickMs uint32 `protobuf:"varint,6,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
+	// In place of a seq, the asker's members in each channel where that has changed.
+	Audiences     []*Head `protobuf:"bytes,7,rep,name=audiences,proto3" json:"audiences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3611,14 +3628,48 @@ func (x *Probe) GetBacklogMs() uint32 {
 	return 0
 }
 
-// Follows every Run that a quorum had saved when the Probe arrived.
+func (x *Probe) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
+}
+
+func (x *Probe) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+func (x *Probe) GetTickMs() uint32 {
+	if x != nil {
+		return x.TickMs
+	}
+	return 0
+}
+
+func (x *Probe) GetAudiences() []*Head {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
+}
+
+// Follows every Run that a quorum had saved at the time checked.
 type Fresh struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Echo          uint64                 `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Leader        string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The stamp of the last Probe that has come.
+	Echo   uint64 `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	TimeMs int64  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Epoch  uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// On the asker's clock, and never later than the truth: a Probe's stamp, plus the time since that came.
+	Checked int64 `protobuf:"zigzag64,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	// How long the quorum took to answer, and how long this has waited for its write since.
+	TookMs        uint32 `protobuf:"varint,7,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	HeldMs        uint32 `protobuf:"varint,8,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3684,6 +3735,27 @@ func (x *Fresh) GetLeader() string {
 func (x *Fresh) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Fresh) GetChecked() int64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
+}
+
+func (x *Fresh) GetTookMs() uint32 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+func (x *Fresh) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
 	}
 	return 0
 }
@@ -4030,14 +4102,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xa7\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xbb\x01\n" +
 	"\x03Run\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\fR\bprevious\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12&\n" +
 	"\x04seal\x18\x05 \x01(\v2\x12.shardline.v1.SealR\x04seal\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\"I\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12\x12\n" +
+	"\x04held\x18\a \x01(\bR\x04held\"I\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -4187,18 +4260,25 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05wants\x18\x03 \x03(\v2\x12.shardline.v1.WantR\x05wants\"<\n" +
 	"\bUnfollow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bchannels\x18\x02 \x03(\tR\bchannels\"R\n" +
+	"\bchannels\x18\x02 \x03(\tR\bchannels\"\xc7\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\x03 \x01(\rR\tbacklogMs\"x\n" +
+	"backlog_ms\x18\x03 \x01(\rR\tbacklogMs\x12\x16\n" +
+	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x10\n" +
+	"\x03due\x18\x05 \x01(\x12R\x03due\x12\x17\n" +
+	"\atick_ms\x18\x06 \x01(\rR\x06tickMs\x120\n" +
+	"\taudiences\x18\a \x03(\v2\x12.shardline.v1.HeadR\taudiences\"\xc4\x01\n" +
 	"\x05Fresh\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\"]\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\x12R\achecked\x12\x17\n" +
+	"\atook_ms\x18\a \x01(\rR\x06tookMs\x12\x17\n" +
+	"\aheld_ms\x18\b \x01(\rR\x06heldMs\"]\n" +
 	"\x06Locate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
@@ -4371,12 +4451,13 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	12, // 58: shardline.v1.Page.run:type_name -> shardline.v1.Run
 	3,  // 59: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
 	15, // 60: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	33, // 61: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	14, // 61: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	33, // 62: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }

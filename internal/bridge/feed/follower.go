@@ -1,0 +1,178 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// grid gathers the writes to all followers, and of all a bridge's seats, into few wake-ups.
+	grid = 20 * time.Millisecond
+	// checkTime for each follower is the least time between quorum checks. All who wait share the next.
+	checkTime = 1500 * time.Microsecond
+)
+
+// Follower is a bridge's link to a source. Send must not block, and what one call of a Source sends
+// should leave in one write.
+type Follower interface {
+	Send(message wire.Message)
+}
+
+// follower is written to once a tick, with the seat's word, and in between if runs are waiting.
+type follower struct {
+	Follower
+	taps ordered.Map[string, *tap]
+	// behind are the taps that the log could not serve when they last needed it.
+	behind  ordered.Map[*tap, *tap]
+	waiting []*wire.Run
+
+	// stamp is its last probe's. Its clock is at least offset ahead of the seat's, by the better of its
+	// last two probes, and sample by the last.
+	stamp          uint64
+	offset, sample time.Duration
+	// tick is 0 unless it has asked to be written to at phase, and every tick from there.
+	tick, phase      time.Duration
+	freshAt, flushAt time.Duration
+	told             *Check
+}
+
+// Check is one quorum check.
+type Check struct {
+	began, ended time.Duration
+	waiters      []func(*wire.Fresh, *wire.Problem)
+	word         *wire.Fresh
+}
+
+// Probe takes a follower's probe.
+func (s *Source) Probe(now time.Duration, from Follower, probe *wire.Probe) {
+	f, sample := s.follower(from), time.Duration(probe.Stamp)-now
+	if f.offset = sample; f.stamp != 0 {
+		f.offset = max(sample, f.sample)
+	}
+	f.stamp, f.sample = probe.Stamp, sample
+	if probe.TickMs != 0 {
+		if f.tick == 0 {
+			s.standing++
+		}
+		f.tick, f.phase = time.Duration(probe.TickMs)*time.Millisecond, time.Duration(probe.Due)-f.offset
+		f.freshAt, s.checkEvery = min(f.freshAt, f.next(now, f.tick)), f.tick/2
+		s.dueAt = min(s.dueAt, f.freshAt, s.checkedAt+s.checkEvery)
+	}
+	for _, audience := range probe.Audiences {
+		f.taps.Get(audience.Channel).count(int(audience.Seq))
+	}
+	if probe.Prompt {
+		s.Await(now, func(word *wire.Fresh, _ *wire.Problem) {
+			if word != nil {
+				s.vouch(s.last.ended, f)
+			}
+		})
+	}
+}
+
+// next returns the first time after now that lies on the grid just before one of the follower's periods.
+func (f *follower) next(now, period time.Duration) time.Duration {
+	from := (now + grid).Truncate(grid)
+	return (from + ((f.phase-from)%period+period)%period).Truncate(grid)
+}
+
+// Await calls done, from Confirmed, with the outcome of a quorum check that begins later.
+func (s *Source) Await(now time.Duration, done func(word *wire.Fresh, problem *wire.Problem)) {
+	s.waiters = append(s.waiters, done)
+	s.checkIfDue(now)
+}
+
+func (s *Source) checkIfDue(now time.Duration) {
+	at := wire.Never
+	if s.standing > 0 {
+		at = (s.checkedAt + s.checkEvery).Truncate(grid)
+	}
+	if len(s.waiters) > 0 {
+		at = min(at, s.checkedAt+time.Duration(s.standing)*checkTime)
+	}
+	if now < at {
+		s.dueAt = min(s.dueAt, at)
+		return
+	}
+	check := &Check{began: now, waiters: s.waiters}
+	s.checkedAt, s.waiters = now, nil
+	if s.seat.Confirm(check); s.standing > 0 {
+		s.dueAt = min(s.dueAt, (now + s.checkEvery).Truncate(grid))
+	}
+}
+
+// Confirmed ends a check. Unless there is a problem, the log now holds all that was saved when it
+// began, and word has the shard, its epoch, its leader and its time.
+func (s *Source) Confirmed(now time.Duration, check *Check, word *wire.Fresh, problem *wire.Problem) {
+	waiters := check.waiters
+	if check.ended, check.word, check.waiters = now, word, nil; problem != nil {
+		word = nil
+	} else if s.last == nil || check.began >= s.last.began {
+		s.last = check
+	}
+	for _, done := range waiters {
+		done(word, problem)
+	}
+}
+
+// Tick writes to the followers that are due, and keeps a recent check at hand for them.
+func (s *Source) Tick(now time.Duration) {
+	s.dueAt = wire.Never
+	for f := range s.followers.All {
+		if now >= f.freshAt {
+			if f.freshAt = f.next(now, f.tick); s.last != nil && f.told != s.last {
+				s.vouch(now, f)
+			}
+		}
+		if now >= f.flushAt {
+			f.flush()
+		}
+		s.dueAt = min(s.dueAt, f.freshAt, f.flushAt)
+	}
+	s.checkIfDue(now)
+}
+
+// Deadline returns when Tick is next due.
+func (s *Source) Deadline() time.Duration { return s.dueAt }
+
+// vouch sends the last check's word behind the data. A follower that cannot be brought level gets none.
+func (s *Source) vouch(now time.Duration, f *follower) {
+	for t := range f.behind.All {
+		s.catchUp(t)
+	}
+	if f.flush(); f.behind.Len() == 0 {
+		word := s.last.word
+		f.told = s.last
+		f.Send(&wire.Fresh{
+			Shard: word.Shard, Epoch: word.Epoch, Leader: word.Leader, TimeMs: word.TimeMs,
+			Echo: f.stamp, Checked: int64(s.last.began + f.offset),
+			TookMs: uint32((s.last.ended - s.last.began).Milliseconds()), HeldMs: uint32((now - s.last.ended).Milliseconds()),
+		})
+	}
+}
+
+// hold keeps a run for the next half tick.
+func (s *Source) hold(now time.Duration, f *follower, run *wire.Run) {
+	if f.waiting = append(f.waiting, run); f.tick == 0 {
+		f.flush()
+	} else if len(f.waiting) == 1 {
+		f.flushAt = f.next(now, f.tick/2)
+		s.dueAt = min(s.dueAt, f.flushAt)
+	}
+}
+
+// send writes a run now, behind those that wait.
+func (f *follower) send(run *wire.Run) {
+	f.flush()
+	f.Send(run)
+}
+
+func (f *follower) flush() {
+	for _, run := range f.waiting {
+		f.Send(run)
+	}
+	clear(f.waiting)
+	f.waiting, f.flushAt = f.waiting[:0], wire.Never
+}

@@ -1,0 +1,233 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// A source's word may be lateBy overdue before the other seats are asked, and staleBy before peers are told.
+	lateBy  = 250 * time.Millisecond
+	staleBy = 500 * time.Millisecond
+	// retryEvery paces the probes of a late home, and renewEvery those of any other.
+	retryEvery = 200 * time.Millisecond
+	renewEvery = 2 * time.Second
+	// homingTime is how long a bridge stays with another seat before it returns to the one that it chose.
+	homingTime = 5 * time.Second
+	maxRTT     = 1200 * time.Millisecond
+	// margin is how long before the bridge's round a source's write is meant to arrive.
+	margin = 20 * time.Millisecond
+	// turnTime for each home of the network is the mean time between a bridge's requests to any one. So
+	// a crowd makes them larger, and never more than about 300 a second. A few in a row go at once.
+	turnTime  = 3 * time.Millisecond
+	turnBurst = 3
+	// tellBacklog is the backlog that a source hears of without waiting for the next renewal.
+	tellBacklog = 100 * time.Millisecond
+)
+
+// home is the feed from one shard. A seat vouches for it only behind its data and with a live quorum,
+// and dates its word by this bridge's own probes. So a backlog, a cut-off seat or a deposed leader
+// cannot pass for "nothing new".
+type home struct {
+	shard   uint32
+	cursors ordered.Map[string, *cursor]
+	// ahead are the cursors that are beyond what the source has sent, as they may be until its next Fresh.
+	ahead ordered.Map[*cursor, *cursor]
+	// source is the seat that feeds this bridge, or "" until one answers.
+	source, chosen string
+	since          time.Duration
+	// freshAt is when the source's last quorum check began. newsAt adds the time that it waited for a write.
+	freshAt, newsAt time.Duration
+	// trustedAt stands in for newsAt while a new seat's first runs are on their way. It is granted
+	// once, so that a bridge that keeps changing seats is still called stale.
+	trustedAt time.Duration
+	// probedAt is the stamp of the source's last probe, and unechoed that of one that it has yet to show
+	// it got, or wire.Never. A source that has stopped hearing this bridge vouches for nothing later.
+	probedAt, unechoed time.Duration
+	retryAt            time.Duration
+	// rtt includes a quorum check, and path does not.
+	rtt, path time.Duration
+	leader    string
+	// clock is the home's group time less the driver's, or 0.
+	clock time.Duration
+
+	// joined and left are what the source has yet to be told, and turnAt paces the telling.
+	joined []*cursor
+	left   []string
+	turnAt time.Duration
+	questions
+}
+
+func (h *home) answerTime() time.Duration { return h.rtt + h.rtt/4 }
+
+func (r *Reader) overdue(now time.Duration, h *home, since time.Duration) time.Duration {
+	return now - max(h.newsAt, since) - r.netmap.Limits.Tick() - h.answerTime()
+}
+
+func (r *Reader) late(now time.Duration, h *home) bool {
+	// After a pause the silence was this bridge's own, and what the source sent meanwhile waits to be read.
+	return h.source == "" || r.overdue(now, h, max(h.since, r.wokeAt)) > lateBy
+}
+
+// Fresh takes a seat's word. It returns the round trip that this shows.
+func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt time.Duration) {
+	echo, checked, held := time.Duration(fresh.Echo), time.Duration(fresh.Checked), time.Duration(fresh.HeldMs)*time.Millisecond
+	rtt = max(now-checked-held, 0)
+	if !r.netmap.HasSeat(from, fresh.Shard) || fresh.Epoch != r.netmap.Shards[fresh.Shard].Epoch || checked > now {
+		return rtt
+	}
+	h, path := &r.homes[fresh.Shard], min(max(rtt-time.Duration(fresh.TookMs)*time.Millisecond, 0), maxRTT)
+	if checked >= h.freshAt {
+		r.NoteLeader(fresh.Shard, fresh.Leader)
+	}
+	switch {
+	case from == h.source && min(echo, checked) >= h.since:
+		r.settleAhead(now, h)
+		if echo >= h.probedAt {
+			h.unechoed = wire.Never
+		} else if echo >= h.unechoed {
+			h.unechoed = h.probedAt
+		}
+		h.freshAt, h.newsAt = max(h.freshAt, min(checked, h.unechoed)), max(h.newsAt, min(checked+held, h.unechoed))
+		if h.rtt, h.path = min(rtt, h.rtt+rtt/16, maxRTT), min(path, h.path+path/16); rtt < 2*lateBy+h.rtt || h.clock == 0 {
+			h.clock = time.Duration(fresh.TimeMs)*time.Millisecond + held - now
+		}
+		if r.clock == 0 {
+			r.clock = h.clock
+		}
+	case from == h.source || echo <= max(h.freshAt, h.since) && h.source != "":
+	case r.late(now, h) || from == h.chosen && r.mayGoHome(now, h):
+		if r.leaveSource(h); h.freshAt >= h.since {
+			h.trustedAt = checked
+		}
+		h.source, h.since, h.rtt, h.path, h.unechoed = from, now, min(rtt, maxRTT), path, wire.Never
+		h.ahead, h.joined, h.left = ordered.Map[*cursor, *cursor]{}, h.cursors.Values(), nil
+		r.speak(now, h, true)
+	}
+	return rtt
+}
+
+// settleAhead needs the source to have sent all that a quorum has.
+func (r *Reader) settleAhead(now time.Duration, h *home) {
+	for c := range h.ahead.All {
+		r.undo(c)
+		r.take(now, c, chain.At(c.sent.Seq, c.sent.Hash), false)
+	}
+}
+
+func (r *Reader) mayGoHome(now time.Duration, h *home) bool {
+	return now-h.since > homingTime || h.cursors.Len() == 0 && h.asked.Len() == 0
+}
+
+func (r *Reader) leaveSource(h *home) {
+	if h.source != "" {
+		r.effects.Tell(h.source, &wire.Unfollow{Shard: h.shard})
+	}
+	h.dropSource()
+}
+
+func (h *home) dropSource() {
+	h.source = ""
+	h.askAgain()
+}
+
+// LinkDown says that the link to a bridge has ended, and with it all that was followed there.
+func (r *Reader) LinkDown(now time.Duration, bridge string) {
+	for shard := range r.homes {
+		if h := &r.homes[shard]; h.source == bridge {
+			h.dropSource()
+			r.probeAll(now, h)
+		}
+	}
+}
+
+// watch probes a home if there is a reason to.
+func (r *Reader) watch(now time.Duration, h *home, renew bool) {
+	switch {
+	case r.late(now, h):
+		if now >= h.retryAt {
+			r.probeAll(now, h)
+		}
+	case renew:
+		r.tellLeft(h)
+		r.count(h, h.cursors.All, r.probe(now, h, false))
+		if h.source != h.chosen && r.mayGoHome(now, h) {
+			r.effects.Ask(h.chosen, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
+		}
+	case now-h.probedAt >= r.netmap.Limits.Tick() && r.effects.Backlog(h.shard) >= tellBacklog:
+		r.effects.Tell(h.source, r.probe(now, h, false))
+	}
+}
+
+func (r *Reader) probeAll(now time.Duration, h *home) {
+	h.retryAt = now + retryEvery
+	for _, seat := range r.netmap.Shards[h.shard].Seats {
+		if seat == h.source {
+			r.effects.Ask(seat, r.probe(now, h, true))
+		} else {
+			r.effects.Ask(seat, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
+		}
+	}
+}
+
+// probe returns one for the source, which has it write just before each of this bridge's rounds.
+func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
+	h.probedAt, h.unechoed = now, min(h.unechoed, now)
+	return &wire.Probe{
+		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, BacklogMs: uint32(max(r.effects.Backlog(h.shard), 0).Milliseconds()),
+		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
+	}
+}
+
+// count sends a probe, with the audiences that have changed by more than an eighth.
+func (r *Reader) count(h *home, cursors func(func(*cursor) bool), probe *wire.Probe) {
+	for c := range cursors {
+		members := r.effects.Members(c.channel)
+		if 8*max(members-c.members, c.members-members) > c.members && len(probe.Audiences) < wire.MaxChannels {
+			c.members, probe.Audiences = members, append(probe.Audiences, &wire.Head{Channel: c.channel, Seq: uint64(members)})
+		}
+	}
+	if probe.Prompt {
+		r.effects.Ask(h.source, probe)
+	} else {
+		r.effects.Tell(h.source, probe)
+	}
+}
+
+// wantTurn has a home's requests sent as soon as its pace allows.
+func (r *Reader) wantTurn(h *home) {
+	r.waiting.Put(h, h)
+	r.dueAt = min(r.dueAt, h.turnAt)
+}
+
+// speak sends the source all that has waited for the home's turn.
+func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
+	if r.waiting.Delete(h); h.source == "" {
+		return
+	}
+	turn := min(time.Duration(len(r.homes))*turnTime, r.netmap.Limits.Tick())
+	h.turnAt = max(h.turnAt, now-(turnBurst-1)*turn) + turn
+	r.askQuestions(h)
+	r.tellLeft(h)
+	joined := slices.DeleteFunc(h.joined, func(c *cursor) bool { return r.channels[c.channel] != c })
+	for batch := range slices.Chunk(joined, wire.MaxChannels) {
+		request := &wire.Follow{Shard: h.shard, Epoch: r.netmap.Shards[h.shard].Epoch}
+		for _, c := range batch {
+			c.members, request.Wants = 0, append(request.Wants, c.head.Want(c.channel, c.fromEarlier))
+		}
+		r.effects.Tell(h.source, request)
+	}
+	h.joined = nil
+	r.count(h, slices.Values(joined), r.probe(now, h, prompt))
+}
+
+func (r *Reader) tellLeft(h *home) {
+	for channels := range slices.Chunk(h.left, wire.MaxChannels) {
+		r.effects.Tell(h.source, &wire.Unfollow{Shard: h.shard, Channels: channels})
+	}
+	h.left = nil
+}
