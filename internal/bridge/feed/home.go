@@ -12,7 +12,8 @@ import (
 const (
 	// A source's word may be lateBy overdue before the other seats are asked, and staleBy before peers are told.
 	lateBy  = 250 * time.Millisecond
-	staleBy = 500 * time.Millisecond
+	staleBy = 650 * time.Millisecond
+	doubtBy = 50 * time.Millisecond
 	// retryEvery paces the probes of a late home, and renewEvery those of any other.
 	retryEvery = 200 * time.Millisecond
 	renewEvery = 2 * time.Second
@@ -40,7 +41,7 @@ type home struct {
 	// source is the seat that feeds this bridge, or "" until one answers.
 	source, chosen string
 	since          time.Duration
-	// freshAt is when the source's last quorum check began. newsAt adds the time that it waited for a write.
+	// freshAt is when the source's last quorum check began. newsAt adds its wait for a write, until the next was due.
 	freshAt, newsAt time.Duration
 	// trustedAt stands in for newsAt while a new seat's first runs are on their way. It is granted
 	// once, so that a bridge that keeps changing seats is still called stale.
@@ -92,7 +93,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		} else if echo >= h.unechoed {
 			h.unechoed = h.probedAt
 		}
-		h.freshAt, h.newsAt = max(h.freshAt, min(checked, h.unechoed)), max(h.newsAt, min(checked+held, h.unechoed))
+		h.freshAt, h.newsAt = max(h.freshAt, min(checked, h.unechoed)), max(h.newsAt, min(checked+min(held, r.netmap.Limits.Tick()/2), h.unechoed))
 		if h.rtt, h.path = min(rtt, h.rtt+rtt/16, maxRTT), min(path, h.path+path/16); rtt < 2*lateBy+h.rtt || h.clock == 0 {
 			h.clock = time.Duration(fresh.TimeMs)*time.Millisecond + held - now
 		}

@@ -194,9 +194,15 @@ func (r *Reader) watchHomes(now time.Duration) {
 func (r *Reader) Deadline() time.Duration { return r.dueAt }
 
 // Stale lists the homes of which there has been no news lately.
-func (r *Reader) Stale(now time.Duration) (shards []uint32) {
+func (r *Reader) Stale(now time.Duration) []uint32 { return r.overdueHomes(now, staleBy) }
+
+// Doubtful also lists those that may be about to turn stale. It is what a standby says, so that peers
+// whose bridge has lost a failed seat do not move to that seat before it has noticed its own failure.
+func (r *Reader) Doubtful(now time.Duration) []uint32 { return r.overdueHomes(now, doubtBy) }
+
+func (r *Reader) overdueHomes(now, by time.Duration) (shards []uint32) {
 	for shard := range r.homes {
-		if h := &r.homes[shard]; r.overdue(now, h, h.trustedAt) > staleBy {
+		if h := &r.homes[shard]; r.overdue(now, h, h.trustedAt) > by {
 			shards = append(shards, h.shard)
 		}
 	}

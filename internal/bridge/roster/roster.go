@@ -31,6 +31,7 @@ type Feeds interface {
 	Unfollow(channel string)
 	NetworkMs(now time.Duration) int64
 	Stale(now time.Duration) []uint32
+	Doubtful(now time.Duration) []uint32
 	Lag(now time.Duration, home uint32) time.Duration
 }
 
@@ -150,7 +151,11 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Ping:
 		if peer.alone = kind.Ping.Alone; kind.Ping.Stamp != 0 {
-			r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.Feeds.Stale(now), Echo: kind.Ping.Stamp})
+			stale := r.Feeds.Stale
+			if !peer.primary {
+				stale = r.Feeds.Doubtful
+			}
+			r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: stale(now), Echo: kind.Ping.Stamp})
 		}
 	case *wire.Frame_Promote:
 		r.failOver(now, peer, kind.Promote.MapVersion)
