@@ -32,6 +32,7 @@ func (m *Hello) kind() isFrame_Kind     { return &Frame_Hello{m} }
 func (m *Welcome) kind() isFrame_Kind   { return &Frame_Welcome{m} }
 func (m *Problem) kind() isFrame_Kind   { return &Frame_Goodbye{m} }
 func (m *Promote) kind() isFrame_Kind   { return &Frame_Promote{m} }
+func (m *Handover) kind() isFrame_Kind  { return &Frame_Handover{m} }
 func (m *Progress) kind() isFrame_Kind  { return &Frame_Progress{m} }
 func (m *Follow) kind() isFrame_Kind    { return &Frame_Follow{m} }
 func (m *Unfollow) kind() isFrame_Kind  { return &Frame_Unfollow{m} }

@@ -231,6 +231,7 @@ type Frame struct {
 	//	*Frame_Inspect
 	//	*Frame_Report
 	//	*Frame_Progress
+	//	*Frame_Handover
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -633,6 +634,15 @@ func (x *Frame) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Frame) GetHandover() *Handover {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -809,6 +819,11 @@ type Frame_Progress struct {
 	Progress *Progress `protobuf:"bytes,60,opt,name=progress,proto3,oneof"`
 }
 
+type Frame_Handover struct {
+	// From a primary.
+	Handover *Handover `protobuf:"bytes,61,opt,name=handover,proto3,oneof"`
+}
+
 func (*Frame_Run) isFrame_Kind() {}
 
 func (*Frame_Beat) isFrame_Kind() {}
@@ -888,6 +903,8 @@ func (*Frame_Inspect) isFrame_Kind() {}
 func (*Frame_Report) isFrame_Kind() {}
 
 func (*Frame_Progress) isFrame_Kind() {}
+
+func (*Frame_Handover) isFrame_Kind() {}
 
 type Problem struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,8 +1093,11 @@ type Hello struct {
 	Grants     []string `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
 	// From an earlier Welcome. It lets a member back into a full shard.
 	Pass *Ticket `protobuf:"bytes,8,opt,name=pass,proto3" json:"pass,omitempty"`
-	// Set on a standby whose primary is silent or stale. A full bridge makes room for it.
+	// Set on a standby whose primary is silent or stale, and a full bridge makes room for it. Also on the
+	// primary of a member that has just lost its last, or has something to send.
 	Urgent bool `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The channel for whose sake a newcomer chose the shard. Each may draw only so many.
+	DrawnBy string `protobuf:"bytes,20,opt,name=drawn_by,json=drawnBy,proto3" json:"drawn_by,omitempty"`
 	// Set on a standby: the signer of its primary. The bridge warns it if that seat falls silent.
 	Primary       uint32 `protobuf:"fixed32,15,opt,name=primary,proto3" json:"primary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1175,6 +1195,13 @@ func (x *Hello) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Hello) GetDrawnBy() string {
+	if x != nil {
+		return x.DrawnBy
+	}
+	return ""
 }
 
 func (x *Hello) GetPrimary() uint32 {
@@ -1291,6 +1318,51 @@ func (x *Promote) GetMapVersion() uint64 {
 	return 0
 }
 
+// Asks a peer to move to a lighter seat of its shard, if that suits it.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bridge        string                 `protobuf:"bytes,1,opt,name=bridge,proto3" json:"bridge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Handover) GetBridge() string {
+	if x != nil {
+		return x.Bridge
+	}
+	return ""
+}
+
 // Sent several times a second while a frame from the other end is slow to arrive. That end cannot
 // tell by itself, since its kernel or a proxy has long taken the bytes.
 type Progress struct {
@@ -1302,7 +1374,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1386,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[7]
+	mi := &file_proto_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1399,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetBytesPerSecond() uint32 {
@@ -1351,7 +1423,7 @@ type Rejected struct {
 
 func (x *Rejected) Reset() {
 	*x = Rejected{}
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1435,7 @@ func (x *Rejected) String() string {
 func (*Rejected) ProtoMessage() {}
 
 func (x *Rejected) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[8]
+	mi := &file_proto_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1448,7 @@ func (x *Rejected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejected.ProtoReflect.Descriptor instead.
 func (*Rejected) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rejected) GetGrant() string {
@@ -1416,7 +1488,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1500,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[9]
+	mi := &file_proto_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1513,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seal) GetSigner() uint32 {
@@ -1492,7 +1564,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1576,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[10]
+	mi := &file_proto_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1589,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Run) GetChannel() string {
@@ -1583,7 +1655,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1667,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[11]
+	mi := &file_proto_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1680,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1642,7 +1714,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1726,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[12]
+	mi := &file_proto_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1739,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Head) GetChannel() string {
@@ -1699,7 +1771,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1783,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[13]
+	mi := &file_proto_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1796,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Want) GetChannel() string {
@@ -1764,7 +1836,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1848,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[14]
+	mi := &file_proto_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1861,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Join) GetWants() []*Want {
@@ -1812,7 +1884,7 @@ type Joined struct {
 
 func (x *Joined) Reset() {
 	*x = Joined{}
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1896,7 @@ func (x *Joined) String() string {
 func (*Joined) ProtoMessage() {}
 
 func (x *Joined) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[15]
+	mi := &file_proto_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1909,7 @@ func (x *Joined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joined.ProtoReflect.Descriptor instead.
 func (*Joined) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Joined) GetChannel() string {
@@ -1863,7 +1935,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1947,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[16]
+	mi := &file_proto_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1960,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leave) GetChannels() []string {
@@ -1920,7 +1992,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2004,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[17]
+	mi := &file_proto_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2017,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Beat) GetTimeMs() int64 {
@@ -2009,7 +2081,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2093,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[18]
+	mi := &file_proto_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2106,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ping) GetStamp() uint64 {
@@ -2068,7 +2140,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2152,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[19]
+	mi := &file_proto_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2165,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Standing) GetChannel() string {
@@ -2148,7 +2220,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2232,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[20]
+	mi := &file_proto_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2245,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Contact) GetIdentity() []byte {
@@ -2202,7 +2274,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2286,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[21]
+	mi := &file_proto_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2299,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ticket) GetSigner() uint32 {
@@ -2263,7 +2335,7 @@ type Introduce struct {
 
 func (x *Introduce) Reset() {
 	*x = Introduce{}
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2347,7 @@ func (x *Introduce) String() string {
 func (*Introduce) ProtoMessage() {}
 
 func (x *Introduce) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[22]
+	mi := &file_proto_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2360,7 @@ func (x *Introduce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Introduce.ProtoReflect.Descriptor instead.
 func (*Introduce) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Introduce) GetChannel() string {
@@ -2322,7 +2394,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2406,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[23]
+	mi := &file_proto_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2419,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Pull) GetAfter() []*Head {
@@ -2370,7 +2442,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2454,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[24]
+	mi := &file_proto_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2467,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Graft) GetChannel() string {
@@ -2438,7 +2510,7 @@ type Grafted struct {
 
 func (x *Grafted) Reset() {
 	*x = Grafted{}
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2522,7 @@ func (x *Grafted) String() string {
 func (*Grafted) ProtoMessage() {}
 
 func (x *Grafted) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[25]
+	mi := &file_proto_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2535,7 @@ func (x *Grafted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grafted.ProtoReflect.Descriptor instead.
 func (*Grafted) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Grafted) GetChannel() string {
@@ -2490,7 +2562,7 @@ type Prune struct {
 
 func (x *Prune) Reset() {
 	*x = Prune{}
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2574,7 @@ func (x *Prune) String() string {
 func (*Prune) ProtoMessage() {}
 
 func (x *Prune) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[26]
+	mi := &file_proto_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2587,7 @@ func (x *Prune) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prune.ProtoReflect.Descriptor instead.
 func (*Prune) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Prune) GetChannel() string {
@@ -2534,7 +2606,7 @@ type Have struct {
 
 func (x *Have) Reset() {
 	*x = Have{}
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2618,7 @@ func (x *Have) String() string {
 func (*Have) ProtoMessage() {}
 
 func (x *Have) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[27]
+	mi := &file_proto_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2631,7 @@ func (x *Have) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Have.ProtoReflect.Descriptor instead.
 func (*Have) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Have) GetHeads() []*Head {
@@ -2601,7 +2673,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2685,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[28]
+	mi := &file_proto_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2698,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Send) GetAttempt() uint64 {
@@ -2747,7 +2819,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2831,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[29]
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2844,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Behind) GetKey() string {
@@ -2824,7 +2896,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2908,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2921,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ack) GetAttempt() uint64 {
@@ -2954,7 +3026,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3038,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3051,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Query) GetChannel() string {
@@ -3059,7 +3131,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3143,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3156,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Span) GetProblem() *Problem {
@@ -3172,7 +3244,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3256,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3269,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Read) GetId() uint64 {
@@ -3238,7 +3310,7 @@ type Spans struct {
 
 func (x *Spans) Reset() {
 	*x = Spans{}
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3322,7 @@ func (x *Spans) String() string {
 func (*Spans) ProtoMessage() {}
 
 func (x *Spans) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3335,7 @@ func (x *Spans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spans.ProtoReflect.Descriptor instead.
 func (*Spans) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Spans) GetId() uint64 {
@@ -3292,7 +3364,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3376,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3389,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Page) GetId() uint64 {
@@ -3351,7 +3423,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3435,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3448,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Credit) GetId() uint64 {
@@ -3404,7 +3476,7 @@ type ReadEnd struct {
 
 func (x *ReadEnd) Reset() {
 	*x = ReadEnd{}
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3488,7 @@ func (x *ReadEnd) String() string {
 func (*ReadEnd) ProtoMessage() {}
 
 func (x *ReadEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3501,7 @@ func (x *ReadEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEnd.ProtoReflect.Descriptor instead.
 func (*ReadEnd) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadEnd) GetId() uint64 {
@@ -3457,7 +3529,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3541,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3554,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Follow) GetShard() uint32 {
@@ -3517,7 +3589,7 @@ type Unfollow struct {
 
 func (x *Unfollow) Reset() {
 	*x = Unfollow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3601,7 @@ func (x *Unfollow) String() string {
 func (*Unfollow) ProtoMessage() {}
 
 func (x *Unfollow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3614,7 @@ func (x *Unfollow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfollow.ProtoReflect.Descriptor instead.
 func (*Unfollow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Unfollow) GetShard() uint32 {
@@ -3579,7 +3651,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3663,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3676,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Probe) GetShard() uint32 {
@@ -3676,7 +3748,7 @@ type Fresh struct {
 
 func (x *Fresh) Reset() {
 	*x = Fresh{}
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3760,7 @@ func (x *Fresh) String() string {
 func (*Fresh) ProtoMessage() {}
 
 func (x *Fresh) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3773,7 @@ func (x *Fresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fresh.ProtoReflect.Descriptor instead.
 func (*Fresh) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fresh) GetShard() uint32 {
@@ -3772,7 +3844,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3856,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3869,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Locate) GetId() uint64 {
@@ -3835,7 +3907,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3919,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3932,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -3900,16 +3972,18 @@ func (x *Fetch) GetThrough() uint64 {
 
 // How many peers of a shard have the sender as their primary.
 type Census struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Members       uint32                 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Members uint32                 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
+	// Whether the sender has time for members that the others could hand over.
+	AtEase        bool `protobuf:"varint,10,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +3995,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +4008,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Census) GetShard() uint32 {
@@ -3951,6 +4025,13 @@ func (x *Census) GetMembers() uint32 {
 	return 0
 }
 
+func (x *Census) GetAtEase() bool {
+	if x != nil {
+		return x.AtEase
+	}
+	return false
+}
+
 type Inspect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: a channel and a user to report on as well.
@@ -3964,7 +4045,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4057,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4070,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inspect) GetChannel() string {
@@ -4017,7 +4098,7 @@ var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\x8d\x0e\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xc3\x0e\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -4059,7 +4140,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05group\x18$ \x01(\fH\x00R\x05group\x121\n" +
 	"\ainspect\x18% \x01(\v2\x15.shardline.v1.InspectH\x00R\ainspect\x12\x18\n" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
-	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogressB\x06\n" +
+	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
+	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
 	"\x04kind\"\x7f\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
@@ -4071,7 +4153,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaf\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xca\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12&\n" +
@@ -4083,7 +4165,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"listenPort\x12\x16\n" +
 	"\x06grants\x18\a \x03(\tR\x06grants\x12(\n" +
 	"\x04pass\x18\b \x01(\v2\x14.shardline.v1.TicketR\x04pass\x12\x16\n" +
-	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x18\n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x19\n" +
+	"\bdrawn_by\x18\x14 \x01(\tR\adrawnBy\x12\x18\n" +
 	"\aprimary\x18\x0f \x01(\aR\aprimary\"`\n" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -4091,7 +4174,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\"*\n" +
 	"\aPromote\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
-	"mapVersion\"4\n" +
+	"mapVersion\"\"\n" +
+	"\bHandover\x12\x16\n" +
+	"\x06bridge\x18\x01 \x01(\tR\x06bridge\"4\n" +
 	"\bProgress\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"o\n" +
 	"\bRejected\x12\x14\n" +
@@ -4288,10 +4373,12 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"8\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\"Q\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\amembers\x18\x02 \x01(\rR\amembers\"Q\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\x12\x17\n" +
+	"\aat_ease\x18\n" +
+	" \x01(\bR\x06atEase\"Q\n" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4338,7 +4425,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -4349,115 +4436,117 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Hello)(nil),     // 6: shardline.v1.Hello
 	(*Welcome)(nil),   // 7: shardline.v1.Welcome
 	(*Promote)(nil),   // 8: shardline.v1.Promote
-	(*Progress)(nil),  // 9: shardline.v1.Progress
-	(*Rejected)(nil),  // 10: shardline.v1.Rejected
-	(*Seal)(nil),      // 11: shardline.v1.Seal
-	(*Run)(nil),       // 12: shardline.v1.Run
-	(*Cursor)(nil),    // 13: shardline.v1.Cursor
-	(*Head)(nil),      // 14: shardline.v1.Head
-	(*Want)(nil),      // 15: shardline.v1.Want
-	(*Join)(nil),      // 16: shardline.v1.Join
-	(*Joined)(nil),    // 17: shardline.v1.Joined
-	(*Leave)(nil),     // 18: shardline.v1.Leave
-	(*Beat)(nil),      // 19: shardline.v1.Beat
-	(*Ping)(nil),      // 20: shardline.v1.Ping
-	(*Standing)(nil),  // 21: shardline.v1.Standing
-	(*Contact)(nil),   // 22: shardline.v1.Contact
-	(*Ticket)(nil),    // 23: shardline.v1.Ticket
-	(*Introduce)(nil), // 24: shardline.v1.Introduce
-	(*Pull)(nil),      // 25: shardline.v1.Pull
-	(*Graft)(nil),     // 26: shardline.v1.Graft
-	(*Grafted)(nil),   // 27: shardline.v1.Grafted
-	(*Prune)(nil),     // 28: shardline.v1.Prune
-	(*Have)(nil),      // 29: shardline.v1.Have
-	(*Send)(nil),      // 30: shardline.v1.Send
-	(*Behind)(nil),    // 31: shardline.v1.Behind
-	(*Ack)(nil),       // 32: shardline.v1.Ack
-	(*Query)(nil),     // 33: shardline.v1.Query
-	(*Span)(nil),      // 34: shardline.v1.Span
-	(*Read)(nil),      // 35: shardline.v1.Read
-	(*Spans)(nil),     // 36: shardline.v1.Spans
-	(*Page)(nil),      // 37: shardline.v1.Page
-	(*Credit)(nil),    // 38: shardline.v1.Credit
-	(*ReadEnd)(nil),   // 39: shardline.v1.ReadEnd
-	(*Follow)(nil),    // 40: shardline.v1.Follow
-	(*Unfollow)(nil),  // 41: shardline.v1.Unfollow
-	(*Probe)(nil),     // 42: shardline.v1.Probe
-	(*Fresh)(nil),     // 43: shardline.v1.Fresh
-	(*Locate)(nil),    // 44: shardline.v1.Locate
-	(*Fetch)(nil),     // 45: shardline.v1.Fetch
-	(*Census)(nil),    // 46: shardline.v1.Census
-	(*Inspect)(nil),   // 47: shardline.v1.Inspect
+	(*Handover)(nil),  // 9: shardline.v1.Handover
+	(*Progress)(nil),  // 10: shardline.v1.Progress
+	(*Rejected)(nil),  // 11: shardline.v1.Rejected
+	(*Seal)(nil),      // 12: shardline.v1.Seal
+	(*Run)(nil),       // 13: shardline.v1.Run
+	(*Cursor)(nil),    // 14: shardline.v1.Cursor
+	(*Head)(nil),      // 15: shardline.v1.Head
+	(*Want)(nil),      // 16: shardline.v1.Want
+	(*Join)(nil),      // 17: shardline.v1.Join
+	(*Joined)(nil),    // 18: shardline.v1.Joined
+	(*Leave)(nil),     // 19: shardline.v1.Leave
+	(*Beat)(nil),      // 20: shardline.v1.Beat
+	(*Ping)(nil),      // 21: shardline.v1.Ping
+	(*Standing)(nil),  // 22: shardline.v1.Standing
+	(*Contact)(nil),   // 23: shardline.v1.Contact
+	(*Ticket)(nil),    // 24: shardline.v1.Ticket
+	(*Introduce)(nil), // 25: shardline.v1.Introduce
+	(*Pull)(nil),      // 26: shardline.v1.Pull
+	(*Graft)(nil),     // 27: shardline.v1.Graft
+	(*Grafted)(nil),   // 28: shardline.v1.Grafted
+	(*Prune)(nil),     // 29: shardline.v1.Prune
+	(*Have)(nil),      // 30: shardline.v1.Have
+	(*Send)(nil),      // 31: shardline.v1.Send
+	(*Behind)(nil),    // 32: shardline.v1.Behind
+	(*Ack)(nil),       // 33: shardline.v1.Ack
+	(*Query)(nil),     // 34: shardline.v1.Query
+	(*Span)(nil),      // 35: shardline.v1.Span
+	(*Read)(nil),      // 36: shardline.v1.Read
+	(*Spans)(nil),     // 37: shardline.v1.Spans
+	(*Page)(nil),      // 38: shardline.v1.Page
+	(*Credit)(nil),    // 39: shardline.v1.Credit
+	(*ReadEnd)(nil),   // 40: shardline.v1.ReadEnd
+	(*Follow)(nil),    // 41: shardline.v1.Follow
+	(*Unfollow)(nil),  // 42: shardline.v1.Unfollow
+	(*Probe)(nil),     // 43: shardline.v1.Probe
+	(*Fresh)(nil),     // 44: shardline.v1.Fresh
+	(*Locate)(nil),    // 45: shardline.v1.Locate
+	(*Fetch)(nil),     // 46: shardline.v1.Fetch
+	(*Census)(nil),    // 47: shardline.v1.Census
+	(*Inspect)(nil),   // 48: shardline.v1.Inspect
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
-	12, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
-	19, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
-	20, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
-	16, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
-	17, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
-	18, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
-	21, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
-	24, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
-	25, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
-	30, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
-	32, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
-	35, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
-	36, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
-	37, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
-	38, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
-	39, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
-	26, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
-	27, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
-	28, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
-	29, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
+	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
+	20, // 1: shardline.v1.Frame.beat:type_name -> shardline.v1.Beat
+	21, // 2: shardline.v1.Frame.ping:type_name -> shardline.v1.Ping
+	17, // 3: shardline.v1.Frame.join:type_name -> shardline.v1.Join
+	18, // 4: shardline.v1.Frame.joined:type_name -> shardline.v1.Joined
+	19, // 5: shardline.v1.Frame.leave:type_name -> shardline.v1.Leave
+	22, // 6: shardline.v1.Frame.standing:type_name -> shardline.v1.Standing
+	25, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
+	26, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
+	31, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
+	33, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
+	36, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
+	37, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
+	38, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
+	39, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
+	40, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
+	27, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
+	28, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
+	29, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
+	30, // 19: shardline.v1.Frame.have:type_name -> shardline.v1.Have
 	4,  // 20: shardline.v1.Frame.challenge:type_name -> shardline.v1.Challenge
 	5,  // 21: shardline.v1.Frame.proof:type_name -> shardline.v1.Proof
 	6,  // 22: shardline.v1.Frame.hello:type_name -> shardline.v1.Hello
 	7,  // 23: shardline.v1.Frame.welcome:type_name -> shardline.v1.Welcome
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
-	10, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	40, // 27: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	41, // 28: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	42, // 29: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	43, // 30: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	44, // 31: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	45, // 32: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	46, // 33: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	47, // 34: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	9,  // 35: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
-	0,  // 36: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 37: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	23, // 38: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	23, // 39: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	3,  // 40: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
-	11, // 41: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	15, // 42: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 43: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	14, // 44: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	23, // 45: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	22, // 46: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	14, // 47: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	23, // 48: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	14, // 49: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	31, // 50: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 51: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	13, // 52: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 53: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	13, // 54: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	13, // 55: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	33, // 56: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	34, // 57: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	12, // 58: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 59: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	15, // 60: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	14, // 61: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	33, // 62: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
+	41, // 27: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	42, // 28: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	43, // 29: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	44, // 30: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	45, // 31: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	46, // 32: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	47, // 33: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	48, // 34: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	10, // 35: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	9,  // 36: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
+	0,  // 37: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 38: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	24, // 39: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	24, // 40: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 41: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	12, // 42: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	16, // 43: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 44: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	15, // 45: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	24, // 46: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	23, // 47: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	15, // 48: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	24, // 49: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	15, // 50: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	32, // 51: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 52: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	14, // 53: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 54: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	14, // 55: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	14, // 56: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	34, // 57: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	35, // 58: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	13, // 59: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 60: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	16, // 61: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 62: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	34, // 63: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -4506,16 +4595,17 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Inspect)(nil),
 		(*Frame_Report)(nil),
 		(*Frame_Progress)(nil),
+		(*Frame_Handover)(nil),
 	}
-	file_proto_wire_wire_proto_msgTypes[13].OneofWrappers = []any{}
-	file_proto_wire_wire_proto_msgTypes[31].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[14].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi3QsKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZmb2xsb3cYHSABKAsyFC5zaGFyZGxpbmUudjEuRm9sbG93SAASKgoIdW5mb2xsb3cYHiABKAsyFi5zaGFyZGxpbmUudjEuVW5mb2xsb3dIABIkCgVwcm9iZRgfIAEoCzITLnNoYXJkbGluZS52MS5Qcm9iZUgAEiQKBWZyZXNoGCAgASgLMhMuc2hhcmRsaW5lLnYxLkZyZXNoSAASJgoGbG9jYXRlGCEgASgLMhQuc2hhcmRsaW5lLnYxLkxvY2F0ZUgAEiQKBWZldGNoGCIgASgLMhMuc2hhcmRsaW5lLnYxLkZldGNoSAASJgoGY2Vuc3VzGCMgASgLMhQuc2hhcmRsaW5lLnYxLkNlbnN1c0gAEg8KBWdyb3VwGCQgASgMSAASKAoHaW5zcGVjdBglIAEoCzIVLnNoYXJkbGluZS52MS5JbnNwZWN0SAASEAoGcmVwb3J0GCYgASgMSAASKgoIcHJvZ3Jlc3MYPCABKAsyFi5zaGFyZGxpbmUudjEuUHJvZ3Jlc3NIAEIGCgRraW5kIl8KB1Byb2JsZW0SIAoEY29kZRgBIAEoDjISLnNoYXJkbGluZS52MS5Db2RlEg4KBmRldGFpbBgCIAEoCRIQCghyZXRyeV9tcxgDIAEoDRIQCghwYXVzZV9tcxgEIAEoDSIqCglDaGFsbGVuZ2USDQoFbm9uY2UYASABKAwSDgoGYnJpZGdlGAIgASgMIiwKBVByb29mEhAKCGlkZW50aXR5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCLZAQoFSGVsbG8SDwoHdmVyc2lvbhgBIAEoDRIPCgduZXR3b3JrGAIgASgMEiAKBHJvbGUYAyABKA4yEi5zaGFyZGxpbmUudjEuUm9sZRITCgttYXBfdmVyc2lvbhgEIAEoBBINCgVzaGFyZBgFIAEoDRITCgtsaXN0ZW5fcG9ydBgGIAEoDRIOCgZncmFudHMYByADKAkSIgoEcGFzcxgIIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDgoGdXJnZW50GAkgASgIEg8KB3ByaW1hcnkYDyABKAciTAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQiHgoHUHJvbW90ZRITCgttYXBfdmVyc2lvbhgBIAEoBCIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIlQKCFJlamVjdGVkEg0KBWdyYW50GAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIRCgl3aXRoZHJhd24YAyABKAgiRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSKGAQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIIiQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgiaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiPwoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDCJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKKAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi1AEKA0FjaxIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCKkAQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAhCCAoGX2xpbWl0IoECCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgiXAoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJJCgZGb2xsb3cSDQoFc2hhcmQYASABKA0SDQoFZXBvY2gYAiABKA0SIQoFd2FudHMYAyADKAsyEi5zaGFyZGxpbmUudjEuV2FudCIrCghVbmZvbGxvdxINCgVzaGFyZBgBIAEoDRIQCghjaGFubmVscxgCIAMoCSKOAQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSEgoKYmFja2xvZ19tcxgDIAEoDRIOCgZwcm9tcHQYBCABKAgSCwoDZHVlGAUgASgSEg8KB3RpY2tfbXMYBiABKA0SJQoJYXVkaWVuY2VzGAcgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQihwEKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0SDwoHY2hlY2tlZBgGIAEoEhIPCgd0b29rX21zGAcgASgNEg8KB2hlbGRfbXMYCCABKA0iSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEIigKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNIjkKB0luc3BlY3QSDwoHY2hhbm5lbBgBIAEoCRIMCgR1c2VyGAIgASgJEg8KB3Jlc2VydmUYAyABKAgquAIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEhAKDENPREVfSU5WQUxJRBABEg8KC0NPREVfREVOSUVEEAISEwoPQ09ERV9PVkVSTE9BREVEEAMSFAoQQ09ERV9VTkFWQUlMQUJMRRAEEhMKD0NPREVfS0VZX1JFVVNFRBAFEhAKDENPREVfRVhQSVJFRBAGEhUKEUNPREVfT1VUX09GX09SREVSEAcSEAoMQ09ERV9VTktOT1dOEAgSEwoPQ09ERV9TSEFSRF9GVUxMEAkSFAoQQ09ERV9XUk9OR19TSEFSRBAKEhIKDkNPREVfRElTS19GVUxMEAsSEQoNQ09ERV9EUkFJTklORxAMEhUKEUNPREVfSU5DT01QQVRJQkxFEA0SEwoPQ09ERV9LRVlfSU5fVVNFEBQqfQoEUm9sZRIOCgpST0xFX0dVRVNUEAASEAoMUk9MRV9QUklNQVJZEAESEAoMUk9MRV9TVEFOREJZEAISDQoJUk9MRV9GRUVEEAMSDgoKUk9MRV9QQUdFUxAEEg4KClJPTEVfR1JPVVAQBRISCg5ST0xFX05FSUdIQk9VUhAGQjRaMmdpdGh1Yi5jb20vc2hhcmRsaW5lL3NoYXJkbGluZS9pbnRlcm5hbC9wcm90by93aXJlYgZwcm90bzM");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEiiQwKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZmb2xsb3cYHSABKAsyFC5zaGFyZGxpbmUudjEuRm9sbG93SAASKgoIdW5mb2xsb3cYHiABKAsyFi5zaGFyZGxpbmUudjEuVW5mb2xsb3dIABIkCgVwcm9iZRgfIAEoCzITLnNoYXJkbGluZS52MS5Qcm9iZUgAEiQKBWZyZXNoGCAgASgLMhMuc2hhcmRsaW5lLnYxLkZyZXNoSAASJgoGbG9jYXRlGCEgASgLMhQuc2hhcmRsaW5lLnYxLkxvY2F0ZUgAEiQKBWZldGNoGCIgASgLMhMuc2hhcmRsaW5lLnYxLkZldGNoSAASJgoGY2Vuc3VzGCMgASgLMhQuc2hhcmRsaW5lLnYxLkNlbnN1c0gAEg8KBWdyb3VwGCQgASgMSAASKAoHaW5zcGVjdBglIAEoCzIVLnNoYXJkbGluZS52MS5JbnNwZWN0SAASEAoGcmVwb3J0GCYgASgMSAASKgoIcHJvZ3Jlc3MYPCABKAsyFi5zaGFyZGxpbmUudjEuUHJvZ3Jlc3NIABIqCghoYW5kb3Zlchg9IAEoCzIWLnNoYXJkbGluZS52MS5IYW5kb3ZlckgAQgYKBGtpbmQiXwoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhAKCHBhdXNlX21zGAQgASgNIioKCUNoYWxsZW5nZRINCgVub25jZRgBIAEoDBIOCgZicmlkZ2UYAiABKAwiLAoFUHJvb2YSEAoIaWRlbnRpdHkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMIusBCgVIZWxsbxIPCgd2ZXJzaW9uGAEgASgNEg8KB25ldHdvcmsYAiABKAwSIAoEcm9sZRgDIAEoDjISLnNoYXJkbGluZS52MS5Sb2xlEhMKC21hcF92ZXJzaW9uGAQgASgEEg0KBXNoYXJkGAUgASgNEhMKC2xpc3Rlbl9wb3J0GAYgASgNEg4KBmdyYW50cxgHIAMoCRIiCgRwYXNzGAggASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBIOCgZ1cmdlbnQYCSABKAgSEAoIZHJhd25fYnkYFCABKAkSDwoHcHJpbWFyeRgPIAEoByJMCgdXZWxjb21lEg8KB3RpbWVfbXMYASABKAMSDAoEdXNlchgCIAEoCRIiCgRwYXNzGAMgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldCIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIlQKCFJlamVjdGVkEg0KBWdyYW50GAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIRCgl3aXRoZHJhd24YAyABKAgiRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSKGAQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIIiQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgiaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiPwoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDCJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKKAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi1AEKA0FjaxIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCKkAQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAhCCAoGX2xpbWl0IoECCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgiXAoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJJCgZGb2xsb3cSDQoFc2hhcmQYASABKA0SDQoFZXBvY2gYAiABKA0SIQoFd2FudHMYAyADKAsyEi5zaGFyZGxpbmUudjEuV2FudCIrCghVbmZvbGxvdxINCgVzaGFyZBgBIAEoDRIQCghjaGFubmVscxgCIAMoCSKOAQoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSEgoKYmFja2xvZ19tcxgDIAEoDRIOCgZwcm9tcHQYBCABKAgSCwoDZHVlGAUgASgSEg8KB3RpY2tfbXMYBiABKA0SJQoJYXVkaWVuY2VzGAcgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQihwEKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0SDwoHY2hlY2tlZBgGIAEoEhIPCgd0b29rX21zGAcgASgNEg8KB2hlbGRfbXMYCCABKA0iSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEIjkKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNEg8KB2F0X2Vhc2UYCiABKAgiOQoHSW5zcGVjdBIPCgdjaGFubmVsGAEgASgJEgwKBHVzZXIYAiABKAkSDwoHcmVzZXJ2ZRgDIAEoCCq4AgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDRITCg9DT0RFX0tFWV9JTl9VU0UQFCp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAZCNFoyZ2l0aHViLmNvbS9zaGFyZGxpbmUvc2hhcmRsaW5lL2ludGVybmFsL3Byb3RvL3dpcmViBnByb3RvMw");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -287,6 +287,14 @@ export type Frame = Message<"shardline.v1.Frame"> & {
      */
     value: Progress;
     case: "progress";
+  } | {
+    /**
+     * From a primary.
+     *
+     * @generated from field: shardline.v1.Handover handover = 61;
+     */
+    value: Handover;
+    case: "handover";
   } | { case: undefined; value?: undefined };
 };
 
@@ -428,11 +436,19 @@ export type Hello = Message<"shardline.v1.Hello"> & {
   pass?: Ticket | undefined;
 
   /**
-   * Set on a standby whose primary is silent or stale. A full bridge makes room for it.
+   * Set on a standby whose primary is silent or stale, and a full bridge makes room for it. Also on the
+   * primary of a member that has just lost its last, or has something to send.
    *
    * @generated from field: bool urgent = 9;
    */
   urgent: boolean;
+
+  /**
+   * The channel for whose sake a newcomer chose the shard. Each may draw only so many.
+   *
+   * @generated from field: string drawn_by = 20;
+   */
+  drawnBy: string;
 
   /**
    * Set on a standby: the signer of its primary. The bridge warns it if that seat falls silent.
@@ -500,6 +516,25 @@ export const PromoteSchema: GenMessage<Promote> = /*@__PURE__*/
   messageDesc(file_wire, 6);
 
 /**
+ * Asks a peer to move to a lighter seat of its shard, if that suits it.
+ *
+ * @generated from message shardline.v1.Handover
+ */
+export type Handover = Message<"shardline.v1.Handover"> & {
+  /**
+   * @generated from field: string bridge = 1;
+   */
+  bridge: string;
+};
+
+/**
+ * Describes the message shardline.v1.Handover.
+ * Use `create(HandoverSchema)` to create a new message.
+ */
+export const HandoverSchema: GenMessage<Handover> = /*@__PURE__*/
+  messageDesc(file_wire, 7);
+
+/**
  * Sent several times a second while a frame from the other end is slow to arrive. That end cannot
  * tell by itself, since its kernel or a proxy has long taken the bytes.
  *
@@ -517,7 +552,7 @@ export type Progress = Message<"shardline.v1.Progress"> & {
  * Use `create(ProgressSchema)` to create a new message.
  */
 export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
-  messageDesc(file_wire, 7);
+  messageDesc(file_wire, 8);
 
 /**
  * The bridge does not honour a grant, or not all of it. It comes ahead of the denials that follow from that.
@@ -550,7 +585,7 @@ export type Rejected = Message<"shardline.v1.Rejected"> & {
  * Use `create(RejectedSchema)` to create a new message.
  */
 export const RejectedSchema: GenMessage<Rejected> = /*@__PURE__*/
-  messageDesc(file_wire, 8);
+  messageDesc(file_wire, 9);
 
 /**
  * A bridge's word for a channel's head. One signature covers all the heads of a round, by way of a Merkle tree.
@@ -590,7 +625,7 @@ export type Seal = Message<"shardline.v1.Seal"> & {
  * Use `create(SealSchema)` to create a new message.
  */
 export const SealSchema: GenMessage<Seal> = /*@__PURE__*/
-  messageDesc(file_wire, 9);
+  messageDesc(file_wire, 10);
 
 /**
  * Consecutive records of one channel, from after+1 on. One without records states a head.
@@ -647,7 +682,7 @@ export type Run = Message<"shardline.v1.Run"> & {
  * Use `create(RunSchema)` to create a new message.
  */
 export const RunSchema: GenMessage<Run> = /*@__PURE__*/
-  messageDesc(file_wire, 10);
+  messageDesc(file_wire, 11);
 
 /**
  * A place in a channel. The epoch is that of the message at seq, and 0 at seq 0.
@@ -679,7 +714,7 @@ export type Cursor = Message<"shardline.v1.Cursor"> & {
  * Use `create(CursorSchema)` to create a new message.
  */
 export const CursorSchema: GenMessage<Cursor> = /*@__PURE__*/
-  messageDesc(file_wire, 11);
+  messageDesc(file_wire, 12);
 
 /**
  * @generated from message shardline.v1.Head
@@ -701,7 +736,7 @@ export type Head = Message<"shardline.v1.Head"> & {
  * Use `create(HeadSchema)` to create a new message.
  */
 export const HeadSchema: GenMessage<Head> = /*@__PURE__*/
-  messageDesc(file_wire, 12);
+  messageDesc(file_wire, 13);
 
 /**
  * @generated from message shardline.v1.Want
@@ -739,7 +774,7 @@ export type Want = Message<"shardline.v1.Want"> & {
  * Use `create(WantSchema)` to create a new message.
  */
 export const WantSchema: GenMessage<Want> = /*@__PURE__*/
-  messageDesc(file_wire, 13);
+  messageDesc(file_wire, 14);
 
 /**
  * @generated from message shardline.v1.Join
@@ -756,7 +791,7 @@ export type Join = Message<"shardline.v1.Join"> & {
  * Use `create(JoinSchema)` to create a new message.
  */
 export const JoinSchema: GenMessage<Join> = /*@__PURE__*/
-  messageDesc(file_wire, 14);
+  messageDesc(file_wire, 15);
 
 /**
  * Sent when a join is denied, or a grant for it has lapsed. A join that succeeds is answered by
@@ -782,7 +817,7 @@ export type Joined = Message<"shardline.v1.Joined"> & {
  * Use `create(JoinedSchema)` to create a new message.
  */
 export const JoinedSchema: GenMessage<Joined> = /*@__PURE__*/
-  messageDesc(file_wire, 15);
+  messageDesc(file_wire, 16);
 
 /**
  * @generated from message shardline.v1.Leave
@@ -799,7 +834,7 @@ export type Leave = Message<"shardline.v1.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_wire, 16);
+  messageDesc(file_wire, 17);
 
 /**
  * At least every 1.6 s on a primary link, and in answer to a Ping on any.
@@ -860,7 +895,7 @@ export type Beat = Message<"shardline.v1.Beat"> & {
  * Use `create(BeatSchema)` to create a new message.
  */
 export const BeatSchema: GenMessage<Beat> = /*@__PURE__*/
-  messageDesc(file_wire, 17);
+  messageDesc(file_wire, 18);
 
 /**
  * @generated from message shardline.v1.Ping
@@ -886,7 +921,7 @@ export type Ping = Message<"shardline.v1.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_wire, 18);
+  messageDesc(file_wire, 19);
 
 /**
  * Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
@@ -934,7 +969,7 @@ export type Standing = Message<"shardline.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_wire, 19);
+  messageDesc(file_wire, 20);
 
 /**
  * @generated from message shardline.v1.Contact
@@ -956,7 +991,7 @@ export type Contact = Message<"shardline.v1.Contact"> & {
  * Use `create(ContactSchema)` to create a new message.
  */
 export const ContactSchema: GenMessage<Contact> = /*@__PURE__*/
-  messageDesc(file_wire, 20);
+  messageDesc(file_wire, 21);
 
 /**
  * A bridge's word that a peer may read a channel in a shard.
@@ -985,7 +1020,7 @@ export type Ticket = Message<"shardline.v1.Ticket"> & {
  * Use `create(TicketSchema)` to create a new message.
  */
 export const TicketSchema: GenMessage<Ticket> = /*@__PURE__*/
-  messageDesc(file_wire, 21);
+  messageDesc(file_wire, 22);
 
 /**
  * Contacts come best first. Without any, it only renews the ticket.
@@ -1014,7 +1049,7 @@ export type Introduce = Message<"shardline.v1.Introduce"> & {
  * Use `create(IntroduceSchema)` to create a new message.
  */
 export const IntroduceSchema: GenMessage<Introduce> = /*@__PURE__*/
-  messageDesc(file_wire, 22);
+  messageDesc(file_wire, 23);
 
 /**
  * Asks once for what follows each head. A neighbour answers with Runs and then Have.
@@ -1033,7 +1068,7 @@ export type Pull = Message<"shardline.v1.Pull"> & {
  * Use `create(PullSchema)` to create a new message.
  */
 export const PullSchema: GenMessage<Pull> = /*@__PURE__*/
-  messageDesc(file_wire, 23);
+  messageDesc(file_wire, 24);
 
 /**
  * @generated from message shardline.v1.Graft
@@ -1067,7 +1102,7 @@ export type Graft = Message<"shardline.v1.Graft"> & {
  * Use `create(GraftSchema)` to create a new message.
  */
 export const GraftSchema: GenMessage<Graft> = /*@__PURE__*/
-  messageDesc(file_wire, 24);
+  messageDesc(file_wire, 25);
 
 /**
  * Accepts a graft, and comes again whenever the path changes.
@@ -1093,7 +1128,7 @@ export type Grafted = Message<"shardline.v1.Grafted"> & {
  * Use `create(GraftedSchema)` to create a new message.
  */
 export const GraftedSchema: GenMessage<Grafted> = /*@__PURE__*/
-  messageDesc(file_wire, 25);
+  messageDesc(file_wire, 26);
 
 /**
  * Ends or refuses an edge, from either side.
@@ -1112,7 +1147,7 @@ export type Prune = Message<"shardline.v1.Prune"> & {
  * Use `create(PruneSchema)` to create a new message.
  */
 export const PruneSchema: GenMessage<Prune> = /*@__PURE__*/
-  messageDesc(file_wire, 26);
+  messageDesc(file_wire, 27);
 
 /**
  * @generated from message shardline.v1.Have
@@ -1129,7 +1164,7 @@ export type Have = Message<"shardline.v1.Have"> & {
  * Use `create(HaveSchema)` to create a new message.
  */
 export const HaveSchema: GenMessage<Have> = /*@__PURE__*/
-  messageDesc(file_wire, 27);
+  messageDesc(file_wire, 28);
 
 /**
  * One attempt to save a message.
@@ -1233,7 +1268,7 @@ export type Send = Message<"shardline.v1.Send"> & {
  * Use `create(SendSchema)` to create a new message.
  */
 export const SendSchema: GenMessage<Send> = /*@__PURE__*/
-  messageDesc(file_wire, 28);
+  messageDesc(file_wire, 29);
 
 /**
  * The attempt is saved only if the user's message with this key and salt has been, or if
@@ -1263,7 +1298,7 @@ export type Behind = Message<"shardline.v1.Behind"> & {
  * Use `create(BehindSchema)` to create a new message.
  */
 export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 30);
 
 /**
  * With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
@@ -1349,7 +1384,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * A range of one channel. Every bound is optional and exclusive.
@@ -1402,7 +1437,7 @@ export type Query = Message<"shardline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 
 /**
  * What a Query comes to: the messages from after.seq+1 to through.
@@ -1482,7 +1517,7 @@ export type Span = Message<"shardline.v1.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 33);
 
 /**
  * Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -1520,7 +1555,7 @@ export type Read = Message<"shardline.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_wire, 33);
+  messageDesc(file_wire, 34);
 
 /**
  * @generated from message shardline.v1.Spans
@@ -1542,7 +1577,7 @@ export type Spans = Message<"shardline.v1.Spans"> & {
  * Use `create(SpansSchema)` to create a new message.
  */
 export const SpansSchema: GenMessage<Spans> = /*@__PURE__*/
-  messageDesc(file_wire, 34);
+  messageDesc(file_wire, 35);
 
 /**
  * @generated from message shardline.v1.Page
@@ -1571,7 +1606,7 @@ export type Page = Message<"shardline.v1.Page"> & {
  * Use `create(PageSchema)` to create a new message.
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
-  messageDesc(file_wire, 35);
+  messageDesc(file_wire, 36);
 
 /**
  * @generated from message shardline.v1.Credit
@@ -1593,7 +1628,7 @@ export type Credit = Message<"shardline.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_wire, 36);
+  messageDesc(file_wire, 37);
 
 /**
  * From the bridge it ends the answer; from the peer it cancels the request.
@@ -1617,7 +1652,7 @@ export type ReadEnd = Message<"shardline.v1.ReadEnd"> & {
  * Use `create(ReadEndSchema)` to create a new message.
  */
 export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
-  messageDesc(file_wire, 37);
+  messageDesc(file_wire, 38);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -1644,7 +1679,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 38);
+  messageDesc(file_wire, 39);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -1668,7 +1703,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 40);
 
 /**
  * All times are in nanoseconds on the asker's own clock.
@@ -1725,7 +1760,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 41);
 
 /**
  * Follows every Run that a quorum had saved at the time checked.
@@ -1785,7 +1820,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 42);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -1814,7 +1849,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 43);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -1853,7 +1888,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 44);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -1870,6 +1905,13 @@ export type Census = Message<"shardline.v1.Census"> & {
    * @generated from field: uint32 members = 2;
    */
   members: number;
+
+  /**
+   * Whether the sender has time for members that the others could hand over.
+   *
+   * @generated from field: bool at_ease = 10;
+   */
+  atEase: boolean;
 };
 
 /**
@@ -1877,7 +1919,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 45);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -1908,7 +1950,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 45);
+  messageDesc(file_wire, 46);
 
 /**
  * @generated from enum shardline.v1.Code
