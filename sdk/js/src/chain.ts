@@ -138,7 +138,8 @@ let rehearsed = false;
 
 /** Checks blank records once, so that the engine has compiled this code by the time a screenful comes. */
 export function rehearse(): void {
-  if (rehearsed) return;
+  // An engine without WebAssembly has no compiler to warm up either.
+  if (rehearsed || !globalThis.WebAssembly) return;
   rehearsed = true;
   const [count, size] = [300, 1 << 10];
   const bytes = new Uint8Array(count * size);

@@ -2,6 +2,7 @@ import { Appeal } from "./appeal.js";
 import { Archive } from "./archive.js";
 import { type Message, rehearse } from "./chain.js";
 import { Deferred } from "./deferred.js";
+import { Duty } from "./duty.js";
 import { closedError, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
 import type { HistoryPage } from "./gathering.js";
@@ -41,6 +42,7 @@ export class Client {
   readonly identity: string;
 
   private readonly listeners: Listeners = { status: new Set(), post: new Set(), progress: new Set() };
+  private readonly duty = new Duty();
   private readonly reads = new Reads();
   private readonly requests = new History(this.reads, () => new Appeal(this.uplink.grants));
   private readonly uplink: Uplink;
@@ -48,7 +50,10 @@ export class Client {
   private readonly subscriptions: Subscriptions;
   private readonly posts: Outbox;
   private reported: Status = { state: "connecting" };
+  /** Unset while the client has nothing to do. */
   private stopTicker?: () => void;
+  private started = false;
+  private linked = true;
   private closing?: Promise<void>;
   private woken = false;
   /** Resolves when the user is known, or the first call of `grant` has failed to tell. */
@@ -130,7 +135,7 @@ export class Client {
   }
 
   private start(): void {
-    this.stopTicker = startTicker(() => this.tick(), TICK_MS);
+    this.started = true;
     globalThis.addEventListener?.("online", this.backOnline);
     this.tick();
     this.uplink.grants.forLink().then(
@@ -144,7 +149,7 @@ export class Client {
   get status(): Status {
     if (this.closing) return { state: "closed", error: this.refusal };
     const { uplink } = this;
-    const state = uplink.state(performance.now());
+    const state = this.duty.offline ? "offline" : this.duty.background ? "background" : uplink.state(performance.now());
     const [bridge, standby] = [uplink.primary, uplink.standby].map((link) =>
       link?.welcomed ? link.target.name : undefined,
     );
@@ -169,6 +174,7 @@ export class Client {
    */
   async send(channel: string, payload: Uint8Array | string, options: { key?: string } = {}): Promise<Post> {
     this.checkOpen();
+    this.duty.called(performance.now());
     return this.posts.add(channel, payload, options.key);
   }
 
@@ -186,6 +192,7 @@ export class Client {
   history(channels: readonly string[], options?: HistoryOptions): Promise<HistoryPage[]>;
   async history(channels: string | readonly string[], options: HistoryOptions = {}) {
     this.checkOpen();
+    this.duty.called(performance.now());
     const pages = this.requests.ask([channels].flat(), options);
     this.wake();
     return typeof channels === "string" ? (await pages)[0] : pages;
@@ -224,14 +231,36 @@ export class Client {
 
   /** Drops the links until `connect`. Posts queue up and subscriptions keep their places. */
   disconnect(): void {
-    this.uplink.setEnabled(false);
+    this.duty.offline = true;
+    this.applyDuty(performance.now());
     this.wake();
   }
 
   /** Ends a `disconnect`, or cuts short the wait before the next try. */
   connect(): void {
     this.checkOpen();
-    this.uplink.setEnabled(true);
+    this.duty.offline = false;
+    this.applyDuty(performance.now());
+    if (this.linked) this.uplink.setEnabled(true);
+    this.wake();
+  }
+
+  /**
+   * For an app that is out of sight. Subscriptions keep their places, and once the outbox is empty the client has
+   * no link, timer or call of `grant`. A later `send` or `history` connects for as long as it needs, up to 15 s.
+   */
+  background(): void {
+    this.checkOpen();
+    this.duty.background = true;
+    this.duty.called(performance.now());
+    this.wake();
+  }
+
+  /** Ends `background`. It dials at once, and subscriptions catch up. */
+  foreground(): void {
+    this.checkOpen();
+    this.duty.background = false;
+    if (!this.duty.offline) this.connect();
     this.wake();
   }
 
@@ -295,13 +324,28 @@ export class Client {
     });
   }
 
+  private applyDuty(now: number): void {
+    if (this.closing) return;
+    const { duty, requests } = this;
+    const linked = duty.wantsLinks(now, duty.background && (requests.busy || this.outbox.length > 0));
+    if (linked !== this.linked) this.uplink.setEnabled(linked);
+    this.linked = linked;
+    if (linked || requests.busy) {
+      this.stopTicker ??= startTicker(() => this.tick(), TICK_MS);
+    } else {
+      this.stopTicker?.();
+      this.stopTicker = undefined;
+    }
+  }
+
   private tick(): void {
-    if (this.closing || !this.stopTicker) return;
+    if (this.closing || !this.started) return;
     const now = performance.now();
+    this.applyDuty(now);
     this.uplink.tick(now);
     this.posts.tick(now);
     this.requests.tick(now, this.uplink);
-    this.subscriptions.tick(now);
+    if (!this.duty.background) this.subscriptions.tick(now);
     this.reads.tick(now);
     const { status } = this;
     const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });

@@ -1,5 +1,5 @@
 import { Backoff, RETRY_MS } from "./backoff.js";
-import { ShardlineError } from "./errors.js";
+import { ifSound, ShardlineError } from "./errors.js";
 import type { PublicKey } from "./identity.js";
 import type { Link, Target } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
@@ -51,7 +51,7 @@ export class Dialler {
   ) {
     if (addresses.length === 0) throw new ShardlineError("invalid", "name at least one bridge");
     for (const url of addresses) {
-      if (/^wss?:\/\/[^\s#]+$/.test(url) && URL.canParse(url)) continue;
+      if (/^wss?:\/\/[^\s#]+$/.test(url) && ifSound(() => new URL(url))) continue;
       throw new ShardlineError("invalid", `${JSON.stringify(url)} is not a ws:// or wss:// URL`);
     }
     this.guests = addresses.map((url) => ({ name: url, url }));

@@ -3,7 +3,7 @@ import { equal } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
 import { ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
-import { toCursor } from "./id.js";
+import { type Cursor, cursorFrame, toCursor } from "./id.js";
 import type { Query } from "./reads.js";
 
 /** Live runs that wait for a read to close the gap before them, or for a slow handler. */
@@ -20,6 +20,8 @@ export interface Sink {
   placed(place: Place, fresh: boolean): void;
   messages(run: Run, messages: Message[], place: Place): void;
   jumped(why: "reset" | "expired", place: Place): void;
+  /** The messages between the two places are left out. */
+  skipped(from: Cursor, to: Place): void;
   caughtUp(): void;
 }
 
@@ -36,6 +38,8 @@ export class Follower {
   private confirmed = false;
   /** One has done so in this epoch. */
   private onChain = false;
+  /** The last query asked only for the newest of what follows the place. */
+  private skipping = false;
   private held: Run[] = [];
   private heldBytes = 0;
 
@@ -44,6 +48,8 @@ export class Follower {
     public place: Place | undefined,
     private readonly start: Start,
     private readonly sink: Sink,
+    /** How many of the messages that it has missed it wants after a change of link. */
+    private readonly newest = Infinity,
   ) {}
 
   get seq(): number {
@@ -61,9 +67,11 @@ export class Follower {
 
   query(): Query {
     const { channel, place, start } = this;
-    const after = { seq: BigInt(this.seq), epoch: place?.epoch ?? 0, timeMs: BigInt(place?.time ?? 0) };
-    if (place || start === "beginning") return { channel, after };
-    return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last) };
+    if (!place && start !== "beginning")
+      return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last) };
+    const after = cursorFrame(place ?? toCursor());
+    this.skipping = !this.confirmed && this.newest !== Infinity;
+    return this.skipping ? { channel, after, newest: true, limit: BigInt(this.newest) } : { channel, after };
   }
 
   /** The link has changed, so the channel may have moved on unseen. */
@@ -83,13 +91,14 @@ export class Follower {
   takeSpan(span: Span): void {
     const fresh = !this.place;
     // A new place starts before what retention has removed, so that the gap has its event.
-    this.place ??= toCursor(span.expiredThrough > 0 ? undefined : span.after);
+    this.place ??= toCursor(span.expiredThrough > 0 || this.skipping ? undefined : span.after);
     // An old storage's cursor may have nothing by which to notice a rollback. From now on it has its time.
     const found = toCursor(span.after);
     const dated = !this.place.time && !this.place.hash && !span.resetTo && found.seq === this.seq && !!found.time;
     if (dated) this.place = found;
     this.sink.placed(this.place, fresh || dated);
     if (span.resetTo) this.jump("reset", toCursor(span.resetTo));
+    if (this.skipping && found.seq > Math.max(this.seq, Number(span.expiredThrough))) this.skip(found);
     if (span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
     const through = Number(span.through);
     this.head = Math.max(this.head, through);
@@ -135,6 +144,13 @@ export class Follower {
     this.place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
     this.sink.messages(run, messages, this.place);
     return true;
+  }
+
+  private skip(to: Place): void {
+    const { seq, epoch, time } = this.place ?? toCursor();
+    this.place = to;
+    this.catchUp = undefined;
+    this.sink.skipped({ seq, epoch, time }, to);
   }
 
   private jump(why: "reset" | "expired", place: Place): void {

@@ -2,7 +2,7 @@ import { equal, view } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
 import type { ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
-import { type Cursor, formatId, seqAt, toCursor } from "./id.js";
+import { type Cursor, cursorFrame, formatId, seqAt, toCursor } from "./id.js";
 import type { Query } from "./reads.js";
 
 export interface HistoryPage {
@@ -47,8 +47,7 @@ export class Gathering {
   query(): Query {
     const last = this.messages.at(-1);
     if (!last || !this.span) return this.asked;
-    const after = { seq: BigInt(last.seq), epoch: last.epoch, timeMs: BigInt(last.time) };
-    return { channel: this.channel, after, beforeSeq: this.span.through + 1n };
+    return { channel: this.channel, after: cursorFrame(last), beforeSeq: this.span.through + 1n };
   }
 
   takeSpan(span: Span): void {

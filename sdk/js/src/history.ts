@@ -5,7 +5,7 @@ import { Deferred } from "./deferred.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Gathering, type HistoryPage } from "./gathering.js";
 import type { Span } from "./gen/wire_pb.js";
-import { firstIdAt, parseId } from "./id.js";
+import { type Cursor, checkCursor, cursorFrame, firstIdAt, parseId } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { Query, Reader, Reads } from "./reads.js";
@@ -22,10 +22,10 @@ const LATE_MS = 1400;
 const STRAGGLERS_MS = 1500;
 
 export interface HistoryOptions {
-  /** A message ID, which is left out, or a time, which is included. */
-  after?: string | Date;
-  /** A message ID or a time. Both are left out. */
-  before?: string | Date;
+  /** A message or its ID, which is left out, or a time, which is included. A cursor serves as a message. */
+  after?: string | Date | Cursor;
+  /** A message, its ID or a time. All are left out. */
+  before?: string | Date | { readonly seq: number };
   /** 50 by default, and 10,000 at most. */
   limit?: number;
   /** Which end of the range the limit keeps. The default, "newest", pages backward. */
@@ -37,8 +37,17 @@ function toQuery(channel: string, { after, before, limit = 50, from = "newest" }
   checkCount("the limit", limit, MAX_LIMIT);
   checkKind("from", ["newest", "oldest"].includes(from), '"newest" or "oldest"');
   checkKind("after and before", ![after, before].some((at) => typeof at === "number"), "message IDs or Dates");
-  const bound = (at?: string | Date) => (typeof at === "string" ? parseId(at) : at && firstIdAt(at));
-  return { channel, afterId: bound(after), beforeId: bound(before), limit: BigInt(limit), newest: from === "newest" };
+  const query: Query = { channel, limit: BigInt(limit), newest: from === "newest" };
+  const idOf = (at?: string | Date) => (typeof at === "string" ? parseId(at) : at && firstIdAt(at));
+  if (after && typeof after === "object" && "seq" in after) {
+    checkCursor(after);
+    query.after = cursorFrame(after);
+  } else query.afterId = idOf(after);
+  if (before && typeof before === "object" && "seq" in before) {
+    checkCount("the seq of before", before.seq);
+    query.beforeSeq = BigInt(Math.max(before.seq, 1));
+  } else query.beforeId = idOf(before);
+  return query;
 }
 
 /** Some channels of a `history` call have answered, and others have not. Its code is that of the first failure. */
@@ -158,6 +167,10 @@ export class History {
     private readonly reads: Reads,
     private readonly newAppeal: () => Appeal,
   ) {}
+
+  get busy(): boolean {
+    return this.requests.some(({ state }) => state !== "done");
+  }
 
   async ask(channels: readonly string[], options: HistoryOptions): Promise<HistoryPage[]> {
     checkCount("the number of channels", channels.length, MAX_CHANNELS);

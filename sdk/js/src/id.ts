@@ -30,6 +30,8 @@ export const toCursor = (frame?: CursorFrame): Cursor => ({
   time: Number(frame?.timeMs ?? 0) || undefined,
 });
 
+export const cursorFrame = ({ seq, epoch, time = 0 }: Cursor) => ({ seq: BigInt(seq), epoch, timeMs: BigInt(time) });
+
 export const timeAt = (data: DataView, id: number) => data.getUint32(id) * 2 ** 16 + data.getUint16(id + 4);
 export const epochAt = (data: DataView, id: number) => data.getUint16(id + 9) & 0xfff;
 export const seqAt = (data: DataView, id: number) => data.getUint8(id + 11) * 2 ** 32 + data.getUint32(id + 12);

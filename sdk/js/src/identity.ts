@@ -1,17 +1,16 @@
 import { base64url } from "jose";
 import { type Bytes, concat } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
+import { chooseSignatures, type Verify } from "./primitives.js";
 
 export const KEY_BYTES = 32;
-// WebCrypto takes a private key only wrapped: this is PKCS #8 for Ed25519, up to the seed.
-const PKCS8_HEADER = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
 /** An Ed25519 public key: a network's, a bridge's or a device's. */
 export class PublicKey {
   readonly bytes: Bytes;
   /** Unpadded base64url. */
   readonly text: string;
-  private imported?: Promise<CryptoKey>;
+  private verifier?: Promise<Verify>;
 
   constructor(text: string) {
     this.text = text.trim();
@@ -22,13 +21,9 @@ export class PublicKey {
     this.bytes = concat(base64url.decode(this.text));
   }
 
-  cryptoKey(): Promise<CryptoKey> {
-    this.imported ??= crypto.subtle.importKey("raw", this.bytes, "Ed25519", false, ["verify"]);
-    return this.imported;
-  }
-
   async verify(statement: Bytes, signature: Uint8Array): Promise<boolean> {
-    return crypto.subtle.verify("Ed25519", await this.cryptoKey(), concat(signature), statement);
+    this.verifier ??= chooseSignatures().verifier(this.bytes);
+    return (await this.verifier)(statement, signature);
   }
 }
 
@@ -36,16 +31,11 @@ export class PublicKey {
 export class Identity {
   private constructor(
     readonly key: PublicKey,
-    private readonly secret: CryptoKey,
+    readonly sign: (statement: Bytes) => Promise<Bytes>,
   ) {}
 
   static async fromSeed(seed: Uint8Array): Promise<Identity> {
-    const secret = await crypto.subtle.importKey("pkcs8", concat(PKCS8_HEADER, seed), "Ed25519", true, ["sign"]);
-    const { x = "" } = await crypto.subtle.exportKey("jwk", secret);
-    return new Identity(new PublicKey(x), secret);
-  }
-
-  async sign(statement: Bytes): Promise<Bytes> {
-    return new Uint8Array(await crypto.subtle.sign("Ed25519", this.secret, statement));
+    const { publicKey, sign } = await chooseSignatures().keyPair(seed);
+    return new Identity(new PublicKey(base64url.encode(publicKey)), sign);
   }
 }

@@ -1,4 +1,4 @@
-import { utf8 } from "./bytes.js";
+import { fromUtf8, utf8 } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
 
 export const PROTOCOL_VERSION = 2;
@@ -20,7 +20,7 @@ export function checkName(what: string, name: string): void {
   if (size === 0 || size > MAX_NAME_BYTES) {
     throw new ShardlineError("invalid", `the ${what} has ${size} bytes, and needs 1 to ${MAX_NAME_BYTES}`);
   }
-  if (!name.isWellFormed()) throw new ShardlineError("invalid", `the ${what} holds half a surrogate pair`);
+  if (fromUtf8(utf8(name)) !== name) throw new ShardlineError("invalid", `the ${what} holds half a surrogate pair`);
 }
 
 export function checkCount(what: string, count: number, max = Number.MAX_SAFE_INTEGER): void {

@@ -1,7 +1,7 @@
-import { jwtVerify } from "jose";
+import { base64url, decodeJwt } from "jose";
 import { bigEndian, concat, equal, utf8, view } from "./bytes.js";
 import { Run } from "./chain.js";
-import { ShardlineError } from "./errors.js";
+import { ifSound, ShardlineError } from "./errors.js";
 import type { Run as RunFrame, Seal } from "./gen/wire_pb.js";
 import { PublicKey } from "./identity.js";
 import { sha256 } from "./sha256.js";
@@ -48,11 +48,12 @@ export class NetworkMap {
   }
 
   static async parse(signed: string, network: PublicKey): Promise<NetworkMap> {
-    const { payload } = await jwtVerify<{ map?: MapClaim }>(signed, await network.cryptoKey(), {
-      algorithms: ["EdDSA"],
-    }).catch(() => {
+    const cut = signed.lastIndexOf(".");
+    const signature = ifSound(() => base64url.decode(signed.slice(cut + 1)));
+    if (!signature || !(await network.verify(utf8(signed.slice(0, cut)), signature))) {
       throw new ShardlineError("incompatible", `the map is not signed by network ${network.text}`);
-    });
+    }
+    const payload = decodeJwt<{ map?: MapClaim }>(signed);
     if (!payload.map || !FORMATS.includes(payload.map.format)) {
       throw new ShardlineError(
         "incompatible",

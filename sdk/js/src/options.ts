@@ -24,7 +24,7 @@ export interface Options {
 }
 
 /** "stale": the link is up, but the bridge is silent or has no news of some channel's home. */
-export type State = "connecting" | "connected" | "stale" | "offline" | "closed";
+export type State = "connecting" | "connected" | "stale" | "background" | "offline" | "closed";
 
 export interface Status {
   readonly state: State;
@@ -47,6 +47,11 @@ export function settle(options: Options): Settings {
   if (options.user !== undefined) checkName("user name", options.user);
   if (keep !== Infinity) checkCount("keep", keep);
   if (!WebSocket) throw new ShardlineError("invalid", 'there is no WebSocket here: pass that of the "ws" package');
-  if (!crypto.subtle) throw new ShardlineError("invalid", "WebCrypto needs a page from https:// or localhost");
+  if (!globalThis.crypto?.getRandomValues) {
+    throw new ShardlineError(
+      "invalid",
+      'there is no crypto.getRandomValues here: import "react-native-get-random-values"',
+    );
+  }
   return { ...options, network: new PublicKey(options.network), keep, channels, storage, WebSocket };
 }

@@ -21,6 +21,8 @@ export type ChannelEvent =
   | { readonly kind: "reset"; readonly cursor: Cursor }
   /** Retention removed the messages up to the cursor before this device had them. */
   | { readonly kind: "expired"; readonly cursor: Cursor }
+  /** `newest` has left out the messages between `after` and `before`. `history` takes the two as they are. */
+  | { readonly kind: "gap"; readonly cursor: Cursor; readonly after: Cursor; readonly before: { readonly seq: number } }
   /** The channel's shard gives no answer, or its access awaits the backend. The client goes on trying. */
   | { readonly kind: "stalled"; readonly error: ShardlineError }
   /** It follows "stalled", and nothing has been missed. */
@@ -36,6 +38,8 @@ export interface SubscribeOptions {
   start?: Start;
   /** Begin here, whatever the storage says: for an application that stores cursors with its own state. */
   after?: Cursor;
+  /** Of what was missed before each connection, deliver only this many, after a "gap" event for the rest. */
+  newest?: number;
 }
 
 export interface Subscription {
@@ -100,10 +104,11 @@ export class Delivery implements Sink, Subscription {
   }
 
   jumped(kind: "reset" | "expired", place: Place): void {
-    this.enqueue({ kind, cursor: place }, async () => {
-      await this.archive.jump(this.channel, place, this.writes);
-      this.owner.stored(place.seq);
-    });
+    this.jump({ kind, cursor: place });
+  }
+
+  skipped(after: Cursor, cursor: Place): void {
+    this.jump({ kind: "gap", cursor, after, before: { seq: cursor.seq + 1 } });
   }
 
   caughtUp(): void {
@@ -132,6 +137,13 @@ export class Delivery implements Sink, Subscription {
     if (!this.open) return;
     this.stop(error);
     this.handled.then(() => this.handler({ kind: "ended", error })).catch(() => {});
+  }
+
+  private jump(event: Extract<ChannelEvent, { cursor: Cursor }>): void {
+    this.enqueue(event, async () => {
+      await this.archive.jump(this.channel, event.cursor, this.writes);
+      this.owner.stored(event.cursor.seq);
+    });
   }
 
   private stop(error: Error): void {

@@ -57,19 +57,20 @@ export class Subscriptions {
     private readonly client: { wake(): void; progress(progress: Progress): void },
   ) {}
 
-  add(name: string, handler: Handler, { start = "now", after }: SubscribeOptions): Subscription {
+  add(name: string, handler: Handler, { start = "now", after, newest }: SubscribeOptions): Subscription {
     checkName("channel name", name);
     checkCount("the number of subscriptions", this.channels.size + 1, MAX_CHANNELS);
     if (typeof start === "object") checkCount("last", start.last);
     else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
     if (after) checkCursor(after);
+    if (newest !== undefined) checkCount("newest", newest);
     if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
       head: () => follower.head,
       stored: (seq) => this.stored(channel, seq),
       ended: () => this.remove(channel),
     });
-    const follower = new Follower(name, undefined, start, delivery);
+    const follower = new Follower(name, undefined, start, delivery, newest);
     const appeal = new Appeal(this.uplink.grants);
     const channel: Channel = { follower, delivery, appeal, backoff: new Backoff(), loaded: false, joined: false };
     this.channels.set(name, channel);

@@ -23,7 +23,7 @@ function makeLog(fork: number) {
 
 function follow() {
   const seqs: number[] = [];
-  const sink = { congested: false, placed() {}, jumped() {}, caughtUp() {} };
+  const sink = { congested: false, placed() {}, jumped() {}, skipped() {}, caughtUp() {} };
   const follower = new Follower(
     "c",
     undefined,
