@@ -39,6 +39,10 @@ func (w *world) checkSends(r *Report) {
 	}
 	for _, p := range w.posts {
 		id, isSaved := savedAs[p]
+		// A post ends with the one before it, which may be from an absence.
+		if w.scenario.strict && p.ack.GetProblem() != nil && (p.sender.backAt < w.Warmup || p.sender.backAt < p.from-promise) {
+			r.violate("post %d of %s, sent at %v, was not acknowledged: %v", p.number, p.sender.name, p.from, p.ack.Problem)
+		}
 		switch told := chain.IDFromBytes(p.ack.GetId()); {
 		case p.ack == nil && p.sender.life == p.life && p.sender.process != nil:
 			r.violate("post %d never got an outcome", p.number)
@@ -60,6 +64,9 @@ func (w *world) checkSends(r *Report) {
 // checkReaders makes sure that everything arrived. Each delivery was checked as it happened.
 func (w *world) checkReaders(r *Report) {
 	for _, p := range w.peers {
+		if p.process != nil && len(p.downloads) > 0 {
+			r.violate("%s ends with a read under way", p.name)
+		}
 		for _, l := range p.lanes {
 			if epoch := l.home.Epoch; p.process != nil && (l.cursor != l.head(epoch) || l.epoch != epoch) {
 				r.violate("%s ends at %d of %s in epoch %d, not %d in epoch %d", p.name, l.cursor, l.name, l.epoch, l.head(epoch), epoch)
@@ -80,8 +87,8 @@ func (w *world) checkWaits(r *Report) {
 		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
 	}
 	// A peer that starts again has no promise of its own, so only a fault's end is timed.
-	if slowest := micros(all.Held.Max); slowest > promise && w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil {
-		r.violate("a cut-off sender's post was delivered %v after the heal", slowest)
+	if slowest := micros(all.Held.Max); slowest > promise && (w.scenario.strict || w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil) {
+		r.violate("the post of a sender that was away took over %v from its return: %v", promise, r.seconds.slowestHeld)
 	}
 }
 

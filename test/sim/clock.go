@@ -84,7 +84,8 @@ type region struct {
 	// mail has the events for each other region, from the even steps and from the odd ones.
 	mail     [2][][]event
 	requests []event
-	queue    queue
+	// machines are those of its peers.
+	machines []*machine
 	tally
 }
 

@@ -14,8 +14,10 @@ type fault func(w *world) (undo func())
 func nothing() {}
 
 // victim is the bridge whose loss hurts most: the leader of the town square's home.
-func (w *world) victim() *bridge {
-	g := w.channel(trace.TownSquare).home
+func (w *world) victim() *bridge { return w.inChargeOf(trace.TownSquare) }
+
+func (w *world) inChargeOf(channel string) *bridge {
+	g := w.channel(channel).home
 	if g.leader == nil {
 		return w.named[g.Seats[0]]
 	}

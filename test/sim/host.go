@@ -24,6 +24,7 @@ type process interface {
 type host struct {
 	world   *world
 	region  *region
+	machine *machine
 	name    string
 	key     identity.Key
 	address netip.AddrPort
@@ -43,6 +44,8 @@ type host struct {
 	ends            ordered.Map[wire.LinkID, *end]
 	lastLink        wire.LinkID
 	armedAt, wokeAt time.Duration
+	// dueAt is when a timer that has rung gets its turn at the processor.
+	dueAt time.Duration
 }
 
 func (w *world) place(h *host, name string) {
@@ -112,12 +115,19 @@ func (h *host) arm() {
 }
 
 func (h *host) ring() {
+	// A peer's timers wait behind its readers, as in the hub.
+	if busy := h.machine.cpu.busyUntil; !h.isBridge && busy > h.region.now && h.dueAt != h.region.now {
+		h.armedAt, h.dueAt = busy, busy
+		h.region.timers.add(event{at: busy, host: h})
+		return
+	}
 	h.armedAt = wire.Never
 	h.run(h.life, func() {
 		if h.process.settle() > h.clock() {
 			return
 		}
 		h.wake()
+		h.charge(timerWork)
 		// A tick may make its own next step due at once, but that must come to an end.
 		for range maxTicksAtOnce {
 			if h.process.tick(); h.process.settle() > h.clock() {

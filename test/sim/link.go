@@ -9,10 +9,10 @@ import (
 
 const (
 	listenPort = 7400
-	// TCP's own timers: the wait before a second SYN, and the bounds of a retransmission's.
+	// TCP's own timers: the wait before a second SYN, and the bounds of a retransmission's, as links set them.
 	synRetry      = time.Second
 	minRetransmit = 200 * time.Millisecond
-	maxRetransmit = 2 * time.Minute
+	maxRetransmit = time.Second
 	connectTries  = 2
 	loopback      = 50 * time.Microsecond
 )
@@ -69,7 +69,7 @@ func (h *host) dial(address string) *end {
 	near := &end{host: h}
 	h.register(near)
 	h.region.count().Dials++
-	h.charge(handshakePackets)
+	h.charge(handshakeWork)
 	to, now := h.world.hosts[address], h.region.now
 	if to == nil {
 		near.far = &end{host: h, closed: true}
@@ -99,7 +99,9 @@ func (e *end) connect(try int) {
 		e.later(synRetry, func() { e.connect(try + 1) })
 	default:
 		life := h.life
-		e.later(min(h.door.wait(now)+4*h.oneWay(e.far.host), link.HandshakeTime), func() { e.handshake(life, now+link.HandshakeTime) })
+		e.later(min(h.door.wait(now)+4*h.oneWay(e.far.host), link.HandshakeTime), func() {
+			h.atGate(func() { e.handshake(life, now+link.HandshakeTime) })
+		})
 	}
 }
 
@@ -111,7 +113,9 @@ func (e *end) handshake(life int, deadline time.Duration) {
 		e.later(minRetransmit, func() { e.handshake(life, deadline) })
 	default:
 		e.opening = false
-		h.charge(handshakePackets)
+		if h.charge(handshakeWork); h.isBridge {
+			h.charge(joinWork)
+		}
 		h.register(e)
 		e.drain(0)
 	}
@@ -141,7 +145,7 @@ func (e *end) Send(message wire.Message) {
 	}
 	r := e.host.region
 	if e.sentAt != r.now {
-		e.host.charge(1)
+		e.host.charge(writeWork)
 		e.sentAt, e.dueAt = r.now, max(e.dueAt, r.now+e.host.oneWay(e.far.host))
 	}
 	r.post(event{at: e.dueAt, host: e.far.host, end: e.far, message: message})

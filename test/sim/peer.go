@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/lab/trace"
 )
 
 var (
@@ -28,6 +29,9 @@ type peer struct {
 	core       *peercore.Core
 	subscription
 	liar *liar
+	// offline is set while the trace has it away, and queued are the posts that wait for its return.
+	offline bool
+	queued  []trace.Event
 
 	// backAt is when it was last started, thawed or healed, and liveFrom since when the promise of
 	// prompt delivery holds for it. Both are Never during such a fault.
@@ -122,6 +126,9 @@ func (p *peer) receive(from *end, message wire.Message) {
 	} else if id := frame.AnswerTo(); id != 0 {
 		p.answerRead(id, frame)
 	}
+	for range p.core.Mesh.Counters.SignatureChecks - before.SignatureChecks {
+		p.charge(signatureWork)
+	}
 }
 
 // Send, Dial and Denied complete mesh.Effects.
@@ -148,15 +155,18 @@ func (w *world) post(sender *peer, c *channel, bytes int) {
 	if !sender.running() {
 		return
 	}
+	if !w.scenario.wholePayloads {
+		bytes = min(bytes, payloadBytes)
+	}
 	p := &post{number: len(w.posts), channel: c, sender: sender, life: sender.life, from: w.now}
 	w.posts = append(w.posts, p)
 	sender.core.Outbox.Add(sender.clock(), &outbox.Send{
-		Frame: &wire.Send{Channel: c.name, Key: strconv.Itoa(p.number), Salt: salt, Payload: make([]byte, min(bytes, payloadBytes))},
+		Frame: &wire.Send{Channel: c.name, Key: strconv.Itoa(p.number), Salt: salt, Payload: make([]byte, bytes)},
 		Done:  func(ack *wire.Ack) { p.ack = ack },
 	})
 	sender.arm()
 }
 
-// payloadBytes keeps hashing cheap. No core looks at a payload, and none of their byte limits
-// is near at this traffic.
+// payloadBytes keeps hashing cheap. No core looks at a payload, and without large ones none of
+// their byte limits is near.
 const payloadBytes = 8

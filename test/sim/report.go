@@ -12,6 +12,8 @@ import (
 // Report is the outcome of a run.
 type Report struct {
 	Config
+	// Name is the trace's, which for a mixed seed says what it drew.
+	Name string
 	// Violations are the broken promises and missed targets.
 	Violations              []string
 	Saved, Refused, Unknown int
@@ -26,9 +28,8 @@ func (w *world) report() *Report {
 		for i, second := range region.seconds {
 			r.seconds.second(time.Duration(i) * time.Second).add(second)
 		}
-		if region.slowest.wait > r.seconds.slowest.wait {
-			r.seconds.slowest = region.slowest
-		}
+		r.seconds.slowest.note(region.slowest)
+		r.seconds.slowestHeld.note(region.slowestHeld)
 		for _, violation := range region.violations {
 			r.violate("%s", violation)
 		}
@@ -72,6 +73,7 @@ func (r *Report) String() string {
 	line := func(name, format string, args ...any) {
 		fmt.Fprintf(&text, "%-18s"+format+"\n", append([]any{name}, args...)...)
 	}
+	line("trace", "%s", r.Name)
 	line("network", "%d peers, %d shards, %d bridges, round trip %v", r.Peers, r.Shards, r.Bridges, r.RoundTrip)
 	line("posts", "%d saved, %d refused, %d unknown", r.Saved, r.Refused, r.Unknown)
 	line("live delivery", "%s", waits(all.Live))
@@ -101,10 +103,11 @@ func (r *Report) String() string {
 func (r *Report) Timeline() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "second\tdeliveries\tby peers\tcopies\trepairs\thistory\tslowest ms\theld ms\tdials\tfailovers\tfeed moves\t")
+	fmt.Fprintln(table, "second\tdeliveries\tby peers\tcopies\trepairs\thistory\tslowest ms\theld ms\tdials\tfailovers\tfeed moves\tpeers' queue\tbridges' queue\t")
 	for i, f := range r.seconds.seconds {
-		fmt.Fprintf(table, "%d\t%d\t%.1f%%\t%.3f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", i, f.FromPeers+f.FromBridge, 100*f.PerDelivery(f.FromPeers),
-			f.PerDelivery(f.Copies), f.Repairs, f.FromHistory, f.Live.Max/1000, f.Held.Max/1000, f.Dials, f.Failovers, f.FeedMoves)
+		fmt.Fprintf(table, "%d\t%d\t%.1f%%\t%.3f\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", i, f.FromPeers+f.FromBridge, 100*f.PerDelivery(f.FromPeers),
+			f.PerDelivery(f.Copies), f.Repairs, f.FromHistory, f.Live.Max/1000, f.Held.Max/1000, f.Dials, f.Failovers, f.FeedMoves,
+			f.PeersQueue.Milliseconds(), f.BridgesQueue.Milliseconds())
 	}
 	table.Flush()
 	return text.String()

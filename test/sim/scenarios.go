@@ -23,12 +23,24 @@ type Scenario struct {
 	// calm is whether nothing fails, so that nothing should be repaired or fail over.
 	calm bool
 
-	trace        string
-	churn        bool
-	returnSpread time.Duration
+	// strict is whether every post must be acknowledged, and be on time after its sender's return too.
+	strict bool
+	load   Load
+
+	wholePayloads bool
+	trace         string
+	churn         bool
+	returnSpread  time.Duration
 	// fault is set if the script is this one fault.
 	fault fault
 }
+
+var (
+	// busyMachines leaves bridges the slack that they are sized for, since two seats must carry the third's members.
+	busyMachines = Load{PeersPerMachine: 100, Peers: 0.7, WeakEvery: 8, Weak: 0.8, Bridges: 0.35}
+	// sharedLink puts all of a region's peers behind a link that passes about a third more than they need.
+	sharedLink = Load{Peers: 13.0 / 17, PacketsOnly: true}
+)
 
 // Scenarios are all that Run can play.
 var Scenarios = withChaos([]Scenario{
@@ -37,6 +49,7 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "churn", target: relaysTarget, script: heavyChurn},
 	{Name: "overload-stutter", script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
 	{Name: "places-taken", target: relaysTarget, script: takePlaces},
+	{Name: "mixed", target: promise, strict: true, trace: "mixed", churn: true, wholePayloads: true, load: busyMachines, script: func(*world) {}},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 
@@ -82,10 +95,7 @@ func single(name string, target time.Duration, begin fault) Scenario {
 
 // congested is a single fault while the peers share links with little room to spare.
 func congested(name string, begin fault) Scenario {
-	return Scenario{Name: name, target: promise, script: func(w *world) {
-		w.at(w.Warmup, func() { shareLinks(w) })
-		single(name, promise, begin).script(w)
-	}}
+	return Scenario{Name: name, target: promise, load: sharedLink, script: single(name, promise, begin).script}
 }
 
 func (w *world) inflict(begin fault, at, lasting time.Duration) {

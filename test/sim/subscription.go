@@ -21,7 +21,7 @@ const (
 // cursor, and asks for history when the window has jumped.
 type subscription struct {
 	// lanes come smallest channel first.
-	lanes     []lane
+	lanes     []*lane
 	wanting   []*lane
 	downloads []*download
 	lastRead  uint64
@@ -34,6 +34,9 @@ type lane struct {
 	cursor   uint64
 	epoch    uint32
 	fetching bool
+	// aside is set for a query, and for a channel that has been left. Neither is timed.
+	aside    bool
+	joinedAt time.Duration
 }
 
 type download struct {
@@ -49,15 +52,15 @@ type download struct {
 
 func (p *peer) subscribe() {
 	p.wanting, p.downloads, p.caughtUp = nil, nil, false
-	for i := range p.lanes {
-		p.lanes[i].fetching, p.wanting = true, append(p.wanting, &p.lanes[i])
+	for _, l := range p.lanes {
+		l.fetching, p.wanting = true, append(p.wanting, l)
 	}
 }
 
 // Advanced is the part of mesh.Effects that delivers.
 func (p *peer) Advanced(name string) {
-	for i := range p.lanes {
-		if l := &p.lanes[i]; l.name == name && !l.fetching {
+	for _, l := range p.lanes {
+		if l.name == name && !l.fetching {
 			p.poll(l)
 		}
 	}
@@ -81,13 +84,13 @@ func (p *peer) deliver(l *lane, through uint64) {
 	now := p.region.now
 	for seq := max(l.cursor, l.backlog) + 1; seq <= through; seq++ {
 		switch m := l.message(l.epoch, seq); {
+		case l.aside || m.from < l.joinedAt:
 		case m.from >= p.liveFrom && !m.held:
 			p.region.second(m.from).Live.Add((now - m.from).Microseconds(), 1)
-			if now-m.from > p.region.slowest.wait {
-				p.region.slowest = delivery{m, p, now - m.from}
-			}
+			p.region.slowest.note(delivery{m, p, now - m.from})
 		case m.from >= p.liveFrom:
 			p.region.second(m.from).Held.Add((now - m.from).Microseconds(), 1)
+			p.region.slowestHeld.note(delivery{m, p, now - m.from})
 		case p.liveFrom != wire.Never:
 			p.region.second(p.liveFrom).Missed.Add((now - p.liveFrom).Microseconds(), 1)
 		}
@@ -210,8 +213,9 @@ func (p *peer) reach(d *download, query int, seq uint64) {
 	l := d.lanes[query]
 	p.region.count().FromHistory += seq - l.cursor
 	if p.deliver(l, seq); seq == d.spans[query].Through {
-		d.lanes[query], l.fetching = nil, false
-		p.poll(l)
+		if d.lanes[query], l.fetching = nil, false; !l.aside {
+			p.poll(l)
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type Figures struct {
 	ReadsTurnedAway      uint64
 	// Displaced counts the peers that a full shard turned away although they held its pass.
 	Displaced uint64
+	// The queues are how far the fullest machine of each kind was behind.
+	PeersQueue, BridgesQueue time.Duration
 }
 
 func (f *Figures) counters() []*uint64 {
@@ -42,6 +44,7 @@ func (f *Figures) add(other *Figures) {
 	f.Held.Merge(other.Held)
 	f.Missed.Merge(other.Missed)
 	f.CatchUp.Merge(other.CatchUp)
+	f.PeersQueue, f.BridgesQueue = max(f.PeersQueue, other.PeersQueue), max(f.BridgesQueue, other.BridgesQueue)
 	sums := f.counters()
 	for i, count := range other.counters() {
 		*sums[i] += *count
@@ -67,10 +70,10 @@ const maxViolations = 8
 
 // tally is what one region has seen.
 type tally struct {
-	now        *time.Duration
-	seconds    []*Figures
-	violations []string
-	slowest    delivery
+	now                  *time.Duration
+	seconds              []*Figures
+	violations           []string
+	slowest, slowestHeld delivery
 }
 
 // delivery is a message's arrival at a peer.
@@ -78,6 +81,12 @@ type delivery struct {
 	message *saved
 	reader  *peer
 	wait    time.Duration
+}
+
+func (d *delivery) note(other delivery) {
+	if other.wait > d.wait {
+		*d = other
+	}
 }
 
 func (d delivery) String() string {

@@ -15,7 +15,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/peer/mesh"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -67,6 +66,7 @@ type world struct {
 	// editions are the maps, by version.
 	editions []edition
 
+	script
 	cuts []*cut
 	// loss is the share of writes that need a retransmission.
 	loss float64
@@ -109,14 +109,20 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if w.play(traffic); w.Full {
 		w.at(w.Warmup, w.capLargestShard)
 	}
+	if scenario.load != (Load{}) {
+		w.limitBudgets(traffic, w.Warmup+w.Duration/40, w.Warmup+w.Duration/10)
+	}
 	scenario.script(w)
 	w.every(time.Second, w.inspect)
+	w.every(time.Second, w.noteQueues)
 	for end := w.Warmup + w.Duration + quietTime; w.now < end; w.advance() {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
-	return w.report(), nil
+	report := w.report()
+	report.Name = traffic.Network.Name
+	return report, nil
 }
 
 func (w *world) build() error {
@@ -156,6 +162,7 @@ func (w *world) build() error {
 func (w *world) addBridge() netmap.Bridge {
 	b := &bridge{}
 	w.place(&b.host, "bridge-"+strconv.Itoa(len(w.bridges)))
+	b.machine = &machine{hosts: 1}
 	b.isBridge, b.door = true, newDoor(bridgeHandshakes, bridgeHandshakes/8)
 	w.bridges, w.named[b.name] = append(w.bridges, b), b
 	return netmap.Bridge{Name: b.name, Key: b.key, Address: b.address.String()}
@@ -186,56 +193,6 @@ func (w *world) channel(name string) *channel {
 		w.channels[name] = &channel{name: name, home: w.groups[w.current().Home(name)], epochs: make([][]saved, 1)}
 	}
 	return w.channels[name]
-}
-
-// play starts a trace's peers within the second after the bridges, and plans its posts and churn.
-func (w *world) play(traffic *trace.Trace) {
-	for _, backlog := range traffic.Backlog {
-		w.channel(backlog.Channel).backlog += uint64(backlog.Messages)
-	}
-	for number, described := range traffic.Peers {
-		p := &peer{listens: described.Reachable}
-		w.place(&p.host, "peer-"+strconv.Itoa(number))
-		p.hidden, p.door = !p.listens, newDoor(200, mesh.MaxInbound)
-		for _, name := range slices.Backward(described.Channels) {
-			c := w.channel(name)
-			p.lanes = append(p.lanes, lane{channel: c, cursor: c.backlog})
-		}
-		p.disturb()
-		w.peers = append(w.peers, p)
-		w.at(w.between(time.Second/2, 3*time.Second/2), p.start)
-		if described.Offline {
-			w.at(w.Warmup*3/4, p.missBacklog)
-		}
-	}
-	for _, e := range traffic.Events {
-		w.at(w.Warmup+time.Duration(e.AtMS)*time.Millisecond, func() { w.perform(e) })
-	}
-}
-
-// missBacklog takes a peer away, as if it had left before the backlog was posted.
-func (p *peer) missBacklog() {
-	p.stop()
-	for i := range p.lanes {
-		p.lanes[i].cursor = 0
-	}
-}
-
-func (w *world) perform(e trace.Event) {
-	if e.Op == trace.OpSend {
-		w.post(w.peers[e.Peer], w.channel(e.Channel), e.Bytes)
-	}
-	var spread time.Duration
-	if len(e.Peers) > 1 {
-		spread = min(w.scenario.returnSpread, w.Warmup+w.Duration-w.now)
-	}
-	for _, number := range e.Peers {
-		if p := w.peers[number]; e.Op == trace.OpOffline {
-			p.stop()
-		} else {
-			w.at(w.now+w.between(0, spread), p.start)
-		}
-	}
 }
 
 func (w *world) between(least, most time.Duration) time.Duration {
