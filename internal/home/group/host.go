@@ -43,8 +43,9 @@ type Host struct {
 	// seats is replaced, never changed, and only by the supervisor.
 	seats atomic.Pointer[map[uint32]*seat]
 	// storeMu keeps the supervisor from closing the store under a backup.
-	storeMu sync.RWMutex
-	store   *store.Store
+	storeMu    sync.RWMutex
+	store      *store.Store
+	stopUpkeep func()
 	// leftovers are as of the arranged map. Both belong to the supervisor.
 	arranged  *netmap.Map
 	leftovers []uint32
@@ -165,13 +166,14 @@ func (h *Host) fail(err error) {
 }
 
 func (h *Host) openStore() error {
-	opened, err := h.folder.Open(h.config.Map.Network, h.config.Logger)
+	opened, err := h.folder.Open(h.config.Map, h.config.Logger)
 	if err != nil {
 		return err
 	}
 	h.storeMu.Lock()
 	h.store = opened
 	h.storeMu.Unlock()
+	h.stopUpkeep = h.startUpkeep(opened)
 	return h.arrangeSeats()
 }
 
@@ -201,13 +203,14 @@ func (h *Host) closeStore() error {
 	if h.store == nil {
 		return nil
 	}
-	closing, closed := h.store, make(chan error, 1)
+	closing, closed, stopUpkeep := h.store, make(chan error, 1), h.stopUpkeep
 	select {
 	case <-closing.Dead():
 		return nil
 	default:
 	}
 	go func() {
+		stopUpkeep()
 		h.storeMu.Lock()
 		h.store = nil
 		h.storeMu.Unlock()

@@ -197,6 +197,12 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		}
 		return
 	}
+	if mend := packet.GetMend(); err == nil && mend != nil {
+		if s := h.seat(packet.Shard); s != nil {
+			s.helpMend(l, mend)
+		}
+		return
+	}
 	if err != nil {
 		return
 	}

@@ -14,6 +14,7 @@ type metrics struct {
 	attempts                             *prometheus.CounterVec
 	saveSeconds, writeSeconds            prometheus.Histogram
 	leaderChanges, snapshotBytes, damage prometheus.Counter
+	mended, purges                       prometheus.Counter
 }
 
 func newMetrics(h *Host) *metrics {
@@ -37,6 +38,8 @@ func newMetrics(h *Host) *metrics {
 		leaderChanges: factory.NewCounter(counter("leader_changes_total", "New leaders seen by this bridge's seats.")),
 		snapshotBytes: factory.NewCounter(counter("snapshot_bytes_total", "Bytes of records sent to seats that were behind the log.")),
 		damage:        factory.NewCounter(counter("damage_total", "Times that damaged data was set aside.")),
+		mended:        factory.NewCounter(counter("mended_tables_total", "Damaged tables that were replaced from another seat.")),
+		purges:        factory.NewCounter(counter("purges_total", "Times that deleted text was taken off the disk.")),
 	}
 }
 

@@ -2,9 +2,11 @@ package group
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -205,6 +207,9 @@ func (s *seat) read(epoch uint32, read func() error) *wire.Problem {
 		return unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, before.Waiting)
 	}
 	err := read()
+	for until := time.Now().Add(mendWait); errors.Is(err, store.ErrRotten) && time.Now().Before(until) && rest(s.ctx, mendInterval/2); {
+		err = read()
+	}
 	if now := s.host.netmap.Load().Shards[s.shard].Epoch; now != epoch || before.Epoch != epoch {
 		return unavailable("shard %d has epoch %d here, not %d", s.shard, now, epoch)
 	}

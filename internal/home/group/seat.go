@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -58,6 +59,8 @@ type seat struct {
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
 	committed atomic.Uint64
+	// stuck is set while an entry cannot be applied until a table is mended.
+	stuck atomic.Bool
 	// receiving lets in one snapshot at a time.
 	receiving sync.Mutex
 	incoming  atomic.Pointer[link.Link]
@@ -98,6 +101,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	s.running.Go(s.answer)
 	s.users.Go(s.writeLog)
 	s.users.Go(s.changeState)
+	s.users.Go(s.sweep)
 	return s, nil
 }
 
@@ -206,6 +210,11 @@ func (s *seat) serve(now time.Duration) error {
 	}
 	s.waitingSince.Store(int64(s.waiting[0].Arrived))
 	taken, err := s.desk.Serve(now, s.waiting)
+	if errors.Is(err, store.ErrRotten) {
+		request, problem := s.waiting[taken], unavailable("%v", err)
+		s.answers.put(func() { request.Done(&wire.Ack{Problem: problem}) })
+		taken, err = taken+1, nil
+	}
 	bytes := 0
 	for _, request := range s.waiting[:taken] {
 		bytes += request.Bytes()

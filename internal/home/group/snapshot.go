@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -19,6 +20,7 @@ import (
 //	leader:   offer
 //	follower: its marks, end
 //	leader:   the runs that the follower lacks, the marks that change, end
+//	          (the follower says meanwhile how much it has stored)
 //	follower: end, once it has installed them
 const (
 	// stallTime without progress ends a transfer.
@@ -26,6 +28,9 @@ const (
 	marksPerPacket = 2048
 	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
 	syncBytes = 2 << 20
+	// The leader holds its state still once it has caught up in closeTime, or has tried maxApproaches times.
+	closeTime     = 2 * time.Second
+	maxApproaches = 8
 )
 
 var errUnwanted = errors.New("the offer is not from the current leader")
@@ -54,13 +59,28 @@ func (t transfer) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error
 	return t.send(&savepb.Packet{Kind: &savepb.Packet_End{End: progress}})
 }
 
-// readTurn reads up to the other side's end. It passes runs to stage, unless that is nil.
-func (t transfer) readTurn(stage func(run []byte) error) (*savepb.Manifest, error) {
+// sendPaced sends a run or pairs, and waits until the window has room for more.
+func (t transfer) sendPaced(w *window, packet *savepb.Packet) error {
+	packet.Shard = t.shard
+	w.sent(time.Since(t.host.started), packet.SizeVT())
+	err := t.send(packet)
+	for err == nil && w.full() {
+		if _, err = readPacket(t.link, stallTime); err == nil {
+			w.stored(time.Since(t.host.started))
+		}
+	}
+	return err
+}
+
+// readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
+func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
 	manifest := new(savepb.Manifest)
 	for manifest.Progress == nil {
 		packet, err := readPacket(t.link, stallTime)
-		if run := packet.GetRun(); err == nil && run != nil && stage != nil {
-			err = stage(run)
+		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
+			if err = take(packet); err == nil {
+				err = t.send(&savepb.Packet{Kind: &savepb.Packet_Stored{Stored: uint64(packet.SizeVT())}})
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -95,6 +115,26 @@ func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
 	if err != nil {
 		return err
 	}
+	var paced window
+	refill, err := t.disk.Refill(theirs.Marks, func(channel string, run chain.Run) error {
+		t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
+		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
+	})
+	for tries, took := 0, closeTime; err == nil && took >= closeTime && tries < maxApproaches; tries++ {
+		began := time.Now()
+		err = refill.Approach()
+		took = time.Since(began)
+	}
+	if err == nil {
+		err = t.finish(epoch, refill)
+	}
+	if err == nil {
+		_, err = t.readTurn(nil)
+	}
+	return err
+}
+
+func (t transfer) finish(epoch uint32, refill *store.Refill) error {
 	view, err := t.disk.View()
 	if err != nil {
 		return err
@@ -103,17 +143,11 @@ func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
 	if view.Epoch != epoch {
 		return errors.New("the shard's epoch has changed")
 	}
-	marks, err := view.Missing(theirs.Marks, func(channel string, run chain.Run) error {
-		t.host.metrics.snapshotBytes.Add(float64(run.Bytes()))
-		return t.send(&savepb.Packet{Kind: &savepb.Packet_Run{Run: savepb.Encode(run.Frame(channel, nil))}})
-	})
-	if err == nil {
-		err = t.endTurn(marks, view.Progress)
+	marks, err := refill.Finish(view)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = t.readTurn(nil)
-	}
-	return err
+	return t.endTurn(marks, view.Progress)
 }
 
 // ask runs a question about another seat in the loop, and waits for the answer.
@@ -167,14 +201,14 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		return err
 	}
 	unsynced := 0
-	manifest, err := t.readTurn(func(encoded []byte) error {
-		if unsynced += len(encoded); unsynced > syncBytes {
+	manifest, err := t.readTurn(func(packet *savepb.Packet) error {
+		if unsynced += len(packet.GetRun()); unsynced > syncBytes {
 			unsynced = 0
 			if err := t.store.Sync(); err != nil {
 				return err
 			}
 		}
-		return t.stage(epoch, encoded)
+		return t.stage(epoch, packet.GetRun())
 	})
 	if err != nil {
 		return err

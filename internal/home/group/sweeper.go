@@ -1,48 +1,29 @@
 package group
 
 import (
-	"sync"
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
-	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/home/store"
 )
 
-// sweeper takes passes over the channels, a step at a time between applies.
-type sweeper struct {
-	// due is ready during a pass, and nil otherwise.
-	due    chan struct{}
-	next   string
-	cutoff chain.Stamp
-
-	reclaiming sync.Mutex
-}
-
-func (w *sweeper) consider(cutoff chain.Stamp, retention time.Duration) {
-	if w.due == nil && cutoff.Time().Sub(w.cutoff.Time()) >= replica.SweepInterval(retention) {
-		w.due, w.cutoff = make(chan struct{}), cutoff
-		close(w.due)
-	}
-}
-
-func (w *sweeper) step(s *seat) (err error) {
-	if w.next, err = s.disk.Sweep(w.next); w.next == "" {
-		w.due = nil
-		w.reclaim(s)
-	}
-	return err
-}
-
-// reclaim runs beside the applies, since it can take minutes.
-func (w *sweeper) reclaim(s *seat) {
-	if s.host.folder.Space() != savepb.Space_SPACE_LOW || !w.reclaiming.TryLock() {
-		return
-	}
-	s.users.Go(func() {
-		defer w.reclaiming.Unlock()
-		if err := s.disk.Reclaim(s.ctx); err != nil && s.ctx.Err() == nil {
-			s.logger.Warn("freeing the room of expired messages failed", "error", err)
+// sweep deletes expired messages whenever the cutoff has moved, beside the applies.
+func (s *seat) sweep() {
+	for swept := uint64(0); rest(s.ctx, replica.SweepInterval(time.Duration(s.retention.Load()))); {
+		cutoff := s.disk.Cutoff()
+		if cutoff == swept {
+			continue
 		}
-	})
+		next, err := s.disk.Sweep("")
+		for next != "" && s.ctx.Err() == nil {
+			next, err = s.disk.Sweep(next)
+		}
+		if err == nil {
+			swept = cutoff
+		} else if !errors.Is(err, store.ErrRotten) {
+			s.host.fail(err)
+			return
+		}
+	}
 }

@@ -1,11 +1,12 @@
 package group
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/home/store"
 )
 
 // settleTime after the last apply, the state is synced. If this seat then has to begin a new
@@ -62,23 +63,20 @@ func (s *seat) awaitRebuild(w *replica.Write) {
 	}
 }
 
-// changeState applies, rebuilds and sweeps, one at a time.
+// changeState applies and rebuilds, one at a time.
 func (s *seat) changeState() {
 	settle := time.NewTimer(settleTime)
 	defer settle.Stop()
-	var sweep sweeper
 	for err := error(nil); ; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-settle.C:
 			err = s.store.Sync()
-		case <-sweep.due:
-			err = sweep.step(s)
 		case <-s.jobs.ready:
 			for _, job := range s.jobs.take() {
 				if err == nil && s.ctx.Err() == nil {
-					err = s.run(job, &sweep)
+					err = s.runOnceMended(job)
 				}
 			}
 			settle.Reset(settleTime)
@@ -90,7 +88,19 @@ func (s *seat) changeState() {
 	}
 }
 
-func (s *seat) run(job stateJob, sweep *sweeper) error {
+func (s *seat) runOnceMended(job stateJob) error {
+	defer s.stuck.Store(false)
+	for {
+		if err := s.run(job); !errors.Is(err, store.ErrRotten) {
+			return err
+		}
+		if s.stuck.Store(true); !rest(s.ctx, mendInterval) {
+			return nil
+		}
+	}
+}
+
+func (s *seat) run(job stateJob) error {
 	if job.rebuild != nil {
 		progress, err := s.disk.Rebuild(job.rebuild)
 		if err != nil {
@@ -114,6 +124,5 @@ func (s *seat) run(job stateJob, sweep *sweeper) error {
 		s.core.Applied(changes.Progress)
 		s.desk.Applied(time.Since(s.host.started), changes)
 	})
-	sweep.consider(chain.Stamp(changes.Progress.Cutoff), time.Duration(s.retention.Load()))
 	return nil
 }

@@ -174,8 +174,31 @@ func (r *Replica) trimLog() {
 		through, dropped = entry.GetIndex(), dropped+weigh(entry)
 	}
 	if dropped >= keep {
-		r.log.dropThrough(through)
-		r.hard.BaseTerm, r.hard.BaseIndex = r.log.base.Term, r.log.base.Index
-		r.write(&Write{Hard: r.hard})
+		r.dropLog(through)
 	}
 }
+
+func (r *Replica) dropLog(through uint64) {
+	r.log.dropThrough(through)
+	r.hard.BaseTerm, r.hard.BaseIndex = r.log.base.Term, r.log.base.Index
+	r.write(&Write{Hard: r.hard})
+}
+
+// ForgetLog drops applied entries that hold deleted text, whoever still lacks them. It calls done
+// once the disk has that, or with false if it cannot yet.
+func (r *Replica) ForgetLog(through uint64, done func(bool)) {
+	if through > r.progress.Index || slices.ContainsFunc(r.writing, func(w *Write) bool { return w.Rebuild != nil }) {
+		done(false)
+		return
+	}
+	if through > r.log.base.Index {
+		r.dropLog(through)
+	}
+	r.afterWrites(func() { done(true) })
+}
+
+// Ail makes the seat reluctant to lead, as a slow write does, while its state is being mended.
+func (r *Replica) Ail() { r.vote.slowUntil = r.clock.elapsed + reluctantTime }
+
+// Founding reports whether this seat began the epoch, and knows of no other that has its data.
+func (r *Replica) Founding() bool { return r.hard.Founding }

@@ -62,7 +62,7 @@ func (r *Replica) latestStamp() chain.Stamp {
 
 // SweepInterval is how often expired messages are looked for.
 func SweepInterval(retention time.Duration) time.Duration {
-	return min(max(retention/10, time.Second), time.Minute)
+	return min(max(retention/10, time.Second), 30*time.Second)
 }
 
 // tickRetention keeps the cutoff moving on an idle shard.

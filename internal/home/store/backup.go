@@ -21,6 +21,8 @@ func (s *Store) Backup(dir string) error {
 	if names, _ := files.List(dir); len(names) > 0 {
 		return fmt.Errorf("backup folder %s is not empty", dir)
 	}
+	s.copying.Lock()
+	defer s.copying.Unlock()
 	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
 	if err := s.db.Flush(); err != nil {
 		return err
@@ -35,8 +37,31 @@ func (s *Store) Backup(dir string) error {
 	if err := errors.Join(mark.Close(), syncDir(files, dir)); err != nil {
 		return err
 	}
-	if err := s.db.Checkpoint(files.PathJoin(dir, databaseName), pebble.WithFlushedWAL()); err != nil {
-		return errors.Join(err, files.Remove(files.PathJoin(dir, backupMark)))
+	copied := files.PathJoin(dir, databaseName)
+	if err = s.db.Checkpoint(copied, pebble.WithFlushedWAL()); err == nil {
+		err = s.checkCopy(copied)
+	}
+	if err != nil {
+		return errors.Join(err, files.RemoveAll(copied), files.Remove(files.PathJoin(dir, backupMark)))
+	}
+	return nil
+}
+
+// checkCopy keeps damage that nothing has read yet from passing into a backup.
+func (s *Store) checkCopy(dir string) error {
+	files := s.folder.fs
+	names, err := files.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		if err := s.checkTable(files.PathJoin(dir, name), unpaced); err != nil {
+			s.scrubNow(name)
+			return fmt.Errorf("the copy of table %s is damaged, so try again once the bridge has mended it: %w", name, err)
+		}
 	}
 	return nil
 }

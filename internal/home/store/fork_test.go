@@ -141,7 +141,7 @@ func TestGapsOutlastARestartAndComeWithASnapshot(t *testing.T) {
 	leader, refilled := rolledBack(t, files), open(t, vfs.NewMem(), "/data")
 	view := must(leader.View())
 	defer view.Close()
-	marks := must(view.Missing(nil, func(channel string, run chain.Run) error { return refilled.Stage(0, channel, run) }))
+	marks := must(must(leader.Refill(nil, func(channel string, run chain.Run) error { return refilled.Stage(0, channel, run) })).Finish(view))
 	must(refilled.Rebuild(&replica.Write{
 		Hard:    &savepb.Hard{BaseIndex: view.Progress.Index, BaseTerm: view.Progress.Term},
 		Rebuild: &replica.Rebuild{Manifest: savepb.Encode(&savepb.Manifest{Progress: view.Progress, Marks: marks})},

@@ -25,7 +25,7 @@ func decodeGaps(data []byte) (apply.Gaps, error) {
 	return gaps, nil
 }
 
-func (s *Shard) readGaps(from pebble.Reader) (apply.Gaps, error) {
+func (s *Shard) readGaps(from reader) (apply.Gaps, error) {
 	value, err := s.store.get(from, prefix(kindGaps, s.number, 0))
 	if err != nil {
 		return nil, err

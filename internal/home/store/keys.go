@@ -15,19 +15,26 @@ const (
 	kindChannel  = 'c' // name → channel
 	kindGaps     = 'g' // → apply.Gaps, as two stamps (8) each
 	kindHard     = 'h' // → savepb.Hard
+	kindStretch  = 'i' // name's length (1), name, period (4) → the channel's first seq in the period (8)
 	kindName     = 'k' // hash of channel, user and send key (16) → IDs, end to end
 	kindLog      = 'l' // index (8) → term (8), data
+	kindRecord   = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
 	kindProgress = 'p' // → savepb.Progress
-	kindRecord   = 'r' // name's length (1), name, seq (8) → chain hash (32), chain.Record
+	kindResidue  = 'x' // period (4), a random number (8) → nothing
 
+	periodBytes = 4
 	prefixBytes = 3
 	idBytes     = len(chain.ID{})
 	hashBytes   = len(chain.Hash{})
 	markBytes   = idBytes + hashBytes
 )
 
-// labelKey holds the format (1) and the network's key (32).
-var labelKey = []byte("!shardline")
+// period numbers about 70 minutes of group time. Records are sorted by it first, so what retention
+// removes lies in a few tables, which can be rewritten every two minutes. Sorted by channel, it lay in
+// all of them. See journal/purge.md.
+type period uint32
+
+func periodOf(stamp chain.Stamp) period { return period(stamp >> (16 + 22)) }
 
 func prefix(kind byte, shard uint32, room int) []byte {
 	return append(make([]byte, 0, prefixBytes+room), kind, byte(shard>>8), byte(shard))
@@ -45,9 +52,53 @@ func (s *Shard) channelKey(channel string) []byte {
 	return append(prefix(kindChannel, s.number, len(channel)), channel...)
 }
 
-func (s *Shard) recordKey(channel string, seq uint64) []byte {
-	key := append(prefix(kindRecord, s.number, 1+len(channel)+8), byte(len(channel)))
-	return binary.BigEndian.AppendUint64(append(key, channel...), seq)
+func appendName(key []byte, channel string) []byte {
+	return append(append(key, byte(len(channel))), channel...)
+}
+
+func (s *Shard) stretchKey(channel string, p period) []byte {
+	return binary.BigEndian.AppendUint32(appendName(prefix(kindStretch, s.number, 1+len(channel)+periodBytes), channel), uint32(p))
+}
+
+// periodKey sorts before all records of a period.
+func (s *Shard) periodKey(p period, room int) []byte {
+	return binary.BigEndian.AppendUint32(prefix(kindRecord, s.number, periodBytes+room), uint32(p))
+}
+
+func (s *Shard) recordKey(p period, channel string, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendName(s.periodKey(p, 1+len(channel)+8), channel), seq)
+}
+
+func (s *Shard) keyOf(channel string, id chain.ID) []byte {
+	return s.recordKey(periodOf(id.Stamp()), channel, id.Seq())
+}
+
+func parseRecordKey(key []byte) (p period, channel string, seq uint64, err error) {
+	const nameAt = prefixBytes + periodBytes + 1
+	if len(key) < nameAt || len(key) != nameAt+int(key[nameAt-1])+8 {
+		return 0, "", 0, damaged("a record's key has %d bytes", len(key))
+	}
+	seqAt := len(key) - 8
+	return period(binary.BigEndian.Uint32(key[prefixBytes:])), string(key[nameAt:seqAt]), binary.BigEndian.Uint64(key[seqAt:]), nil
+}
+
+func shardOf(key []byte) uint32 { return uint32(binary.BigEndian.Uint16(key[1:])) }
+
+// tableEnd returns where a table that begins with key must end, or nil. So the logs, each shard's send keys
+// and each period's records have tables of their own, which can be purged or mended without the rest.
+func tableEnd(key []byte) []byte {
+	switch {
+	case len(key) == 0 || key[0] < kindName:
+		return []byte{kindName, 0, 0}
+	case key[0] > kindRecord:
+		return nil
+	case key[0] == kindLog || len(key) < prefixBytes:
+		return []byte{key[0] + 1, 0, 0}
+	case key[0] == kindRecord && len(key) > prefixBytes+periodBytes:
+		return binary.BigEndian.AppendUint32(slices.Clone(key[:prefixBytes]), binary.BigEndian.Uint32(key[prefixBytes:])+1)
+	}
+	// This also keeps the deletion of a whole shard from being cut into one table for each period there could be.
+	return prefix(key[0], shardOf(key)+1, 0)
 }
 
 func (s *Shard) nameKey(name apply.Name) []byte {
@@ -63,11 +114,47 @@ func nameOf(channel string, record chain.Record) apply.Name {
 	return apply.Name{Channel: channel, User: string(record.User()), Key: string(record.Key())}
 }
 
-// channel says which of a channel's records count: those after gone, through head. Records past
-// the head are staged by a snapshot. Those through swept have been deleted.
+// channel says which of a channel's records count: those after gone, through head.
 type channel struct {
 	head, gone apply.Mark
-	swept      uint64
+	// A snapshot has brought the records after stagedAfter, through staged. Both are zero unless
+	// that is past the head. Those before may have expired at its sender.
+	staged      apply.Mark
+	stagedAfter uint64
+}
+
+// tip is the last record that has been stored.
+func (c channel) tip() apply.Mark {
+	if c.staged.ID.IsZero() {
+		return c.head
+	}
+	return c.staged
+}
+
+// openPeriod is that of the head's stretch. A channel with nothing left has none.
+func (c channel) openPeriod() period {
+	if c.head == c.gone {
+		return everyPeriod
+	}
+	return periodOf(c.head.ID.Stamp())
+}
+
+func (c *channel) moveHead(to apply.Mark) {
+	if c.head = to; c.staged.ID.Seq() <= to.ID.Seq() {
+		c.unstage()
+	}
+}
+
+func (c *channel) unstage() { c.staged, c.stagedAfter = apply.Mark{}, 0 }
+
+func (c *channel) raiseGone(to apply.Mark) {
+	if to.ID.Seq() > c.gone.ID.Seq() {
+		c.gone = to
+	}
+}
+
+func lastOf(run chain.Run) apply.Mark {
+	return apply.Mark{ID: run.Record(run.Through()).ID(), Hash: run.Hash()}
 }
 
 func encodeMark(mark apply.Mark) []byte { return slices.Concat(mark.ID[:], mark.Hash[:]) }
@@ -80,7 +167,14 @@ func decodeMark(data []byte) (apply.Mark, error) {
 }
 
 func (c channel) encode() []byte {
-	return binary.BigEndian.AppendUint64(append(encodeMark(c.head), encodeMark(c.gone)...), c.swept)
+	return slices.Concat(encodeMark(c.head), encodeMark(c.gone), c.encodeStaged())
+}
+
+func (c channel) encodeStaged() []byte {
+	if c.staged.ID.IsZero() {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(encodeMark(c.staged), c.stagedAfter)
 }
 
 // decodeChannel reads nil as a channel without messages.
@@ -88,12 +182,15 @@ func decodeChannel(data []byte) (c channel, err error) {
 	if data == nil {
 		return c, nil
 	}
-	if len(data) != 2*markBytes+8 {
+	if len(data) == 3*markBytes+8 && !chain.ID(data[2*markBytes:]).IsZero() {
+		c.staged, _ = decodeMark(data[2*markBytes : 3*markBytes])
+		c.stagedAfter, data = binary.BigEndian.Uint64(data[3*markBytes:]), data[:2*markBytes]
+	}
+	if len(data) != 2*markBytes {
 		return c, damaged("a channel's state has %d bytes", len(data))
 	}
 	c.head, _ = decodeMark(data[:markBytes])
-	c.gone, _ = decodeMark(data[markBytes : 2*markBytes])
-	c.swept = binary.BigEndian.Uint64(data[2*markBytes:])
+	c.gone, _ = decodeMark(data[markBytes:])
 	return c, nil
 }
 

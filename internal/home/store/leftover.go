@@ -17,11 +17,8 @@ func (s *Store) Holds(number uint32) (epoch uint32, held bool, err error) {
 func (s *Store) Discard(number uint32) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	(&Shard{store: s, number: number}).clear(batch, kindChannel, kindGaps, kindHard, kindName, kindLog, kindProgress, kindRecord)
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
-	// Pebble frees the room once the deletion is in a table, which on a quiet bridge could take for ever.
-	_, err := s.db.AsyncFlush()
-	return err
+	shard := &Shard{store: s, number: number}
+	shard.clearMessages(batch)
+	shard.clear(batch, kindGaps, kindHard, kindLog, kindProgress)
+	return batch.Commit(pebble.Sync)
 }

@@ -15,8 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
-// Shard is one seat's part of a Store. One goroutine calls Write, one at a time the methods that
-// change the state, and any number read.
+// Shard is one seat's part of a Store. One goroutine calls Write, and any number the rest.
 //
 // Pebble shows a batch before it is synced. That is safe here, since the state only ever takes
 // entries that two seats have synced, and a crash keeps a prefix of the batches.
@@ -25,14 +24,14 @@ type Shard struct {
 	number uint32
 
 	base, last uint64
-	progress   *savepb.Progress
-	gaps       apply.Gaps
+
+	// changing is held for any change of the state, and guards the rest.
+	changing sync.Mutex
+	epoch    uint32
+	progress *savepb.Progress
+	gaps     apply.Gaps
 	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
 	grown map[string]channel
-
-	// staging keeps Stage apart from a change of epoch and from Sweep.
-	staging sync.Mutex
-	epoch   uint32
 }
 
 // Load opens a shard's part, and returns what its Replica starts from.
@@ -60,7 +59,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	return shard, saved, s.events.check(err)
 }
 
-func (s *Shard) read(from pebble.Reader, kind byte, into interface{ UnmarshalVTUnsafe([]byte) error }) error {
+func (s *Shard) read(from reader, kind byte, into interface{ UnmarshalVTUnsafe([]byte) error }) error {
 	value, err := s.store.get(from, prefix(kind, s.number, 0))
 	if err == nil && into.UnmarshalVTUnsafe(value) != nil {
 		return s.store.events.check(damaged("key %q of shard %d is garbled", kind, s.number))
@@ -117,4 +116,9 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 		lower, upper := s.bounds(kind)
 		_ = batch.DeleteRange(lower, upper, nil)
 	}
+}
+
+func (s *Shard) clearMessages(batch *pebble.Batch) {
+	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
+	s.noteResidue(batch, everyPeriod)
 }

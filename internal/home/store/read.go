@@ -19,12 +19,15 @@ var (
 
 // Page returns a channel's records from after+1 to through, cut once they reach chain.RunBytes.
 func (s *Shard) Page(name string, after, through uint64) (chain.Run, error) {
-	snapshot := s.store.db.NewSnapshot()
-	defer snapshot.Close()
-	return s.page(snapshot, name, after, through)
+	now, err := s.store.freeze()
+	if err != nil {
+		return chain.Run{}, err
+	}
+	defer now.close()
+	return s.page(now, name, after, through)
 }
 
-func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) (chain.Run, error) {
+func (s *Shard) page(from moment, name string, after, through uint64) (chain.Run, error) {
 	c, err := s.channel(from, name)
 	switch {
 	case err != nil:
@@ -39,7 +42,7 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 	through = max(through, after)
 	previous, last, next := c.gone.Hash, c.gone.Hash, max(after, c.gone.ID.Seq()+1)
 	var records []byte
-	err = s.store.scan(from, s.recordKey(name, next), s.recordKey(name, through+1), func(_, value []byte) (bool, error) {
+	err = s.scanRecords(from, name, next, through, func(value []byte) (bool, error) {
 		record, mark, err := decodeRecord(value)
 		if err != nil || mark.ID.Seq() != next {
 			return false, err
@@ -67,23 +70,23 @@ func (s *Shard) page(from *pebble.Snapshot, name string, after, through uint64) 
 
 // Spans resolves queries against the View.
 func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
-	gaps, err := v.shard.readGaps(v.snapshot)
+	gaps, err := v.shard.readGaps(v.moment)
 	if err != nil {
 		return nil, err
 	}
 	lower, upper := v.shard.bounds(kindRecord)
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return nil, err
 	}
 	defer iterator.Close()
 	spans := make([]*wire.Span, len(queries))
 	for i, query := range queries {
-		c, err := v.shard.channel(v.snapshot, query.Channel)
+		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
 			return nil, err
 		}
-		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, shard: v.shard, iterator: iterator}
+		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator}
 		if spans[i] = f.span(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
@@ -99,9 +102,11 @@ type finder struct {
 	epoch    uint32
 	now      chain.Stamp
 	gaps     apply.Gaps
-	shard    *Shard
+	view     *View
 	iterator *pebble.Iterator
-	err      error
+	// stretches are the newest, as far back as has been needed.
+	stretches []stretch
+	err       error
 }
 
 func (f *finder) span(query *wire.Query) *wire.Span {
@@ -184,7 +189,7 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 // lost reports whether an ID, which has some messages before it, is of one that this shard has lost,
 // and where the chain then forked. The ID may be another channel's, or stand for a time.
 func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
-	if id.Seq() == 0 || id.Shard() != f.shard.number || id.Epoch() > f.epoch {
+	if id.Seq() == 0 || id.Shard() != f.view.shard.number || id.Epoch() > f.epoch {
 		return 0, false
 	}
 	// With its time, every ID of another channel would be off the chain.
@@ -237,8 +242,14 @@ func (f *finder) idAt(seq uint64) chain.ID {
 	case seq == f.gone.ID.Seq():
 		return f.gone.ID
 	}
-	key := f.shard.recordKey(f.name, seq)
-	if !f.iterator.SeekGE(key) || string(f.iterator.Key()) != string(key) {
+	if len(f.stretches) == 0 || f.stretches[0].first > seq {
+		if f.stretches, f.err = f.view.shard.stretchesFrom(f.view.moment, f.name, seq); f.err != nil {
+			return chain.ID{}
+		}
+	}
+	later := sort.Search(len(f.stretches), func(i int) bool { return f.stretches[i].first > seq })
+	key := f.view.shard.recordKey(f.stretches[later-1].period, f.name, seq)
+	if !f.iterator.SeekPrefixGE(key) {
 		if f.err = f.iterator.Error(); f.err == nil {
 			f.err = damaged("channel %q lacks seq %d", f.name, seq)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,10 @@ type sharedDisk struct {
 	vfs.FS
 	logged    atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
+
+	// naming is held while a log is reused, emptied or removed, and guards wiping.
+	naming sync.Mutex
+	wiping bool
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -34,8 +39,24 @@ func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	if d.wiping {
+		if err := d.FS.Remove(from); err != nil {
+			return nil, err
+		}
+		return d.Create(to, category)
+	}
 	file, err := d.FS.ReuseForWrite(from, to, category)
 	return d.watch(to, file, err)
+}
+
+func (d *sharedDisk) Remove(name string) error {
+	if strings.HasSuffix(name, ".log") {
+		d.naming.Lock()
+		defer d.naming.Unlock()
+	}
+	return d.FS.Remove(name)
 }
 
 // Link makes Pebble copy. A backup of hard links would share any damage with the live tables.

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,101 +13,167 @@ import (
 )
 
 // A snapshot is the records that another seat lacks. Applied state is committed, so one seat's
-// channel is a prefix of another's, and its head says all that it has. The records are staged
-// past the heads, where nothing reads them, and one batch then moves the heads.
+// channel is a prefix of another's, and its tip says all that it has. The records are staged
+// past the heads, where nothing reads them, and one batch then moves the heads. What has been
+// staged holds for the rest of the epoch, so a transfer from any leader goes on from there.
 
-// View is a shard's state at one moment.
-type View struct {
-	// Progress is how far the log had been applied.
-	Progress *savepb.Progress
-	// Epoch is the epoch of that log.
-	Epoch uint32
+var errEpochChanged = errors.New("the shard's epoch has changed")
 
-	shard    *Shard
-	snapshot *pebble.Snapshot
+// Refill sends another seat what it lacks.
+type Refill struct {
+	shard *Shard
+	send  func(channel string, run chain.Run) error
+	// theirs is what the other seat had at the start, and tips how far it has come in the channels looked at since.
+	theirs map[string]channel
+	tips   map[string]uint64
 }
 
-// View holds the state still until Close.
-func (s *Shard) View() (*View, error) {
-	v := &View{Progress: new(savepb.Progress), shard: s, snapshot: s.store.db.NewSnapshot()}
-	var hard savepb.Hard
-	if err := errors.Join(s.read(v.snapshot, kindProgress, v.Progress), s.read(v.snapshot, kindHard, &hard)); err != nil {
-		v.Close()
-		return nil, err
+// Refill begins one for a seat with the given marks.
+func (s *Shard) Refill(theirs []*savepb.Mark, send func(channel string, run chain.Run) error) (r *Refill, err error) {
+	r = &Refill{shard: s, send: send, tips: map[string]uint64{}}
+	r.theirs, err = parseMarks(theirs)
+	return r, err
+}
+
+// resume returns how far the other seat has a channel. What it has staged counts only if no record
+// that is kept here is missing before it.
+func (r *Refill) resume(name string, c channel) uint64 {
+	if _, known := r.tips[name]; !known {
+		other := r.theirs[name]
+		if r.tips[name] = other.head.ID.Seq(); other.stagedAfter <= max(r.tips[name], c.gone.ID.Seq()) {
+			r.tips[name] = other.tip().ID.Seq()
+		}
 	}
-	v.Epoch = hard.Epoch
-	return v, nil
+	return r.tips[name]
 }
 
-// Close releases the View.
-func (v *View) Close() { _ = v.snapshot.Close() }
+// leg is one stretch to send.
+type leg struct {
+	name    string
+	period  period
+	through uint64
+}
 
-// Marks returns the Mark of every channel.
-func (v *View) Marks() (marks []*savepb.Mark, err error) {
-	lower, upper := v.shard.bounds(kindChannel)
-	err = v.shard.store.scan(v.snapshot, lower, upper, func(key, value []byte) (bool, error) {
-		c, err := decodeChannel(value)
-		marks = append(marks, &savepb.Mark{Channel: string(key[prefixBytes:]), Head: encodeMark(c.head), Gone: encodeMark(c.gone)})
-		return true, err
+// plan lists the stretches in the order of their keys, so that both disks work from one end to the other.
+func (r *Refill) plan(from moment) (legs []leg, err error) {
+	err = r.shard.eachChannel(from, func(name string, c channel) error {
+		head, next := c.head.ID.Seq(), max(r.resume(name, c), c.gone.ID.Seq())+1
+		if next > head {
+			return nil
+		}
+		stretches, err := r.shard.stretchesFrom(from, name, next)
+		for _, st := range slices.Backward(stretches) {
+			if st.first <= head {
+				legs, head = append(legs, leg{name, st.period, head}), st.first-1
+			}
+		}
+		return err
 	})
-	return marks, err
+	slices.SortFunc(legs, func(a, b leg) int {
+		return cmp.Or(cmp.Compare(a.period, b.period), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
+	})
+	return legs, err
 }
 
-// Missing passes send what a seat with the given marks lacks, and returns the marks that then
-// change, and one for the gaps.
-func (v *View) Missing(theirs []*savepb.Mark, send func(channel string, run chain.Run) error) ([]*savepb.Mark, error) {
-	heads := map[string]uint64{}
-	for _, mark := range theirs {
-		head, err := decodeMark(mark.Head)
-		if err != nil {
-			return nil, err
-		}
-		heads[mark.Channel] = head.ID.Seq()
+// next reads the next page of a leg, which is empty at its end.
+func (r *Refill) next(from moment, l leg) (chain.Run, error) {
+	c, err := r.shard.channel(from, l.name)
+	after := max(r.tips[l.name], c.gone.ID.Seq())
+	if err != nil || after >= l.through {
+		return chain.Run{}, err
 	}
-	marks, err := v.Marks()
-	if err != nil {
-		return nil, err
-	}
-	changed := marks[:0]
-	for _, mark := range marks {
-		head, _ := decodeMark(mark.Head)
-		gone, _ := decodeMark(mark.Gone)
-		if head.ID.Seq() <= heads[mark.Channel] {
-			continue
-		}
-		changed = append(changed, mark)
-		for after := max(heads[mark.Channel], gone.ID.Seq()); after < head.ID.Seq(); {
-			run, err := v.shard.page(v.snapshot, mark.Channel, after, head.ID.Seq())
+	return r.shard.page(from, l.name, after, l.through)
+}
+
+func (r *Refill) follow(legs []leg, next func(leg) (chain.Run, error)) error {
+	for _, l := range legs {
+		for r.tips[l.name] < l.through {
+			run, err := next(l)
+			if err == nil && run.Len() == 0 {
+				break
+			}
 			if err == nil {
-				err = send(mark.Channel, run)
+				err = r.send(l.name, run)
 			}
 			if err != nil {
-				return nil, err
+				return err
 			}
-			after = run.Through()
+			r.tips[l.name] = run.Through()
 		}
 	}
-	gaps, err := v.shard.readGaps(v.snapshot)
-	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), err
+	return nil
 }
 
-// Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
-func (s *Shard) Stage(epoch uint32, channel string, run chain.Run) error {
-	s.staging.Lock()
-	defer s.staging.Unlock()
-	if epoch != s.epoch {
-		return errors.New("the shard's epoch has changed")
-	}
-	head, err := s.Head(channel)
+// Approach sends what the seat lacks now. It can take hours, so it holds nothing still for longer than a page.
+func (r *Refill) Approach() error {
+	now, err := r.shard.store.freeze()
 	if err != nil {
 		return err
 	}
-	if seq := head.ID.Seq(); seq >= run.After() && seq <= run.Through() && run.HashAt(seq) != head.Hash {
-		return s.store.events.check(damaged("channel %q differs from the leader's at seq %d", channel, seq))
+	legs, err := r.plan(now)
+	if now.close(); err != nil {
+		return err
+	}
+	return r.follow(legs, func(l leg) (chain.Run, error) {
+		now, err := r.shard.store.freeze()
+		if err != nil {
+			return chain.Run{}, err
+		}
+		defer now.close()
+		return r.next(now, l)
+	})
+}
+
+// Finish sends the rest of a View, and returns the marks that then change, and one for the gaps.
+func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
+	legs, err := r.plan(v.moment)
+	if err == nil {
+		err = r.follow(legs, func(l leg) (chain.Run, error) { return r.next(v.moment, l) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
+		if c.head.ID.Seq() > r.theirs[name].head.ID.Seq() {
+			changed = append(changed, channel{head: c.head, gone: c.gone}.mark(name))
+		}
+		return nil
+	})
+	gaps, gapsErr := r.shard.readGaps(v.moment)
+	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), errors.Join(err, gapsErr)
+}
+
+// Stage stores records of a snapshot. They count once a Rebuild has installed its manifest.
+func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if epoch != s.epoch {
+		return errEpochChanged
+	}
+	c, err := s.channel(s.store.db, name)
+	if err != nil {
+		return err
+	}
+	if err := s.checkRun(name, c, run); err != nil || run.Len() == 0 || run.Through() <= c.head.ID.Seq() {
+		return err
+	}
+	run = run.Since(c.head.ID.Seq())
+	current := periodOf(run.Record(run.After() + 1).ID().Stamp())
+	first, err := s.store.get(s.store.db, s.stretchKey(name, current))
+	if err != nil {
+		return err
+	}
+	if len(first) != 8 || binary.BigEndian.Uint64(first) > run.After()+1 {
+		current = everyPeriod
 	}
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	s.putRun(batch, channel, run.Since(head.ID.Seq()))
+	s.putRun(batch, name, current, run)
+	if run.After() != c.staged.ID.Seq() {
+		c.stagedAfter = run.After()
+	}
+	c.staged = lastOf(run)
+	s.putChannel(batch, name, c)
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -119,15 +188,13 @@ func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 			continue
 		}
 		c, err := s.channel(s.store.db, mark.Channel)
-		head, headErr := decodeMark(mark.Head)
-		gone, goneErr := decodeMark(mark.Gone)
-		if err := errors.Join(err, headErr, goneErr); err != nil {
+		theirs, markErr := parseMark(mark)
+		if err := errors.Join(err, markErr); err != nil {
 			return err
 		}
-		if c.head = head; gone.ID.Seq() > c.gone.ID.Seq() {
-			c.gone = gone
-		}
-		_ = batch.Set(s.channelKey(mark.Channel), c.encode(), nil)
+		c.moveHead(theirs.head)
+		c.raiseGone(theirs.gone)
+		s.putChannel(batch, mark.Channel, c)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 // maxGrown bounds the channels whose heads a shard keeps in memory, to about 10 MB.
 const maxGrown = 1 << 15
 
-func (s *Shard) channel(from pebble.Reader, name string) (channel, error) {
+func (s *Shard) channel(from reader, name string) (channel, error) {
 	value, err := s.store.get(from, s.channelKey(name))
 	if err != nil {
 		return channel{}, err
@@ -47,7 +47,7 @@ func (s *Shard) Find(name apply.Name) (chain.Record, error) {
 		if id.Seq() > head.ID.Seq() || newest != nil && id.Seq() <= newest.ID().Seq() {
 			continue
 		}
-		value, err := s.store.get(s.store.db, s.recordKey(name.Channel, id.Seq()))
+		value, err := s.store.get(s.store.db, s.keyOf(name.Channel, id))
 		if err != nil {
 			return nil, err
 		}
@@ -67,6 +67,8 @@ func (s *Shard) Find(name apply.Name) (chain.Record, error) {
 
 // Apply applies committed entries, without a sync: the log would replay them.
 func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
 	changes, err := s.putEntries(batch, job)
@@ -85,15 +87,24 @@ func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Chang
 	if err != nil {
 		return nil, err
 	}
-	s.putGaps(batch, s.gaps.With(changes.Steps))
 	for _, added := range changes.Runs {
-		s.putRun(batch, added.Channel, added.Run)
 		c := s.grown[added.Channel]
-		c.head = apply.Mark{ID: added.Run.Record(added.Run.Through()).ID(), Hash: added.Run.Hash()}
+		if err := s.checkRun(added.Channel, c, added.Run); err != nil {
+			return nil, err
+		}
+		s.putRun(batch, added.Channel, c.openPeriod(), added.Run)
+		c.moveHead(lastOf(added.Run))
 		s.grown[added.Channel] = c
 		_ = batch.Set(s.channelKey(added.Channel), c.encode(), nil)
 	}
+	s.putGaps(batch, s.gaps.With(changes.Steps))
 	return changes, nil
+}
+
+// putChannel is for all but Apply.
+func (s *Shard) putChannel(batch *pebble.Batch, name string, c channel) {
+	delete(s.grown, name)
+	_ = batch.Set(s.channelKey(name), c.encode(), nil)
 }
 
 // notingLedger saves reading a busy channel's head again and again.
@@ -111,11 +122,26 @@ func (l notingLedger) Head(name string) (apply.Mark, error) {
 	return c.head, err
 }
 
-func (s *Shard) putRun(batch *pebble.Batch, name string, run chain.Run) {
+// checkRun finds a disk that holds another history than the leader's.
+func (s *Shard) checkRun(name string, c channel, run chain.Run) error {
+	for _, mark := range [...]apply.Mark{c.head, c.staged} {
+		if seq := mark.ID.Seq(); seq > 0 && seq >= run.After() && seq <= run.Through() && run.HashAt(seq) != mark.Hash {
+			return s.store.events.check(damaged("channel %q differs from the leader's at seq %d", name, seq))
+		}
+	}
+	return nil
+}
+
+// putRun stores records. It begins a stretch for each period but current, which has one.
+func (s *Shard) putRun(batch *pebble.Batch, name string, current period, run chain.Run) {
 	for seq := run.After() + 1; seq <= run.Through(); seq++ {
 		record, hash := run.Record(seq), run.HashAt(seq)
 		id := record.ID()
-		put(batch, s.recordKey(name, seq), hash[:], record)
+		if p := periodOf(id.Stamp()); p != current {
+			current = p
+			s.putStretch(batch, name, stretch{p, seq})
+		}
+		put(batch, s.keyOf(name, id), hash[:], record)
 		// Pebble's default merge appends. A plain set could hide an ID that the log has yet to need.
 		_ = batch.Merge(s.nameKey(nameOf(name, record)), id[:], nil)
 	}
@@ -128,8 +154,8 @@ func (s *Shard) putProgress(batch *pebble.Batch, progress *savepb.Progress) {
 
 // Rebuild performs a Write that has a Rebuild, while no other Write or Apply runs.
 func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
-	s.staging.Lock()
-	defer s.staging.Unlock()
+	s.changing.Lock()
+	defer s.changing.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
 	defer clear(s.grown)
@@ -145,13 +171,16 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 		}
 		progress = manifest.Progress
 	case w.Rebuild.Found:
+		if err := s.dropStaged(); err != nil {
+			return nil, err
+		}
 		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: w.Rebuild.Tail})
 		if err != nil {
 			return nil, err
 		}
 		progress = changes.Progress
 	default:
-		s.clear(batch, kindChannel, kindName, kindRecord)
+		s.clearMessages(batch)
 		s.putGaps(batch, nil)
 	}
 	progress.Index, progress.Term = w.Hard.BaseIndex, w.Hard.BaseTerm

@@ -2,22 +2,21 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/base/files"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
-
-// Format is the version of the layout in keys.go.
-const Format = 1
 
 const (
 	databaseName = "db"
@@ -26,6 +25,9 @@ const (
 
 // ErrDamaged marks data that fails its checks. The cure is SetAside and a refill from the other seats.
 var ErrDamaged = errors.New("the data is damaged")
+
+// ErrRotten marks a read of a damaged table whose content another seat can supply. See Shard.Mend.
+var ErrRotten = errors.New("a table is damaged, and has yet to be mended")
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
@@ -36,13 +38,18 @@ type Store struct {
 	folder *Folder
 	db     *pebble.DB
 	events *events
+	disk   *sharedDisk
+	// tables is how to read and write one.
+	tables *pebble.Options
+	// copying keeps a purge from emptying a log that a backup has yet to copy.
+	copying sync.Mutex
 }
 
 // prepareMalloc does something only where Pebble's cache lives in the C library's heaps.
 var prepareMalloc = func() {}
 
 // Open opens the folder's database, or makes one. An error that is ErrDamaged calls for SetAside.
-func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error) {
+func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	prepareMalloc()
 	path := f.fs.PathJoin(f.dir, databaseName)
 	names, _ := f.fs.List(path)
@@ -53,53 +60,67 @@ func (f *Folder) Open(network identity.Key, logger *slog.Logger) (*Store, error)
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
-	events := &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{}), compactions: newCompactions()}
+	events := newEvents(logger)
 	options := tuned(f.fs, events)
+	disk := options.FS.(*sharedDisk)
 	options.MemTableSize = f.memTableBytes()
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
 	options.Experimental.CompactionScheduler = events.compactions
 	var db *pebble.DB
-	opened := make(chan error, 1)
-	go func() {
-		var err error
+	err = events.unlessDead(func() (err error) {
 		db, err = pebble.Open(path, options)
-		opened <- err
-	}()
-	select {
-	case err = <-opened:
-	case <-events.dead:
-		return nil, events.death
-	}
-	if errno, ok := errors.AsType[syscall.Errno](err); err != nil && (len(names) == 0 || ok && errno != syscall.ENOENT) {
+		return err
+	})
+	if err != nil && (len(names) == 0 || !showsDamage(err)) {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
 	events.compactions.allow()
-	s := &Store{f, db, events}
-	if err = s.claim(network); err == nil && restored {
-		err = s.distrustBackup()
+	options.EnsureDefaults()
+	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options}
+	if err = events.unlessDead(func() error { return s.prepare(m, restored) }); err == nil {
+		return s, nil
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("data folder %s: %w", f.dir, err), db.Close())
-	}
-	return s, nil
+	err = fmt.Errorf("data folder %s: %w", f.dir, err)
+	return nil, errors.Join(err, events.unlessDead(db.Close))
 }
 
-func tuned(files vfs.FS, events *events) *pebble.Options {
+// showsDamage tells a database that is broken from a disk that fails, and from one of a later release.
+func showsDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno == syscall.ENOENT
+	}
+	return !errors.Is(err, errDead) && !strings.Contains(err.Error(), "unknown format major version")
+}
+
+func (s *Store) prepare(m *netmap.Map, restored bool) error {
+	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath())); err != nil || !restored {
+		return err
+	}
+	return s.distrustBackup()
+}
+
+func tuned(disk vfs.FS, events *events) *pebble.Options {
 	options := &pebble.Options{
-		FS: &sharedDisk{FS: files}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: &sharedDisk{FS: disk}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize: 384 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: 1000,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: files.StoreShare(files.Limit()) * 9 / 10,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = events.check(info.Details) },
+			DataCorruption:  events.foundCorruption,
 			BackgroundError: events.failedInBackground,
 			FlushEnd:        events.flushEnded,
 		},
 	}
-	options.TargetFileSizes[0] = 16 << 20
+	// A table is the least that a purge rewrites, and that a mending fetches.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 16 << 20 << min(level, 1)
+	}
+	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, tableEnd(key), nil
+	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	// Payloads are opaque, and often encrypted.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -116,25 +137,8 @@ func (f *Folder) memTableBytes() uint64 {
 	return min(max(usage.TotalBytes/128, least), most)
 }
 
-// claim marks a new database as the network's, or checks that it is.
-func (s *Store) claim(network identity.Key) error {
-	label, err := s.get(s.db, labelKey)
-	switch {
-	case err != nil:
-		return err
-	case label == nil:
-		return s.db.Set(labelKey, append([]byte{Format}, network[:]...), pebble.Sync)
-	case label[0] != Format:
-		return fmt.Errorf("it has storage format %d, and this release reads format %d", label[0], Format)
-	case !bytes.Equal(label[1:], network[:]):
-		owner, _ := identity.FromBytes(label[1:])
-		return fmt.Errorf("it belongs to network %s, not %s", owner, network)
-	}
-	return nil
-}
-
 // get returns a copy of a value, or nil.
-func (s *Store) get(from pebble.Reader, key []byte) ([]byte, error) {
+func (s *Store) get(from reader, key []byte) ([]byte, error) {
 	value, closer, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -146,7 +150,7 @@ func (s *Store) get(from pebble.Reader, key []byte) ([]byte, error) {
 }
 
 // scan visits keys from lower up to upper, until visit returns false or an error.
-func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+func (s *Store) scan(from reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
 	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return s.events.check(err)

@@ -21,13 +21,15 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 var (
 	writeFixture = flag.Bool("write-fixture", false, "add a fixture for the current format")
-	network      = identity.Key{1}
-	quiet        = slog.New(slog.DiscardHandler)
+	// Of nine shards, the channel "club" is at home in the one that the tests use.
+	network = &netmap.Map{Network: identity.Key{1}, Shards: make([]netmap.Shard, 9)}
+	quiet   = slog.New(slog.DiscardHandler)
 )
 
 func must[T any](value T, err error) T {
@@ -95,7 +97,7 @@ func TestAFolderInUseOrOfAnotherNetworkIsRefused(t *testing.T) {
 		t.Errorf("a second lock: %v", err)
 	}
 	ok(must(folder.Open(network, quiet)).Close())
-	if _, err := folder.Open(identity.Key{2}, quiet); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "belongs to network") {
+	if _, err := folder.Open(&netmap.Map{Network: identity.Key{2}, Shards: network.Shards}, quiet); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "belongs to network") {
 		t.Errorf("another network: %v", err)
 	}
 	if _, err := Lock(vfs.Default, filepath.Join(dir, "LOCK")); err == nil || strings.Contains(err.Error(), "in use") {
@@ -142,10 +144,10 @@ func TestPagesAreCutAndChecked(t *testing.T) {
 	if _, err := s.Page("club", 7, 9); !errors.Is(err, errNotApplied) {
 		t.Errorf("past the head: %v", err)
 	}
-	altered := must(s.store.get(s.store.db, s.recordKey("club", 2)))
+	altered := must(s.store.get(s.store.db, s.recordKey(periodOf(stampOf(1)), "club", 2)))
 	altered[len(altered)-1]++
-	ok(s.store.db.Set(s.recordKey("club", 2), altered, pebble.NoSync))
-	ok(s.store.db.Delete(s.recordKey("club", 6), pebble.NoSync))
+	ok(s.store.db.Set(s.recordKey(periodOf(stampOf(1)), "club", 2), altered, pebble.NoSync))
+	ok(s.store.db.Delete(s.recordKey(periodOf(stampOf(1)), "club", 6), pebble.NoSync))
 	for _, bounds := range [][2]uint64{{0, 3}, {4, 8}, {4, 6}, {6, 8}, {6, 6}} {
 		if _, err := s.Page("club", bounds[0], bounds[1]); !errors.Is(err, ErrDamaged) {
 			t.Errorf("page %v: %v", bounds, err)
@@ -172,7 +174,7 @@ func TestStagedRecordsDoNotShow(t *testing.T) {
 	behind.commit(entries[0])
 	view := must(leader.View())
 	defer view.Close()
-	must(view.Missing(nil, func(channel string, run chain.Run) error { return behind.Stage(0, channel, run) }))
+	must(must(leader.Refill(nil, func(channel string, run chain.Run) error { return behind.Stage(0, channel, run) })).Finish(view))
 	if head := must(behind.Head("club")); head.ID.Seq() != 1 {
 		t.Errorf("the head moved to %d", head.ID.Seq())
 	}
@@ -214,7 +216,7 @@ func TestASaveSeesWhatASweepOrARebuildDidToItsChannel(t *testing.T) {
 	s.save("club", "b", nil)
 	s.sweep()
 	s.save("club", "c", nil)
-	if c := must(s.channel(s.store.db, "club")); c.swept != 1 || c.gone.ID.Seq() != 1 || c.head.ID.Seq() != 3 {
+	if c := must(s.channel(s.store.db, "club")); c.gone.ID.Seq() != 1 || c.head.ID.Seq() != 3 {
 		t.Errorf("after a sweep the channel is %+v", c)
 	}
 	must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1}, Rebuild: &replica.Rebuild{}}))
@@ -359,7 +361,7 @@ func TestFormat1StillOpens(t *testing.T) {
 }
 
 func FuzzValues(f *testing.F) {
-	f.Add(channel{swept: 1}.encode())
+	f.Add(channel{staged: apply.Mark{ID: chain.NewID(1, 0, 0, 1)}}.encode())
 	f.Add(chain.AppendRecord(make([]byte, hashBytes), chain.Fields{User: "ada", Key: "a"}))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if c, err := decodeChannel(value); err == nil && value != nil && !bytes.Equal(c.encode(), value) {

@@ -1,109 +1,143 @@
 package store
 
 import (
-	"bytes"
-	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-// sweepSteps bounds the channels and records that one Sweep visits, since Apply waits behind it.
-const sweepSteps = 1000
+const (
+	// sweepSteps bounds the records that one Sweep visits, since Apply waits while they are deleted.
+	sweepSteps  = 256
+	pastLastSeq = chain.MaxSeq + 1
+)
 
-// Sweep deletes some of the messages from before the logged cutoff, going through the channels by
-// name. It starts at from, and returns where to go on, or "" at the end.
+// expiry is a record that a sweep will delete.
+type expiry struct {
+	channel string
+	mark    apply.Mark
+	nameKey []byte
+	bytes   int
+	// last is set if no other follows it in its stretch.
+	last bool
+}
+
+// Sweep deletes some of the messages from before the logged cutoff, oldest period first. It starts at
+// from, and returns where to go on, or "" at the end. It reads the disk before it holds Apply up.
 func (s *Shard) Sweep(from string) (next string, err error) {
-	s.staging.Lock()
-	defer s.staging.Unlock()
-	batch := s.store.db.NewBatch()
-	defer batch.Close()
-	_, upper := s.bounds(kindChannel)
-	steps := 0
-	err = s.store.scan(s.store.db, s.channelKey(from), upper, func(key, value []byte) (bool, error) {
-		name := string(key[prefixBytes:])
-		c, err := decodeChannel(value)
-		if err == nil {
-			err = s.sweepChannel(batch, name, c, &steps)
-		}
-		if steps++; steps > sweepSteps {
-			next = name
-		}
-		return next == "", err
-	})
+	v, err := s.View()
 	if err != nil {
 		return "", err
 	}
-	return next, batch.Commit(pebble.NoSync)
+	defer v.Close()
+	expired, next, err := v.findExpired(from)
+	for _, e := range expired {
+		if err == nil {
+			_, err = s.store.get(s.store.db, e.nameKey) // Into the cache.
+		}
+	}
+	if err != nil {
+		return "", s.store.events.check(err)
+	}
+	return next, s.deleteExpired(v, expired, next == "")
 }
 
-func (s *Shard) sweepChannel(batch *pebble.Batch, name string, c channel, steps *int) error {
-	if c.swept == c.head.ID.Seq() {
+func (v *View) findExpired(from string) (expired []expiry, next string, err error) {
+	s, cutoff := v.shard, chain.Stamp(v.Progress.Cutoff)
+	iterator, err := v.moment.NewIter(&pebble.IterOptions{LowerBound: s.periodKey(0, 0), UpperBound: s.periodKey(periodOf(cutoff)+1, 0)})
+	if err != nil {
+		return nil, "", err
+	}
+	defer iterator.Close()
+	for more, steps := iterator.SeekGE([]byte(from)), 0; more; steps++ {
+		p, name, _, err := parseRecordKey(iterator.Key())
+		if err != nil {
+			return nil, "", err
+		}
+		if n := len(expired); n > 0 && expired[n-1].channel == name && periodOf(expired[n-1].mark.ID.Stamp()) == p {
+			expired[n-1].last = false
+		}
+		if steps == sweepSteps {
+			return expired, string(iterator.Key()), nil
+		}
+		value := iterator.Value()
+		record, mark, err := decodeRecord(value)
+		if err != nil {
+			return nil, "", err
+		}
+		if mark.ID.Stamp() >= cutoff {
+			more = iterator.SeekGE(s.recordKey(p, name, pastLastSeq))
+			continue
+		}
+		expired = append(expired, expiry{name, mark, s.nameKey(nameOf(name, record)), len(value), true})
+		more = iterator.Next()
+	}
+	return expired, "", iterator.Error()
+}
+
+func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if s.epoch != v.Epoch {
 		return nil
 	}
-	before := c
-	err := s.store.scan(s.store.db, s.recordKey(name, c.swept+1), s.recordKey(name, c.head.ID.Seq()+1), func(key, value []byte) (bool, error) {
-		record, mark, err := decodeRecord(value)
-		if err != nil || !s.expired(mark.ID) {
-			return false, err
-		}
-		if c.swept = mark.ID.Seq(); c.swept > c.gone.ID.Seq() {
-			c.gone = mark
-		}
-		_ = batch.DeleteSized(key, uint32(len(value)), nil)
-		*steps++
-		return *steps < sweepSteps, s.forgetName(batch, s.nameKey(nameOf(name, record)))
-	})
-	if c != before {
-		delete(s.grown, name)
-		_ = batch.Set(s.channelKey(name), c.encode(), nil)
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	cutoff, channels, periods := chain.Stamp(v.Progress.Cutoff), map[string]channel{}, map[period]bool{}
+	if endsPass {
+		// The log may hold the text of attempts that were never saved.
+		periods[periodOf(cutoff)] = true
 	}
-	return err
+	for _, e := range expired {
+		c, known := channels[e.channel]
+		var err error
+		if !known {
+			c, err = s.channel(s.store.db, e.channel)
+		}
+		if err == nil {
+			err = s.forgetName(batch, e.nameKey, cutoff)
+		}
+		if err != nil {
+			return err
+		}
+		p := periodOf(e.mark.ID.Stamp())
+		c.raiseGone(e.mark)
+		channels[e.channel], periods[p] = c, true
+		_ = batch.DeleteSized(s.keyOf(e.channel, e.mark.ID), uint32(e.bytes), nil)
+		// A stretch of the present period may have grown since the View.
+		if e.last && (p < periodOf(chain.Stamp(v.Progress.Stamp)) || c.tip() == e.mark) {
+			_ = batch.Delete(s.stretchKey(e.channel, p), nil)
+		}
+	}
+	for name, c := range channels {
+		s.putChannel(batch, name, c)
+	}
+	for p := range periods {
+		s.noteResidue(batch, p)
+	}
+	return batch.Commit(pebble.NoSync)
 }
 
 // forgetName leaves a send key alone if it has been used again since.
-func (s *Shard) forgetName(batch *pebble.Batch, key []byte) error {
+func (s *Shard) forgetName(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
 	ids, err := s.store.get(s.store.db, key)
 	if err != nil {
 		return err
 	}
 	for raw := range slices.Chunk(ids, idBytes) {
-		if !s.expired(chain.IDFromBytes(raw)) {
+		if chain.IDFromBytes(raw).Stamp() >= cutoff {
 			return nil
 		}
 	}
 	return batch.Delete(key, nil)
 }
 
-func (s *Shard) expired(id chain.ID) bool { return id.Stamp() < chain.Stamp(s.progress.Cutoff) }
-
-// Reclaim frees the room of swept messages, for as long as the disk is low. Pebble does that by
-// itself only as new writes come in, and low disks refuse them. It goes a table at a time, since a
-// compaction holds on to its input until it ends.
-func (s *Shard) Reclaim(ctx context.Context) error {
-	from, upper := s.bounds(kindRecord)
-	levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(from, upper))
-	if err != nil {
-		return err
-	}
-	ends := [][]byte{upper}
-	for _, table := range slices.Concat(levels...) {
-		if end := table.Largest.UserKey; bytes.Compare(end, from) > 0 && bytes.Compare(end, upper) < 0 {
-			ends = append(ends, end)
-		}
-	}
-	slices.SortFunc(ends, bytes.Compare)
-	for _, end := range slices.CompactFunc(ends, bytes.Equal) {
-		if s.store.folder.Space() != savepb.Space_SPACE_LOW {
-			return nil
-		}
-		if err := s.store.db.Compact(ctx, from, end, false); err != nil {
-			return s.store.events.check(err)
-		}
-		from = end
-	}
-	return nil
+// Cutoff returns the stamp before which messages are no longer kept.
+func (s *Shard) Cutoff() uint64 {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.progress.Cutoff
 }

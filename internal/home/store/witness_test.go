@@ -102,6 +102,7 @@ func TestDiscardingAShardLeavesItsNeighbours(t *testing.T) {
 		t.Fatalf("the neighbour's channel ends at seq %d", head.ID.Seq())
 	}
 	ok(s.store.Discard(s.number))
+	s.purge()
 	ok(s.store.scan(s.store.db, []byte{labelKey[0] + 1}, nil, func(key, _ []byte) (bool, error) {
 		t.Errorf("key %q is left", key)
 		return true, nil

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Records and send keys are nearly all of a store, and every seat has them under the same keys. So a
+// damaged table of either is replaced by another seat's content for its range, and the rest stays in use.
+
+// ErrBehind says that the other seat has swept messages which this one's log may yet ask for.
+var ErrBehind = errors.New("this seat has yet to apply the cutoff by which the other has deleted")
+
+// mendable reports whether the keys from first to last are one shard's records or send keys.
+func mendable(first, last []byte) bool {
+	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName) &&
+		bytes.Compare(last, prefix(first[0], shardOf(first)+1, 0)) <= 0
+}
+
+// Rot is the range of a damaged table.
+type Rot struct {
+	Shard        uint32
+	Lower, Upper []byte
+}
+
+// Rots lists what is waiting to be mended.
+func (s *Store) Rots() (rots []Rot, err error) {
+	none := true
+	s.events.rotten.Range(func(_, _ any) bool { none = false; return false })
+	if none {
+		return nil, nil
+	}
+	tables, err := s.listTables()
+	for _, table := range tables {
+		if _, rotten := s.events.rotten.Load(fileOf(table)); rotten {
+			rot := Rot{shardOf(table.Smallest.UserKey), table.Smallest.UserKey, table.Largest.UserKey}
+			if !table.Largest.IsExclusiveSentinel() {
+				rot.Upper = append(slices.Clone(rot.Upper), 0)
+			}
+			rots = append(rots, rot)
+		}
+	}
+	return rots, err
+}
+
+// Range passes send the content of another seat's Rot, in pieces.
+func (v *View) Range(lower, upper []byte, send func(*savepb.Pairs) error) error {
+	if !mendable(lower, upper) || shardOf(lower) != v.shard.number || bytes.Compare(lower, upper) >= 0 {
+		return errors.New("that range cannot be mended")
+	}
+	pairs, size := new(savepb.Pairs), 0
+	err := v.shard.store.scan(v.moment, lower, upper, func(key, value []byte) (bool, error) {
+		pairs.Keys, pairs.Values = append(pairs.Keys, slices.Clone(key)), append(pairs.Values, slices.Clone(value))
+		if size += len(key) + len(value); size < chain.RunBytes {
+			return true, nil
+		}
+		full := pairs
+		pairs, size = new(savepb.Pairs), 0
+		return true, send(full)
+	})
+	if err != nil {
+		return err
+	}
+	return send(pairs)
+}
+
+// Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.
+type Fetch func(epoch uint32, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
+
+func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, "mending") }
+
+// Mend replaces a Rot, one at a time in a Store. The shard's state stands still meanwhile.
+func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	channels := map[string]channel{}
+	if err := s.eachChannel(s.store.db, func(name string, c channel) error { channels[name] = c; return nil }); err != nil {
+		return err
+	}
+	files, path, db := s.store.folder.fs, s.store.mendingPath(), s.store.db
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer files.Remove(path) //nolint:errcheck // Pebble removes a file that it has taken.
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.tables.MakeWriterOptions(0, db.TableFormat()))
+	theirs, err := fetch(s.epoch, func(pairs *savepb.Pairs) error { return writePairs(table, rot, pairs, channels) })
+	if err = errors.Join(err, table.Close()); err == nil {
+		err = s.adoptGone(channels, theirs)
+	}
+	if err != nil {
+		return err
+	}
+	span := pebble.KeyRange{Start: rot.Lower, End: rot.Upper}
+	if written, _ := table.Metadata(); written.HasPointKeys {
+		_, err = db.IngestAndExcise(ctx, []string{path}, nil, nil, span)
+	} else {
+		err = db.Excise(ctx, span)
+	}
+	if err != nil {
+		return s.store.events.check(err)
+	}
+	return db.Flush()
+}
+
+// writePairs leaves out the records that are past their channel's tip here.
+func writePairs(table *sstable.Writer, rot Rot, pairs *savepb.Pairs, channels map[string]channel) error {
+	for i, key := range pairs.GetKeys() {
+		if i >= len(pairs.Values) || bytes.Compare(key, rot.Lower) < 0 || bytes.Compare(key, rot.Upper) >= 0 {
+			return errors.New("the other seat sent what was not asked for")
+		}
+		if key[0] == kindRecord {
+			if _, name, seq, err := parseRecordKey(key); err != nil || seq > channels[name].tip().ID.Seq() {
+				continue
+			}
+		}
+		if err := table.Set(key, pairs.Values[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptGone checks that the other seat had all that this one needs, and gives up what that one has swept.
+func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) error {
+	theirs, err := parseMarks(marks)
+	if err != nil {
+		return err
+	}
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	for name, c := range channels {
+		switch other := theirs[name]; {
+		case other.head.ID.Seq() < c.tip().ID.Seq():
+			return fmt.Errorf("the other seat is behind in channel %q", name)
+		case other.gone.ID.Seq() <= c.gone.ID.Seq():
+		case other.gone.ID.Stamp() >= chain.Stamp(s.progress.Cutoff):
+			return ErrBehind
+		default:
+			c.gone = other.gone
+			s.putChannel(batch, name, c)
+		}
+	}
+	return batch.Commit(pebble.Sync)
+}

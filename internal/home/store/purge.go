@@ -1,0 +1,157 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// Deleting a record leaves its text in a table, in the shard's log and in Pebble's own logs. So the
+// batch that deletes also notes the residue, which outlasts a crash, and a purge removes it from all three.
+
+// everyPeriod is later than any.
+const everyPeriod = period(math.MaxUint32)
+
+// ErrBusy says that a purge must wait for a backup.
+var ErrBusy = errors.New("a backup is being written")
+
+// noteResidue makes a note of its own each time, so a purge removes only those that it has seen.
+func (s *Shard) noteResidue(batch *pebble.Batch, p period) {
+	key := binary.BigEndian.AppendUint32(prefix(kindResidue, s.number, periodBytes+8), uint32(p))
+	_ = batch.Set(binary.BigEndian.AppendUint64(key, rand.Uint64()), nil, nil)
+}
+
+// Residue is deleted text that may still be on the disk.
+type Residue struct {
+	// Logs has, for each shard with any, the index through which its log must be dropped before the purge.
+	Logs map[uint32]uint64
+
+	notes   [][]byte
+	periods map[uint32][]period
+}
+
+// Residue returns what there is to purge.
+func (s *Store) Residue() (*Residue, error) {
+	r := &Residue{Logs: map[uint32]uint64{}, periods: map[uint32][]period{}}
+	err := s.scan(s.db, []byte{kindResidue}, []byte{kindResidue + 1}, func(key, _ []byte) (bool, error) {
+		if len(key) < prefixBytes+periodBytes {
+			return false, damaged("a note of residue has %d bytes", len(key))
+		}
+		shard := shardOf(key)
+		r.notes = append(r.notes, slices.Clone(key))
+		r.periods[shard] = append(r.periods[shard], period(binary.BigEndian.Uint32(key[prefixBytes:])))
+		return true, nil
+	})
+	for number := range r.periods {
+		var progress savepb.Progress
+		err = errors.Join(err, (&Shard{store: s, number: number}).read(s.db, kindProgress, &progress))
+		r.Logs[number] = progress.Index
+	}
+	return r, err
+}
+
+// Purge takes the residue off the disk. It goes a period at a time, since a compaction holds on to its input until it ends.
+func (s *Store) Purge(ctx context.Context, r *Residue) error {
+	err := s.wipeLogs()
+	if err != nil {
+		return err
+	}
+	for number, periods := range r.periods {
+		shard := &Shard{store: s, number: number}
+		from, to := shard.bounds(kindLog)
+		err = cmp.Or(s.rewrite(ctx, from, to), err)
+		for _, p := range slices.Compact(periods) {
+			if from, to = shard.periodKey(p, 0), shard.periodKey(p+1, 0); p == everyPeriod {
+				from, to = shard.bounds(kindRecord)
+			}
+			err = cmp.Or(s.rewrite(ctx, from, to), err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, key := range r.notes {
+		_ = batch.Delete(key, nil)
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// rewrite carries the deletions in a range down through every table that they concern.
+func (s *Store) rewrite(ctx context.Context, from, to []byte) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(from, to))
+	for _, table := range slices.Concat(levels...) {
+		// A mending leaves tables that hide part of their file. Deleting a key that none has rewrites them.
+		if table.Virtual {
+			err = errors.Join(err, s.db.Delete(append(slices.Clone(table.Smallest.UserKey), 0), pebble.NoSync))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.events.check(s.db.Compact(ctx, from, to, false))
+}
+
+// wipeLogs flushes, and empties the logs that this frees. Pebble keeps those for reuse, which halves the time of a sync.
+func (s *Store) wipeLogs() error {
+	if !s.copying.TryLock() {
+		return ErrBusy
+	}
+	defer s.copying.Unlock()
+	s.disk.setWiping(true)
+	defer s.disk.setWiping(false)
+	dir := s.folder.fs.PathJoin(s.folder.dir, databaseName)
+	names, err := s.folder.fs.List(dir)
+	if err == nil {
+		err = s.db.Flush()
+	}
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".log") {
+			err = s.disk.empty(s.folder.fs.PathJoin(dir, name))
+		}
+	}
+	return err
+}
+
+// setWiping says whether a log that is reused must lose its old content first.
+func (d *sharedDisk) setWiping(wiping bool) {
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	d.wiping = wiping
+}
+
+// empty holds the file open meanwhile, so that its room is freed only after the next log may be begun.
+func (d *sharedDisk) empty(name string) error {
+	old, err := d.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer old.Close()
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	if _, err := d.Stat(name); err != nil {
+		return nil //nolint:nilerr // Pebble has just reused or removed it.
+	}
+	file, err := d.FS.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+// scrubRate reads 86 GB a day, and leaves even a slow disk most of its time.
+const scrubRate = 1 << 20
+
+// pace waits until so many more bytes may be read.
+type pace func(bytes int) error
+
+func unpaced(int) error { return nil }
+
+// Scrub reads every table once, so that damage is found and mended while the other seats' copies are
+// sound. The order is random, so that no table is left out by restarts.
+func (s *Store) Scrub(ctx context.Context) error {
+	tables, err := s.listTables()
+	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
+	limiter := rate.NewLimiter(scrubRate, scrubRate)
+	for _, table := range tables {
+		if err == nil {
+			err = s.scrubTable(table, func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) })
+		}
+	}
+	return err
+}
+
+func (s *Store) listTables() ([]pebble.SSTableInfo, error) {
+	levels, err := s.db.SSTables()
+	return slices.Concat(levels...), err
+}
+
+func fileOf(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
+// scrubNow checks the table in one file.
+func (s *Store) scrubNow(name string) {
+	tables, _ := s.listTables()
+	for _, table := range tables {
+		if fileOf(table) == name {
+			_ = s.scrubTable(table, unpaced)
+		}
+	}
+}
+
+// scrubTable reports damage as any read would, and returns other errors.
+func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
+	err := s.checkTable(s.folder.fs.PathJoin(s.folder.dir, databaseName, fileOf(table)), wait)
+	switch {
+	case pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO):
+		_ = s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)
+	case !errors.Is(err, fs.ErrNotExist): // A compaction has replaced it.
+		return err
+	}
+	return nil
+}
+
+// checkTable goes past Pebble's cache, which would hide damage and lose its content.
+func (s *Store) checkTable(path string, wait pace) error {
+	file, err := s.folder.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, wait})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, s.tables.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+type pacedFile struct {
+	vfs.File
+	wait pace
+}
+
+func (f pacedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.wait(len(p)); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
+}

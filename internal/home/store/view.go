@@ -1,0 +1,116 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// reader is the database as it is now, or a moment of it.
+type reader interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
+}
+
+// moment holds the database still for one goroutine. It is an iterator, and not one of Pebble's
+// snapshots, for which compactions would carry deleted text into tables that may never be rewritten.
+type moment struct{ iterator *pebble.Iterator }
+
+func (s *Store) freeze() (moment, error) {
+	iterator, err := s.db.NewIter(nil)
+	return moment{iterator}, err
+}
+
+func (m moment) close() { _ = m.iterator.Close() }
+
+func (m moment) Get(key []byte) ([]byte, io.Closer, error) {
+	if m.iterator.SeekPrefixGE(key) {
+		value, err := m.iterator.ValueAndErr()
+		return value, io.NopCloser(nil), err
+	}
+	if err := m.iterator.Error(); err != nil {
+		return nil, nil, err
+	}
+	return nil, nil, pebble.ErrNotFound
+}
+
+func (m moment) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return m.iterator.Clone(pebble.CloneOptions{IterOptions: options})
+}
+
+// View is a shard's state at one moment, for one goroutine. It keeps deleted tables on the disk, so it should be brief.
+type View struct {
+	// Progress is how far the log had been applied.
+	Progress *savepb.Progress
+	// Epoch is the epoch of that log.
+	Epoch uint32
+
+	shard  *Shard
+	moment moment
+}
+
+// View holds the state still until Close.
+func (s *Shard) View() (*View, error) {
+	now, err := s.store.freeze()
+	if err != nil {
+		return nil, err
+	}
+	v := &View{Progress: new(savepb.Progress), shard: s, moment: now}
+	var hard savepb.Hard
+	if err := errors.Join(s.read(now, kindProgress, v.Progress), s.read(now, kindHard, &hard)); err != nil {
+		v.Close()
+		return nil, err
+	}
+	v.Epoch = hard.Epoch
+	return v, nil
+}
+
+// Close releases the View.
+func (v *View) Close() { v.moment.close() }
+
+// Marks returns the Mark of every channel.
+func (v *View) Marks() (marks []*savepb.Mark, err error) {
+	err = v.shard.eachChannel(v.moment, func(name string, c channel) error {
+		marks = append(marks, c.mark(name))
+		return nil
+	})
+	return marks, err
+}
+
+func (s *Shard) eachChannel(from reader, visit func(name string, c channel) error) error {
+	lower, upper := s.bounds(kindChannel)
+	return s.store.scan(from, lower, upper, func(key, value []byte) (bool, error) {
+		c, err := decodeChannel(value)
+		if err != nil {
+			return false, err
+		}
+		return true, visit(string(key[prefixBytes:]), c)
+	})
+}
+
+func (c channel) mark(name string) *savepb.Mark {
+	return &savepb.Mark{Channel: name, Head: encodeMark(c.head), Gone: encodeMark(c.gone), Staged: c.encodeStaged()}
+}
+
+// parseMark reads what another seat says, whose faults are no damage here.
+func parseMark(mark *savepb.Mark) (channel, error) {
+	c, err := decodeChannel(slices.Concat(mark.Head, mark.Gone, mark.Staged))
+	if err != nil {
+		return c, errors.New("another seat sent a garbled mark")
+	}
+	return c, nil
+}
+
+func parseMarks(marks []*savepb.Mark) (channels map[string]channel, err error) {
+	channels = make(map[string]channel, len(marks))
+	for _, mark := range marks {
+		if channels[mark.Channel], err = parseMark(mark); err != nil {
+			return nil, err
+		}
+	}
+	return channels, nil
+}
