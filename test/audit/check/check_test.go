@@ -75,6 +75,10 @@ var tales = []tale{
 	{"a start past a later post", check.Position, func(s *story) {
 		s.events[0].Cursors, s.events = map[string]uint64{"c": 1}, slices.Delete(s.events, 1, 2)
 	}},
+	{"a stalled channel placed where it stood", "", func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(0) }},
+	{"a stalled channel placed past a later post", check.Position, func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(1) }},
+	{"no place in a sound channel", check.Available, func(s *story) { s.placeLate(0) }},
+	{"a message before its channel's place", check.Position, func(s *story) { s.window(record.Stall, 0, 0.5); s.events[0].Unplaced = []string{"c"} }},
 	{"just on time", "", func(s *story) { s.events[4].At = at(8.99) }},
 	{"just late", check.OnTime, func(s *story) { s.events[4].At = at(9.01) }},
 	{"late under one fault", check.OnTime, func(s *story) { s.events[4].At = at(12); s.window(record.Fault, 3, 11) }},

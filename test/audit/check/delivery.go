@@ -16,7 +16,10 @@ type reader struct {
 	asked record.Time
 	via   string
 	place map[string]uint64
-	held  map[string][]*saved
+	// unplaced has the channels that were stalled at firstReady, and have had no cursor since.
+	unplaced   map[string]bool
+	firstReady *record.Event
+	held       map[string][]*saved
 	// had is the posts that it got or started after. It outlasts a reset, after which any may come under a new ID.
 	had map[*record.Post]bool
 	// takenBack is the messages that a reset has had it discard.
@@ -26,12 +29,17 @@ type reader struct {
 func (c *checker) checkStream(stream *record.Stream) {
 	r := &reader{
 		Stream: stream, place: map[string]uint64{}, held: map[string][]*saved{}, had: map[*record.Post]bool{}, takenBack: map[*saved]bool{},
+		unplaced: map[string]bool{},
 	}
 	events := c.Events[stream.Name]
 	for _, e := range events {
 		switch e.Kind {
 		case record.EventReady:
 			c.takeReady(r, e)
+		case record.EventResumed:
+			if r.unplaced[e.Channel] {
+				c.takeStart(r, e, e.Channel, e.Seq)
+			}
 		case record.EventMessage:
 			c.takeMessage(r, e)
 		case record.EventReset:
@@ -83,19 +91,34 @@ func (r *reader) upTo(channel string, seq uint64) int {
 func (c *checker) takeReady(r *reader, e *record.Event) {
 	r.connected, r.asked, r.via = true, e.Asked, e.Peer
 	c.checkRead("the stream "+r.Name, record.Call{Peer: e.Peer, Began: e.Asked, Ended: e.At, Outcome: record.OK}, record.OK, r.Channels...)
-	if r.began != 0 {
-		return
+	first := r.began == 0
+	if first {
+		r.began, r.firstReady = e.Asked, e
 	}
-	r.began = e.Asked
 	for _, name := range r.Channels {
-		seq, logs := e.Cursors[name], c.channel(name).during(e.Asked, e.At)
-		r.place[name] = seq
-		for _, skipped := range logs[0].messages[:logs[0].above(seq)] {
-			r.had[skipped.post] = true
+		switch {
+		case slices.Contains(e.Unplaced, name) && (first || r.unplaced[name]):
+			if r.unplaced[name] = true; !c.touches(record.Call{Began: e.Asked, Ended: e.At}, c.excuses(e.Peer, name)) {
+				c.breach(Available, "%s was given no place in %s at %v, which was not stalled", r.Name, name, e.At)
+			}
+		case first || r.unplaced[name]:
+			c.takeStart(r, e, name, e.Cursors[name])
 		}
-		if !slices.ContainsFunc(logs, func(l *log) bool { return c.mayStart(r, e, l, seq) }) {
-			c.breach(Position, "%s asked at %v for %s (after %q, last %d), and started after #%d", r.Name, e.Asked, name, r.After, r.Last, seq)
-		}
+	}
+}
+
+// takeStart judges where a stream starts in a channel by its first request, however late the event that says so.
+func (c *checker) takeStart(r *reader, e *record.Event, name string, seq uint64) {
+	ready, logs := *r.firstReady, c.channel(name).during(r.began, e.At)
+	if r.unplaced[name] {
+		ready.Asked = ready.Asked.Add(-record.StalledLead - clockError)
+	}
+	r.place[name], r.unplaced[name] = seq, false
+	for _, skipped := range logs[0].messages[:logs[0].above(seq)] {
+		r.had[skipped.post] = true
+	}
+	if !slices.ContainsFunc(logs, func(l *log) bool { return c.mayStart(r, &ready, l, seq) }) {
+		c.breach(Position, "%s asked at %v for %s (after %q, last %d), and started after #%d", r.Name, r.began, name, r.After, r.Last, seq)
 	}
 }
 
@@ -116,7 +139,7 @@ func (c *checker) mayStart(r *reader, ready *record.Event, l *log, seq uint64) b
 func (c *checker) takeMessage(r *reader, e *record.Event) {
 	m := c.channel(e.Message.Channel).byID[e.Message.ID]
 	switch {
-	case !r.connected || !slices.Contains(r.Channels, m.Channel):
+	case !r.connected || r.unplaced[m.Channel] || !slices.Contains(r.Channels, m.Channel):
 		c.breach(Position, "%s got %s #%d at %v, before ready or unasked", r.Name, m.Channel, m.Seq, e.At)
 	case m.Seq != r.place[m.Channel]+1:
 		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)

@@ -282,3 +282,9 @@ func (s *story) check() *check.Report {
 	}
 	return check.Check(&s.Record, 0)
 }
+
+// placeLate has the stream become ready without a cursor, and then resume after a seq.
+func (s *story) placeLate(seq uint64) {
+	s.events[0].Unplaced = []string{"c"}
+	s.events = slices.Replace(s.events, 1, 1+int(seq), &record.Event{Kind: record.EventResumed, At: at(1.1), Channel: "c", Seq: seq})
+}

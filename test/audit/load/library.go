@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -100,10 +101,10 @@ func (l library) heads(ctx context.Context, heads *record.Heads) error {
 }
 
 func positions(s *subscriber) map[string]shardline.Position {
-	from := map[string]shardline.Position{}
+	from, unplaced := map[string]shardline.Position{}, s.unplaced()
 	for _, channel := range s.Channels {
 		switch id, err := shardline.ParseID(cmp.Or(s.lastID, s.After)); {
-		case s.cursors != nil && s.lastID == "":
+		case s.cursors != nil && s.lastID == "" && !slices.Contains(unplaced, channel):
 			from[channel] = shardline.At(s.cursors[channel])
 		case err == nil:
 			from[channel] = shardline.AfterID(id)
@@ -113,6 +114,9 @@ func positions(s *subscriber) map[string]shardline.Position {
 			from[channel] = shardline.Last(s.Last)
 		default:
 			from[channel] = shardline.Now()
+		}
+		if slices.Contains(unplaced, channel) {
+			from[channel] = from[channel].AsOf(s.began.Add(-record.StalledLead).Time())
 		}
 	}
 	return from

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,11 +29,12 @@ type subscriber struct {
 	out         *record.Writer
 	lastEventID string
 	// byID has it resume after lastID, its one channel's last message, if no other event has moved it since.
-	byID     bool
-	lastID   string
-	asked    record.Time
-	peer     string
-	messages int
+	byID   bool
+	lastID string
+	// began is when its first connection that became ready was asked for.
+	began, asked record.Time
+	peer         string
+	messages     int
 	// torn is the link under the last connection, if that ended without a goodbye.
 	torn string
 	// afterEvent runs between events, while nothing is read.
@@ -67,10 +70,15 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 	s.mu.Lock()
 	switch kind {
 	case record.EventReady:
-		s.cursors, event.Asked, event.Peer, event.Cursors = data.Cursors, s.asked, s.peer, map[string]uint64{}
+		// A channel that is stalled keeps the cursor that it had.
+		had := s.cursors
+		s.cursors, event.Asked, event.Peer, event.Cursors = map[string]shardline.Cursor{}, s.asked, s.peer, map[string]uint64{}
+		maps.Copy(s.cursors, had)
+		maps.Copy(s.cursors, data.Cursors)
 		for channel, cursor := range data.Cursors {
 			event.Cursors[channel] = cursor.Seq
 		}
+		s.began, event.Unplaced = cmp.Or(s.began, s.asked), s.unplaced()
 	case record.EventMessage:
 		event.Message = &message
 		if s.messages++; s.byID {
@@ -79,8 +87,13 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		if s.cursors != nil {
 			s.cursors[message.Channel], _ = cursorOf(message.ID)
 		}
-	case record.EventCaughtUp, record.EventDenied:
+	case record.EventCaughtUp, record.EventDenied, record.EventStalled:
 		event.Channel = data.Channel
+	case record.EventResumed:
+		// A phone's has no cursor, and it needs none, since it reads from the start.
+		if event.Channel, event.Seq = data.Channel, data.Cursor.Seq; slices.Contains(s.unplaced(), data.Channel) {
+			s.cursors[data.Channel] = data.Cursor
+		}
 	case record.EventReset, record.EventExpired, record.EventStored:
 		event.Channel, event.Seq = data.Channel, data.Cursor.Seq
 		s.cursors[data.Channel], s.lastID = data.Cursor, ""
@@ -88,6 +101,17 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 	s.mu.Unlock()
 	s.write(event)
 	s.afterEvent()
+}
+
+// unplaced returns the channels that have been stalled ever since it became ready.
+func (s *subscriber) unplaced() []string {
+	if s.cursors == nil || s.After == "start" {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.Channels), func(channel string) bool {
+		_, placed := s.cursors[channel]
+		return placed
+	})
 }
 
 func (s *subscriber) connect(ctx context.Context, peer *Peer) {
@@ -122,8 +146,13 @@ func (l *Load) stay(peer *Peer, index int) {
 }
 
 // anyResumable picks a peer that can take a subscriber's place.
-func (l *Load) anyResumable(random *rand.Rand) *Peer {
-	return pick(random, slices.DeleteFunc(slices.Clone(l.Peers), func(p *Peer) bool { return p.isCommand() || p.isPhone() }))
+func (l *Load) anyResumable(random *rand.Rand, s *subscriber) *Peer {
+	// Over HTTP, only an event's id can say from when a stalled channel counts.
+	needsGo := s.lastEventID == "" && len(s.unplaced()) > 0
+	return pick(random, slices.DeleteFunc(slices.Clone(l.Peers), func(p *Peer) bool {
+		_, isGo := p.client.(library)
+		return p.isCommand() || p.isPhone() || needsGo && !isGo
+	}))
 }
 
 // roam joins late, from any kind of position, and keeps leaving and resuming on another peer.
@@ -155,7 +184,7 @@ func (l *Load) visit(random *rand.Rand, s *subscriber) {
 	for stay := shortVisit; l.listening.Err() == nil; {
 		visit, leave := context.WithTimeout(l.listening, about(random, stay))
 		before := s.messages
-		s.connect(visit, l.anyResumable(random))
+		s.connect(visit, l.anyResumable(random, s))
 		leave()
 		if stay = shortVisit; s.messages == before || l.talking.Err() != nil {
 			stay = longVisit
@@ -174,6 +203,6 @@ func (l *Load) doze(random *rand.Rand) {
 		}
 	}
 	for l.listening.Err() == nil {
-		s.connect(l.listening, l.anyResumable(random))
+		s.connect(l.listening, l.anyResumable(random, s))
 	}
 }

@@ -174,7 +174,7 @@ type Stream struct {
 	Forbidden bool `json:"forbidden,omitempty"`
 }
 
-// The kinds of Event that the checker looks at. The first seven are the product's.
+// The kinds of Event that the checker looks at. The first nine are the product's.
 const (
 	EventReady    = "ready"
 	EventMessage  = "message"
@@ -183,6 +183,8 @@ const (
 	EventCaughtUp = "caught_up"
 	EventStatus   = "status"
 	EventDenied   = "denied"
+	EventStalled  = "stalled"
+	EventResumed  = "resumed"
 	// EventStored says where the messages end that a restarted TypeScript client has stored. Its app goes on from there.
 	EventStored = "stored"
 	// EventClosed has the Call of one connection.
@@ -198,10 +200,12 @@ type Event struct {
 	Kind    string            `json:"kind"`
 	Message *Message          `json:"message,omitempty"`
 	Cursors map[string]uint64 `json:"cursors,omitempty"`
-	Channel string            `json:"channel,omitempty"`
-	Seq     uint64            `json:"seq,omitempty"`
-	State   string            `json:"state,omitempty"`
-	Call    *Call             `json:"call,omitempty"`
+	// Unplaced are the channels to which a ready event gave no cursor.
+	Unplaced []string `json:"unplaced,omitempty"`
+	Channel  string   `json:"channel,omitempty"`
+	Seq      uint64   `json:"seq,omitempty"`
+	State    string   `json:"state,omitempty"`
+	Call     *Call    `json:"call,omitempty"`
 	// Asked is when the connection that became ready was asked for, and Peer where.
 	Asked Time   `json:"asked,omitempty"`
 	Peer  string `json:"peer,omitempty"`
@@ -267,3 +271,6 @@ func (w *Window) Covers(name string) bool {
 	load, _, _ := strings.Cut(name, "/")
 	return slices.Contains(w.Channels, name) || slices.Contains(w.Peers, name) || slices.Contains(w.Peers, load)
 }
+
+// StalledLead is how long before its request a stream may start in a channel that was stalled.
+const StalledLead = 15 * time.Second
