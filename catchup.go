@@ -83,7 +83,11 @@ func (s *Subscription) launch(c *catchUp) {
 	c.ctx, c.stop = context.WithCancel(s.ctx)
 	c.unfinished, s.catchUps = slices.Clone(batch), append(s.catchUps, c)
 	for _, l := range batch {
-		request.Queries = append(request.Queries, &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()})
+		query := &wire.Query{Channel: l.channel, After: l.cursor.Load().frame()}
+		if l.newest > 0 {
+			query.Newest, query.Limit = true, &l.newest
+		}
+		request.Queries = append(request.Queries, query)
 	}
 	request.Span = func(i int, span *wire.Span) error { return s.hand(fetched{lane: batch[i], span: span}) }
 	request.Run = func(i int, run chain.Run) error { return s.hand(fetched{lane: batch[i], run: run}) }
@@ -125,7 +129,7 @@ func (s *Subscription) absorb(result fetched) {
 	case result.span.GetProblem() != nil:
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:
-		s.announce(spanNotices(l, result.span)...)
+		s.announce(append(spanNotices(l, result.span), gapNotice(l, result.span)...)...)
 		l.epoch, l.target, l.checked, l.proof = result.span.Epoch, result.span.Through, l.checking, follow.ProofOf(result.span)
 		s.expect(l, result.span.Through-min(result.span.After.GetSeq(), result.span.Through))
 		l.caughtUp = l.caughtUp && l.expected == 0

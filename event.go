@@ -17,6 +17,9 @@ const (
 	EventReset EventKind = "reset"
 	// EventExpired says that retention removed the messages up to Cursor before they were read.
 	EventExpired EventKind = "expired"
+	// EventGap says that [Position.Newest] has left out the Skipped messages up to Cursor. To fill the gap, ask
+	// History for that many, Descending, from Before the channel's next message.
+	EventGap EventKind = "gap"
 	// EventStatus has the peer's new State.
 	EventStatus EventKind = "status"
 	// EventDenied says that the channel has been removed, because no grant covers it.
@@ -42,6 +45,7 @@ type Event struct {
 	Cursor   Cursor
 	State    State
 	Progress Progress
+	Skipped  uint64
 	// Err is a [*DeniedError] with EventDenied, and the cause with EventStalled.
 	Err error
 }

@@ -13,6 +13,7 @@ type Position struct {
 	after  *ID
 	last   uint64
 	asOf   time.Time
+	newest uint64
 }
 
 // Now starts after the channel's newest message.
@@ -35,6 +36,13 @@ func Last(n int) Position { return Position{last: uint64(max(n, 0))} }
 // AsOf makes [Now] or [Last] count from where the channel stood at a time. It changes no other position.
 func (p Position) AsOf(at time.Time) Position {
 	p.asOf = at
+	return p
+}
+
+// Newest has each catch-up bring only the newest n of the messages that it lacks, after an [EventGap] for the
+// rest: at the start, after an outage, and when the reader has fallen far behind. An n of 0 brings them all.
+func (p Position) Newest(n int) Position {
+	p.newest = uint64(max(n, 0))
 	return p
 }
 

@@ -60,6 +60,8 @@ type lane struct {
 	// expected is how many messages its catch-up has still to bring.
 	expected           uint64
 	caughtUp, fetching bool
+	// newest is the most that a catch-up may bring, or 0.
+	newest uint64
 }
 
 // notice is an event, and the lane whose cursor it moves.
@@ -162,7 +164,7 @@ func (s *Subscription) open(channels []string, from map[string]Position) (lanes 
 			err = invalid(err)
 		} else {
 			for _, channel := range channels {
-				s.lanes[channel] = &lane{channel: channel, from: from[channel]}
+				s.lanes[channel] = &lane{channel: channel, from: from[channel], newest: from[channel].newest}
 				lanes = append(lanes, s.lanes[channel])
 			}
 		}
@@ -197,6 +199,19 @@ func spanNotices(l *lane, span *wire.Span) (notices []notice) {
 		notices = append(notices, notice{Event{Kind: EventExpired, Channel: l.channel, Cursor: cursorOf(span.After)}, l})
 	}
 	return notices
+}
+
+// gapNotice tells of what a catch-up's limit has left out. A first screenful's limit leaves out only
+// what lies before the cursor.
+func gapNotice(l *lane, span *wire.Span) []notice {
+	from := l.cursor.Load().Seq
+	if span.ResetTo != nil {
+		from = span.ResetTo.Seq
+	}
+	if l.newest == 0 || !span.More || span.After.GetSeq() <= from {
+		return nil
+	}
+	return []notice{{Event{Kind: EventGap, Channel: l.channel, Cursor: cursorOf(span.After), Skipped: span.After.Seq - from}, l}}
 }
 
 // Remove leaves channels. It skips those that the subscription does not have.

@@ -76,6 +76,7 @@ paths:
           schema: { type: array, minItems: 1, maxItems: 2000, items: { $ref: "#/components/schemas/Channel" } }
         - $ref: "#/components/parameters/after"
         - { name: last, in: query, description: Start with this many of each channel's newest messages., schema: { type: integer, minimum: 0 } }
+        - { name: newest, in: query, description: "Catch up on only this many, after a gap event.", schema: { type: integer, minimum: 1 } }
         - $ref: "#/components/parameters/lastEventID"
       responses:
         "200": { $ref: "#/components/responses/Events" }
@@ -198,7 +199,7 @@ components:
       description: >
         Server-sent events. `ready` comes first, and nothing acknowledged after it is missed. The data of a
         `message` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
-        `expired`, `denied`, `stalled` and `resumed` is a Notice.
+        `expired`, `gap`, `denied`, `stalled` and `resumed` is a Notice.
       content:
         text/event-stream:
           schema: { type: string }
@@ -300,6 +301,7 @@ components:
         last: { $ref: "#/components/schemas/Count" }
         cursor: { $ref: "#/components/schemas/Cursor" }
         seen: { $ref: "#/components/schemas/ID", description: "One of this channel's own messages, as a cursor." }
+        newest: { $ref: "#/components/schemas/Count" }
     Notice:
       type: object
       additionalProperties: false
@@ -307,6 +309,7 @@ components:
         channel: { $ref: "#/components/schemas/Channel" }
         cursors: { type: object, additionalProperties: { $ref: "#/components/schemas/Cursor" }, description: "ready: where each channel starts." }
         cursor: { $ref: "#/components/schemas/Cursor" }
+        skipped: { $ref: "#/components/schemas/Count" }
         done: { $ref: "#/components/schemas/Count" }
         total: { $ref: "#/components/schemas/Count" }
         state: { $ref: "#/components/schemas/State" }

@@ -80,6 +80,8 @@ type From struct {
 	Cursor *shardline.Cursor `json:"cursor,omitempty"`
 	// Seen is the ID of one of this channel's own messages, and so stands for its cursor.
 	Seen *shardline.ID `json:"seen,omitempty"`
+	// Newest is the most messages that a catch-up brings, after a gap event for the rest.
+	Newest int `json:"newest,omitempty"`
 }
 
 // The kinds of server-sent event.
@@ -90,6 +92,7 @@ const (
 	EventProgress = "progress"
 	EventReset    = "reset"
 	EventExpired  = "expired"
+	EventGap      = "gap"
 	EventStatus   = "status"
 	EventDenied   = "denied"
 	EventStalled  = "stalled"
@@ -101,6 +104,7 @@ type Notice struct {
 	Channel string                      `json:"channel,omitempty"`
 	Cursors map[string]shardline.Cursor `json:"cursors,omitempty"`
 	Cursor  *shardline.Cursor           `json:"cursor,omitempty"`
+	Skipped uint64                      `json:"skipped,omitempty"`
 	*shardline.Progress
 	State  shardline.State `json:"state,omitempty"`
 	Detail string          `json:"detail,omitempty"`

@@ -10,13 +10,16 @@ import (
 )
 
 func (s *Server) eventsByQuery(w http.ResponseWriter, r *http.Request) error {
-	p := parseParams(r.URL.RawQuery, "channel", "after", "last")
+	p := parseParams(r.URL.RawQuery, "channel", "after", "last", "newest")
 	var from From
 	if p.Has("after") {
 		from.After = new(p.one("after"))
 	}
 	if p.Has("last") {
 		from.Last = new(p.number("last", 0))
+	}
+	if p.Has("newest") {
+		from.Newest = p.number("newest", 1)
 	}
 	if p.err != nil {
 		return p.err
@@ -38,6 +41,8 @@ func (s *Server) eventsByBody(w http.ResponseWriter, r *http.Request) error {
 
 func (f From) position() (position shardline.Position, err error) {
 	switch {
+	case f.Newest < 0:
+		return position, problemf(CodeInvalid, "newest is negative")
 	case f.Seen != nil && (f.After != nil || f.Last != nil || f.Cursor != nil):
 		return position, problemf(CodeInvalid, "channel %.40q has seen beside after, last or cursor", f.Channel)
 	case f.Seen != nil:
@@ -111,6 +116,9 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	positions, mark, err := s.startingPlaces(request, r.Header.Get("Last-Event-ID"))
 	if err != nil {
 		return err
+	}
+	for _, from := range request.Channels {
+		positions[from.Channel] = positions[from.Channel].Newest(from.Newest)
 	}
 	subscription, err := s.peer.Subscribe(r.Context(), positions)
 	if err != nil {

@@ -76,6 +76,9 @@ func (s *stream) event(event shardline.Event, more bool) {
 	case shardline.EventExpired:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventExpired, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
+	case shardline.EventGap:
+		s.mark.set(channel, event.Cursor)
+		s.write(EventGap, true, Notice{Channel: channel, Cursor: new(event.Cursor), Skipped: event.Skipped})
 	case shardline.EventResumed:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventResumed, true, Notice{Channel: channel, Cursor: new(event.Cursor)})

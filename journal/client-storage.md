@@ -1,0 +1,50 @@
+# The TypeScript client's storage, its user and its denials
+
+## A folder that outgrew its one log
+
+`FileStorage` read its whole log into memory, and copied all of it at each first write. Written at 356f9af with 39,000 values of 60 KB,
+it failed at 2.2 GB in the middle of such a copy, and then never opened (`ERR_FS_FILE_TOO_LARGE`). A storage of 256 MiB took 338 MiB to open.
+
+| option | for | against |
+| --- | --- | --- |
+| LevelDB or SQLite | Flat memory, a quick start, a lock | A native package for every user, browsers' too. Moving 2 GiB needs 2 GiB of disk. LevelDB drops a damaged log's end in silence |
+| Sorted pages, with a directory in the log | Flat memory, a quick start | The same move. With 2,000 channels each checkpoint rewrites 2,000 pages |
+| Bounded logs, keys in memory (chosen) | The old log becomes the first of them, by a rename. The crash and damage tests carry over | Memory grows with the number of entries, and `open` reads every file |
+
+Only the last was built; the others were turned down by reasoning. That 2.2 GB folder now opens in 3.4 s and 160 MiB, tsx included, and its first write takes 7 ms and 156 bytes.
+
+A wrong guess: after a crash in a change of head, any draft was taken as proof that the newest sealed log was the head. The seeded test then lost the head
+of a folder that had a draft, and the storage went back in silence. A draft now names the log that it follows.
+
+## The lock
+
+A process ID means nothing across containers: both were process 1, and each took the other for its own dead forerunner. A heartbeat (`proper-lockfile`) gives a
+frozen holder's lock away. `fs-native-extensions` has `flock`, but no build for musl. So on Linux each holder listens on a socket in the folder, which the kernel closes
+with the process. That does not reach across machines on a network file system. The branch for macOS and Windows has not been run.
+
+## Whose storage it is
+
+Only a grant names the user, and an app must start offline. Waiting for the grant in `open` would have hung a start for 15 s on a dead network; not waiting would
+have shown one user's messages to the next. So `open` waits 1 s, `stored` waits for the call, and the `user` option does away with both waits.
+
+## Denials
+
+Three faults had one cause: a denial was final though it only said that the bridge had an old grant. The client had guarded against one case, a grant that had run
+out, by dropping its links when its own clock said so, and a stepped clock then threw a good grant away. Now a denial is final only under a grant that was asked for
+after the request was made. That deleted the guard. The mark is taken when the app calls, not at the first denial, so one call of the backend settles 200 denied posts.
+
+## Phones
+
+A background state could keep a link with rare beats, or keep none. Phones' systems close idle sockets anyway, and a new link is quick enough, so it keeps none.
+From `foreground` to the newest 50 of 300 missed messages, on real bridges behind 10 Mbit/s and 80 ms, on a busy machine:
+
+| bridges | wakes | ms |
+| --- | --- | --- |
+| All well; one wake came after two minutes | 5 | 283 to 631 |
+| The last primary frozen | 5 | 299 to 888 |
+| That bridge killed | 4 | 285 to 336 |
+
+No frame, dial or call of the backend came while it was quiet.
+
+A hidden tab's clock could come from a worker, but that needs a script URL and a wider Content Security Policy. Chromium throttles to once a minute only
+timers that timers have set, so a message between each two is enough.
