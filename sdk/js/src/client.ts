@@ -154,7 +154,8 @@ export class Client {
       link?.welcomed ? link.target.name : undefined,
     );
     const error = state === "connecting" ? uplink.error : undefined;
-    return { state, user: uplink.user, shard: uplink.dialler.shard, bridge, standby, error };
+    const warning = uplink.warning(performance.now());
+    return { state, user: uplink.user, shard: uplink.dialler.shard, bridge, standby, error, warning };
   }
 
   /** The posts that are not yet saved, oldest first, including those from before a restart. */

@@ -2,7 +2,7 @@ import { decodeJwt } from "jose";
 import { Backoff } from "./backoff.js";
 import { Deferred } from "./deferred.js";
 import { asError, ShardlineError } from "./errors.js";
-import { checkKind } from "./limits.js";
+import { checkKind, MAX_FRAME_BYTES } from "./limits.js";
 
 const FETCH_TIMEOUT_MS = 15_000;
 /** An issuer that hands out a cached grant is not asked again in a loop. */
@@ -12,6 +12,9 @@ const HUNG_MS = 1000;
 const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
 const MARGIN_MS = 500;
+
+/** What a Hello has room for. */
+const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
 
 /** Its times are network time. */
 export interface Grant {
@@ -23,6 +26,9 @@ export interface Grant {
 function parse(answer: string): Grant {
   checkKind("its result", typeof answer === "string", "the JWT as a string");
   const token = answer.trim();
+  if (token.length > MAX_GRANT_BYTES) {
+    throw new Error(`the grant is over ${MAX_GRANT_BYTES} bytes: name channels by prefixes or members`);
+  }
   const { iat, exp } = decodeJwt(token);
   if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
   return { token, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
@@ -41,6 +47,8 @@ export class Grants {
   /** While the latest call is open. */
   private waiting?: { since: number; over: Deferred<void> };
   private hurried = false;
+  /** The last grant that a bridge has turned down on a link that stays open. */
+  private rejected?: Grant;
   private readonly backoff = new Backoff(LONGEST_GAP_MS);
 
   constructor(
@@ -88,6 +96,14 @@ export class Grants {
   discard(reason: Error): void {
     this.error = reason;
     this.current = undefined;
+  }
+
+  /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
+  reject(tag: string): boolean {
+    if (!this.current?.token.endsWith(tag)) return false;
+    if (this.rejected !== this.current) this.demand(this.answered);
+    this.rejected = this.current;
+    return true;
   }
 
   /** A bridge has taken the grant. */
@@ -138,7 +154,7 @@ export class Grants {
       this.renewed(grant);
     }
     // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
-    if (last && this.networkMs() < grant.renewAtMs) this.backoff.reset();
+    if (last && last !== this.rejected && this.networkMs() < grant.renewAtMs) this.backoff.reset();
     this.stopWaiting(undefined);
   }
 

@@ -34,6 +34,8 @@ export interface Status {
   readonly standby?: string;
   /** While connecting: why the last try failed. Once closed: why the client closed itself, if it did. */
   readonly error?: Error;
+  /** Why a bridge has turned down a grant, or this device's key, within the last minute. */
+  readonly warning?: string;
 }
 
 export type Settings = Required<Omit<Options, "network" | "user">> & { network: PublicKey; user?: string };

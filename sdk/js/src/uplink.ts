@@ -2,7 +2,7 @@ import { view } from "./bytes.js";
 import { Dialler } from "./dialler.js";
 import { asError, fromProblem, ShardlineError } from "./errors.js";
 import type { Incoming } from "./frames.js";
-import { type Beat, Code, type Problem, Role, type Welcome } from "./gen/wire_pb.js";
+import { type Beat, Code, type Problem, type Rejected, Role, type Welcome } from "./gen/wire_pb.js";
 import { Grants } from "./grants.js";
 import type { Identity } from "./identity.js";
 import { PROTOCOL_VERSION } from "./limits.js";
@@ -15,6 +15,9 @@ import { Watchdog } from "./watchdog.js";
 const PING_GAP_MS = 5000;
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
+
+/** How long a warning is shown. */
+const WARNING_MS = 60_000;
 
 const signerOf = (link?: Link) => link?.target.key && view(link.target.key.bytes).getUint32(0);
 
@@ -46,6 +49,7 @@ export class Uplink implements LinkOwner {
   private readonly links = new Set<Link>();
   /** A map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses. */
   private displaced?: NetworkMap;
+  private warned?: { text: string; at: number };
   private enabled = true;
   private clockOffsetMs = 0;
 
@@ -75,6 +79,11 @@ export class Uplink implements LinkOwner {
     if (!this.enabled) return "offline";
     if (!this.primary?.welcomed) return "connecting";
     return this.watchdog.suspect(this.primary, now) ? "stale" : "connected";
+  }
+
+  /** Why a bridge has lately turned down the grant, or the device's key. */
+  warning(now: number): string | undefined {
+    return this.warned && now - this.warned.at < WARNING_MS ? this.warned.text : undefined;
   }
 
   setEnabled(enabled: boolean): void {
@@ -141,6 +150,7 @@ export class Uplink implements LinkOwner {
     if (frame.case === "map") await this.takeMap(link, frame.value);
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
+    else if (frame.case === "rejected") this.takeRejection(frame.value);
     else if (frame.case === "beat") this.takeBeat(link, frame.value);
     else if (link === this.primary || link === this.standby) await this.client.received(frame);
     this.client.wake();
@@ -244,10 +254,18 @@ export class Uplink implements LinkOwner {
     if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
   }
 
+  private takeRejection({ grant, problem }: Rejected): void {
+    // A grant that ran out while the device was away is nobody's fault.
+    if (this.grants.reject(grant) && problem && !this.grants.seemsOver(this.grants.current)) {
+      this.warned = { text: problem.detail, at: performance.now() };
+    }
+  }
+
   private takeGoodbye(link: Link, problem: Problem): void {
     const now = performance.now();
     const error = fromProblem(problem);
     if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
+    if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
     if (problem.code === Code.SHARD_FULL && link === this.primary) {
       this.dialler.shardFull(now, problem.retryMs);
