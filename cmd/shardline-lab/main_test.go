@@ -107,6 +107,7 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) {
 }
 
 func TestRunWithABridgeKilled(t *testing.T) {
+	t.Parallel()
 	folder := t.TempDir()
 	small := writeTrace(t,
 		trace.Event{AtMS: 500, Op: trace.OpSnapshot, Bridges: []int{1}},
@@ -127,6 +128,7 @@ func TestRunWithABridgeKilled(t *testing.T) {
 }
 
 func TestThreeMachinesPlayOneTrace(t *testing.T) {
+	t.Parallel()
 	t.Run("from a fixed start", func(t *testing.T) {
 		playOnThreeMachines(t, "--start", strconv.FormatInt(time.Now().Unix()+12, 10))
 	})

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"os"
@@ -28,10 +29,10 @@ func clientsOf(server netip.AddrPort) []string {
 
 func clientsIn(table string, server netip.AddrPort) (clients []string) {
 	for line := range strings.Lines(table) {
-		var slot, host, state uint32
+		var slot, host, remoteHost, state uint32
 		var local, remote uint16
-		_, err := fmt.Sscanf(line, "%d: %x:%x %x:%x %x", &slot, &host, &local, &host, &remote, &state)
-		if err == nil && local == server.Port() && state == established {
+		_, err := fmt.Sscanf(line, "%d: %x:%x %x:%x %x", &slot, &host, &local, &remoteHost, &remote, &state)
+		if err == nil && host == binary.NativeEndian.Uint32(server.Addr().AsSlice()) && local == server.Port() && state == established {
 			clients = append(clients, netip.AddrPortFrom(server.Addr(), remote).String())
 		}
 	}

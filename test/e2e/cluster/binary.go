@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -27,8 +29,8 @@ var binaryDir string
 
 // Main is the body of TestMain in a package that uses this one.
 func Main(m *testing.M) {
-	// The tests mostly wait, so four at once suit two cores, and more would be hundreds of processes.
-	Must(0, flag.Set("test.parallel", "4"))
+	// The tests mostly wait, so four at once suit two cores. Each has about a dozen processes.
+	Must(0, flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()*3/2, 4), 16))))
 	m.Run()
 	_ = os.RemoveAll(binaryDir)
 }
