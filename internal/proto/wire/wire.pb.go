@@ -3237,7 +3237,9 @@ type Read struct {
 	// Pages come newest first. Records within a page always ascend.
 	Descending bool `protobuf:"varint,3,opt,name=descending,proto3" json:"descending,omitempty"`
 	// Bytes of records that may be sent before any Credit. Zero asks for the spans alone.
-	Window        uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
+	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
+	// If set, and the ranges have more messages than this in all, only the spans are sent.
+	Most          uint32 `protobuf:"varint,5,opt,name=most,proto3" json:"most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3296,6 +3298,13 @@ func (x *Read) GetDescending() bool {
 func (x *Read) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
+	}
+	return 0
+}
+
+func (x *Read) GetMost() uint32 {
+	if x != nil {
+		return x.Most
 	}
 	return 0
 }
@@ -4318,14 +4327,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\breset_to\x18\b \x01(\v2\x14.shardline.v1.CursorR\aresetTo\x12'\n" +
 	"\x0fexpired_through\x18\t \x01(\x04R\x0eexpiredThrough\x12\x1c\n" +
 	"\tunstamped\x18\n" +
-	" \x01(\bR\tunstamped\"}\n" +
+	" \x01(\bR\tunstamped\"\x91\x01\n" +
 	"\x04Read\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.shardline.v1.QueryR\aqueries\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x03 \x01(\bR\n" +
 	"descending\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\rR\x06window\"A\n" +
+	"\x06window\x18\x04 \x01(\rR\x06window\x12\x12\n" +
+	"\x04most\x18\x05 \x01(\rR\x04most\"A\n" +
 	"\x05Spans\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05spans\x18\x02 \x03(\v2\x12.shardline.v1.SpanR\x05spans\"Q\n" +
