@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -15,7 +14,13 @@ const (
 	rootShare = 160
 	// sampleSize bounds the relays that one introduction looks at.
 	sampleSize = 96
-	spares     = 2
+
+	// Each offer costs two peers a handshake, which is worth some twenty pushes. Unpaced, the orphans of
+	// a crowd that has left would fill their machines with those.
+	offersPerSecond = 300
+	offerBurst      = 400
+	// halfBurstMembers is the size of a mesh that has to leave half of the burst to larger ones.
+	halfBurstMembers = 8
 
 	firstOfferWait = 1500 * time.Millisecond
 	maxOfferShift  = 2
@@ -89,6 +94,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	r.enlist(m)
 	if orphaned {
 		m.depth = 0
+		m.doubtParent(now)
 		r.Counters.Pushed += r.serve(m, new(answerBytes))
 	}
 	r.introduce(now, m)
@@ -117,9 +123,15 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 		c.setRoot(m, true)
 		m.offerAt = now + rootTime
 	}
-	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt {
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && r.mayOffer(now, c) {
 		r.offer(now, m, relay)
 	}
+}
+
+// mayOffer reports whether the pace allows a mesh another offer. While offers are scarce, they go to the
+// large meshes, which have the most messages.
+func (r *Roster) mayOffer(now time.Duration, c *circle) bool {
+	return r.offerPace.TokensAt(time.Time{}.Add(now)) > offerBurst*halfBurstMembers/float64(halfBurstMembers+c.members)
 }
 
 // renew issues a ticket, unless it would end no later than the present one.
@@ -133,13 +145,11 @@ func (r *Roster) renew(m *membership, networkMs int64) bool {
 	return true
 }
 
-// offer names the shallowest relay with room, and a few others at random in case it refuses.
+// offer names the shallowest relay with room.
 func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
 	m.offers++
-	if m.given != nil {
-		m.given.doubtedUntil, m.given = now+doubtTime, nil
-	}
+	m.doubtParent(now)
 	relays := m.circle.relays.Values()
 	var parent *membership
 	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
@@ -153,20 +163,19 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	}
 	parent.promise(now, relay)
 	m.depth, m.given = parent.depth+1, parent
-	chosen := []*membership{parent}
-	for range 2 * spares {
-		if other := relays[r.Rand.IntN(len(relays))]; other != m && other.vouched() && len(chosen) <= spares && !slices.Contains(chosen, other) {
-			chosen = append(chosen, other)
-		}
-	}
+	r.offerPace.ReserveN(time.Time{}.Add(now), 1)
 	if m.ticket == nil {
 		r.renew(m, r.Feeds.NetworkMs(now))
 	}
-	offer := &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket}
-	for _, other := range chosen {
-		offer.Contacts = append(offer.Contacts, &wire.Contact{Identity: other.peer.Key[:], Address: other.peer.Address.String()})
+	contact := &wire.Contact{Identity: parent.peer.Key[:], Address: parent.peer.Address.String()}
+	r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket, Contacts: []*wire.Contact{contact}})
+}
+
+// doubtParent notes that the member is without the parent that it was given.
+func (m *membership) doubtParent(now time.Duration) {
+	if m.given != nil {
+		m.given.doubtedUntil, m.given = now+doubtTime, nil
 	}
-	r.Effects.Send(m.peer.link, offer)
 }
 
 func (m *membership) canAdopt(now time.Duration, relay bool) bool {

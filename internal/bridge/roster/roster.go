@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/follow"
@@ -73,6 +75,8 @@ type Roster struct {
 	unsealed ordered.Map[*topic, *topic]
 	sealAt   time.Duration
 	memory   follow.Budget
+	// offerPace paces introductions, on a clock that begins at the zero time.
+	offerPace *rate.Limiter
 	// swampedUntil is, by home, how long a swamped channel counts.
 	swampedUntil map[uint32]time.Duration
 	chasedUntil  time.Duration
@@ -109,7 +113,7 @@ func (peer *member) answering(now time.Duration) bool { return now-peer.heard < 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
+		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 	}
 }
