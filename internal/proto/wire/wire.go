@@ -57,9 +57,9 @@ func (c Code) Label() string {
 	return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_"))
 }
 
-// AnswerTo returns the id of the Read, Locate or Fetch that a frame answers, or 0.
+// AnswerTo returns the id of the request that a frame answers, or 0.
 func (f *Frame) AnswerTo() uint64 {
-	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId()
+	return f.GetSpans().GetId() | f.GetPage().GetId() | f.GetReadEnd().GetId() | f.GetBanAnswer().GetId()
 }
 
 // Channels returns how many channels a Join, Leave, Pull or Have names. Each is worked on under a lock.

@@ -220,6 +220,11 @@ type Frame struct {
 	//	*Frame_Grant
 	//	*Frame_Promote
 	//	*Frame_Rejected
+	//	*Frame_Revoke
+	//	*Frame_Revoked
+	//	*Frame_BanQuery
+	//	*Frame_BanAnswer
+	//	*Frame_Banned
 	//	*Frame_Follow
 	//	*Frame_Unfollow
 	//	*Frame_Probe
@@ -535,6 +540,51 @@ func (x *Frame) GetRejected() *Rejected {
 	return nil
 }
 
+func (x *Frame) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetRevoked() *Revoked {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetBanQuery() *BanQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_BanQuery); ok {
+			return x.BanQuery
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetBanAnswer() *BanAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_BanAnswer); ok {
+			return x.BanAnswer
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetBanned() *Banned {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Banned); ok {
+			return x.Banned
+		}
+	}
+	return nil
+}
+
 func (x *Frame) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Kind.(*Frame_Follow); ok {
@@ -771,6 +821,27 @@ type Frame_Rejected struct {
 	Rejected *Rejected `protobuf:"bytes,70,opt,name=rejected,proto3,oneof"`
 }
 
+type Frame_Revoke struct {
+	// Revoking grants.
+	Revoke *Revoke `protobuf:"bytes,71,opt,name=revoke,proto3,oneof"`
+}
+
+type Frame_Revoked struct {
+	Revoked *Revoked `protobuf:"bytes,72,opt,name=revoked,proto3,oneof"`
+}
+
+type Frame_BanQuery struct {
+	BanQuery *BanQuery `protobuf:"bytes,73,opt,name=ban_query,json=banQuery,proto3,oneof"`
+}
+
+type Frame_BanAnswer struct {
+	BanAnswer *BanAnswer `protobuf:"bytes,74,opt,name=ban_answer,json=banAnswer,proto3,oneof"`
+}
+
+type Frame_Banned struct {
+	Banned *Banned `protobuf:"bytes,75,opt,name=banned,proto3,oneof"`
+}
+
 type Frame_Follow struct {
 	// Between bridges.
 	Follow *Follow `protobuf:"bytes,29,opt,name=follow,proto3,oneof"`
@@ -881,6 +952,16 @@ func (*Frame_Grant) isFrame_Kind() {}
 func (*Frame_Promote) isFrame_Kind() {}
 
 func (*Frame_Rejected) isFrame_Kind() {}
+
+func (*Frame_Revoke) isFrame_Kind() {}
+
+func (*Frame_Revoked) isFrame_Kind() {}
+
+func (*Frame_BanQuery) isFrame_Kind() {}
+
+func (*Frame_BanAnswer) isFrame_Kind() {}
+
+func (*Frame_Banned) isFrame_Kind() {}
 
 func (*Frame_Follow) isFrame_Kind() {}
 
@@ -2264,10 +2345,12 @@ func (x *Contact) GetAddress() string {
 
 // A bridge's word that a peer may read a channel in a shard.
 type Ticket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signer        uint32                 `protobuf:"fixed32,1,opt,name=signer,proto3" json:"signer,omitempty"`
-	ExpiresMs     int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Signer    uint32                 `protobuf:"fixed32,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	ExpiresMs int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The hash of the holder's user, which the signature covers too. A pass has none.
+	User          uint64 `protobuf:"fixed64,4,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2321,6 +2404,13 @@ func (x *Ticket) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Ticket) GetUser() uint64 {
+	if x != nil {
+		return x.User
+	}
+	return 0
 }
 
 // Contacts come best first. Without any, it only renews the ticket.
@@ -2870,11 +2960,13 @@ func (x *Behind) GetLapsesMs() int64 {
 
 // With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
 type Ack struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Problem *Problem               `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
-	Id      []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	SavedBy []string               `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Between bridges, with a problem: the Send's channel, for the record of refusals.
+	Channel string   `protobuf:"bytes,70,opt,name=channel,proto3" json:"channel,omitempty"`
+	Attempt uint64   `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Problem *Problem `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	Id      []byte   `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	SavedBy []string `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
 	// The home's group time, with CODE_EXPIRED. With a refusal, if set: this send's attempts that expired
 	// before then, and named this epoch and at least this term, were not saved and never will be.
 	// With a saved send, if set: when it left the log. Sending less would not have shortened the wait since its ID's time.
@@ -2922,6 +3014,13 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
 	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Ack) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
 }
 
 func (x *Ack) GetAttempt() uint64 {
@@ -4103,11 +4202,391 @@ func (x *Inspect) GetReserve() bool {
 	return false
 }
 
+// On a guest's link. Answered by Revoked.
+type Revoke struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A JWT from an issuer.
+	Token         string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Revoke) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type Revoked struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Problem *Problem               `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The bridges that have it on disk, and the others, which fetch it when they are back in touch.
+	SavedBy       []string `protobuf:"bytes,2,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
+	Missed        []string `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoked) Reset() {
+	*x = Revoked{}
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoked) ProtoMessage() {}
+
+func (x *Revoked) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
+func (*Revoked) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Revoked) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+func (x *Revoked) GetSavedBy() []string {
+	if x != nil {
+		return x.SavedBy
+	}
+	return nil
+}
+
+func (x *Revoked) GetMissed() []string {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+// A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
+type Ban struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Empty for all channels.
+	Channel   string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	ThroughMs int64  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	// When the last of those grants ends, or 0 if that is not known.
+	UntilMs int64 `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// When the first bridge took it.
+	TakenMs       int64 `protobuf:"varint,5,opt,name=taken_ms,json=takenMs,proto3" json:"taken_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ban) Reset() {
+	*x = Ban{}
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ban) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ban) ProtoMessage() {}
+
+func (x *Ban) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ban.ProtoReflect.Descriptor instead.
+func (*Ban) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Ban) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Ban) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Ban) GetThroughMs() int64 {
+	if x != nil {
+		return x.ThroughMs
+	}
+	return 0
+}
+
+func (x *Ban) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Ban) GetTakenMs() int64 {
+	if x != nil {
+		return x.TakenMs
+	}
+	return 0
+}
+
+// Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
+type BanQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Bans  []*Ban                 `protobuf:"bytes,2,rep,name=bans,proto3" json:"bans,omitempty"`
+	// The digest of all the sender's bans and, once that is known to differ, of each bucket.
+	Digest  uint64   `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Buckets []uint64 `protobuf:"fixed64,4,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	// The first bucket to compare.
+	From          uint32 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanQuery) Reset() {
+	*x = BanQuery{}
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanQuery) ProtoMessage() {}
+
+func (x *BanQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanQuery.ProtoReflect.Descriptor instead.
+func (*BanQuery) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *BanQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BanQuery) GetBans() []*Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
+func (x *BanQuery) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *BanQuery) GetBuckets() []uint64 {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *BanQuery) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type BanAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Bans  []*Ban                 `protobuf:"bytes,2,rep,name=bans,proto3" json:"bans,omitempty"`
+	// The query is answered in full. If not, ask again with the buckets, from next.
+	Whole         bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	Next          uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanAnswer) Reset() {
+	*x = BanAnswer{}
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanAnswer) ProtoMessage() {}
+
+func (x *BanAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanAnswer.ProtoReflect.Descriptor instead.
+func (*BanAnswer) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *BanAnswer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BanAnswer) GetBans() []*Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
+func (x *BanAnswer) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *BanAnswer) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+// To a relay: the hashes of users whose tickets it must no longer honour.
+type Banned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []uint64               `protobuf:"fixed64,1,rep,packed,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Banned) Reset() {
+	*x = Banned{}
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Banned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Banned) ProtoMessage() {}
+
+func (x *Banned) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Banned.ProtoReflect.Descriptor instead.
+func (*Banned) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Banned) GetUsers() []uint64 {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
 var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xc3\x0e\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xc7\x10\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -4139,6 +4618,12 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05grant\x18\x1b \x01(\tH\x00R\x05grant\x121\n" +
 	"\apromote\x18\x1c \x01(\v2\x15.shardline.v1.PromoteH\x00R\apromote\x124\n" +
 	"\brejected\x18F \x01(\v2\x16.shardline.v1.RejectedH\x00R\brejected\x12.\n" +
+	"\x06revoke\x18G \x01(\v2\x14.shardline.v1.RevokeH\x00R\x06revoke\x121\n" +
+	"\arevoked\x18H \x01(\v2\x15.shardline.v1.RevokedH\x00R\arevoked\x125\n" +
+	"\tban_query\x18I \x01(\v2\x16.shardline.v1.BanQueryH\x00R\bbanQuery\x128\n" +
+	"\n" +
+	"ban_answer\x18J \x01(\v2\x17.shardline.v1.BanAnswerH\x00R\tbanAnswer\x12.\n" +
+	"\x06banned\x18K \x01(\v2\x14.shardline.v1.BannedH\x00R\x06banned\x12.\n" +
 	"\x06follow\x18\x1d \x01(\v2\x14.shardline.v1.FollowH\x00R\x06follow\x124\n" +
 	"\bunfollow\x18\x1e \x01(\v2\x16.shardline.v1.UnfollowH\x00R\bunfollow\x12+\n" +
 	"\x05probe\x18\x1f \x01(\v2\x13.shardline.v1.ProbeH\x00R\x05probe\x12+\n" +
@@ -4245,12 +4730,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\tleaf_room\x18\x06 \x01(\rR\bleafRoom\"?\n" +
 	"\aContact\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"]\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"q\n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x86\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\x06R\x04user\"\x86\x01\n" +
 	"\tIntroduce\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12,\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x14.shardline.v1.TicketR\x06ticket\x121\n" +
@@ -4291,8 +4777,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x1b\n" +
-	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xaa\x02\n" +
+	"\tlapses_ms\x18\x03 \x01(\x03R\blapsesMs\"\xc4\x02\n" +
 	"\x03Ack\x12\x18\n" +
+	"\achannel\x18F \x01(\tR\achannel\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
@@ -4392,7 +4879,33 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\areserve\x18\x03 \x01(\bR\areserve*\xb8\x02\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"\x1e\n" +
+	"\x06Revoke\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"m\n" +
+	"\aRevoked\x12/\n" +
+	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x19\n" +
+	"\bsaved_by\x18\x02 \x03(\tR\asavedBy\x12\x16\n" +
+	"\x06missed\x18\x03 \x03(\tR\x06missed\"\x88\x01\n" +
+	"\x03Ban\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
+	"\n" +
+	"through_ms\x18\x03 \x01(\x03R\tthroughMs\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x19\n" +
+	"\btaken_ms\x18\x05 \x01(\x03R\atakenMs\"\x87\x01\n" +
+	"\bBanQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
+	"\abuckets\x18\x04 \x03(\x06R\abuckets\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\"l\n" +
+	"\tBanAnswer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\rR\x04next\"\x1e\n" +
+	"\x06Banned\x12\x14\n" +
+	"\x05users\x18\x01 \x03(\x06R\x05users*\xb8\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x0f\n" +
@@ -4435,7 +4948,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -4486,6 +4999,12 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Fetch)(nil),     // 46: shardline.v1.Fetch
 	(*Census)(nil),    // 47: shardline.v1.Census
 	(*Inspect)(nil),   // 48: shardline.v1.Inspect
+	(*Revoke)(nil),    // 49: shardline.v1.Revoke
+	(*Revoked)(nil),   // 50: shardline.v1.Revoked
+	(*Ban)(nil),       // 51: shardline.v1.Ban
+	(*BanQuery)(nil),  // 52: shardline.v1.BanQuery
+	(*BanAnswer)(nil), // 53: shardline.v1.BanAnswer
+	(*Banned)(nil),    // 54: shardline.v1.Banned
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
 	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
@@ -4515,48 +5034,56 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
 	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	41, // 27: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	42, // 28: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	43, // 29: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	44, // 30: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	45, // 31: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	46, // 32: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	47, // 33: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	48, // 34: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	10, // 35: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
-	9,  // 36: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
-	0,  // 37: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 38: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	24, // 39: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	24, // 40: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	3,  // 41: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
-	12, // 42: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	16, // 43: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 44: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	15, // 45: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	24, // 46: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	23, // 47: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	15, // 48: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	24, // 49: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	15, // 50: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	32, // 51: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 52: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	14, // 53: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 54: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	14, // 55: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	14, // 56: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	34, // 57: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	35, // 58: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	13, // 59: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 60: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	16, // 61: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	15, // 62: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	34, // 63: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	49, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
+	50, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
+	52, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
+	53, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
+	54, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
+	41, // 32: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	42, // 33: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	43, // 34: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	44, // 35: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	45, // 36: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	46, // 37: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	47, // 38: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	48, // 39: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	10, // 40: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	9,  // 41: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
+	0,  // 42: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 43: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	24, // 44: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	24, // 45: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 46: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	12, // 47: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	16, // 48: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 49: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	15, // 50: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	24, // 51: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	23, // 52: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	15, // 53: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	24, // 54: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	15, // 55: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	32, // 56: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 57: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	14, // 58: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 59: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	14, // 60: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	14, // 61: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	34, // 62: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	35, // 63: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	13, // 64: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 65: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	16, // 66: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 67: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	34, // 68: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	3,  // 69: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	51, // 70: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	51, // 71: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -4594,6 +5121,11 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Grant)(nil),
 		(*Frame_Promote)(nil),
 		(*Frame_Rejected)(nil),
+		(*Frame_Revoke)(nil),
+		(*Frame_Revoked)(nil),
+		(*Frame_BanQuery)(nil),
+		(*Frame_BanAnswer)(nil),
+		(*Frame_Banned)(nil),
 		(*Frame_Follow)(nil),
 		(*Frame_Unfollow)(nil),
 		(*Frame_Probe)(nil),
@@ -4615,7 +5147,7 @@ func file_proto_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEiiQwKBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZmb2xsb3cYHSABKAsyFC5zaGFyZGxpbmUudjEuRm9sbG93SAASKgoIdW5mb2xsb3cYHiABKAsyFi5zaGFyZGxpbmUudjEuVW5mb2xsb3dIABIkCgVwcm9iZRgfIAEoCzITLnNoYXJkbGluZS52MS5Qcm9iZUgAEiQKBWZyZXNoGCAgASgLMhMuc2hhcmRsaW5lLnYxLkZyZXNoSAASJgoGbG9jYXRlGCEgASgLMhQuc2hhcmRsaW5lLnYxLkxvY2F0ZUgAEiQKBWZldGNoGCIgASgLMhMuc2hhcmRsaW5lLnYxLkZldGNoSAASJgoGY2Vuc3VzGCMgASgLMhQuc2hhcmRsaW5lLnYxLkNlbnN1c0gAEg8KBWdyb3VwGCQgASgMSAASKAoHaW5zcGVjdBglIAEoCzIVLnNoYXJkbGluZS52MS5JbnNwZWN0SAASEAoGcmVwb3J0GCYgASgMSAASKgoIcHJvZ3Jlc3MYPCABKAsyFi5zaGFyZGxpbmUudjEuUHJvZ3Jlc3NIABIqCghoYW5kb3Zlchg9IAEoCzIWLnNoYXJkbGluZS52MS5IYW5kb3ZlckgAQgYKBGtpbmQiXwoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhAKCHBhdXNlX21zGAQgASgNIioKCUNoYWxsZW5nZRINCgVub25jZRgBIAEoDBIOCgZicmlkZ2UYAiABKAwiLAoFUHJvb2YSEAoIaWRlbnRpdHkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMIusBCgVIZWxsbxIPCgd2ZXJzaW9uGAEgASgNEg8KB25ldHdvcmsYAiABKAwSIAoEcm9sZRgDIAEoDjISLnNoYXJkbGluZS52MS5Sb2xlEhMKC21hcF92ZXJzaW9uGAQgASgEEg0KBXNoYXJkGAUgASgNEhMKC2xpc3Rlbl9wb3J0GAYgASgNEg4KBmdyYW50cxgHIAMoCRIiCgRwYXNzGAggASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBIOCgZ1cmdlbnQYCSABKAgSEAoIZHJhd25fYnkYFCABKAkSDwoHcHJpbWFyeRgPIAEoByJMCgdXZWxjb21lEg8KB3RpbWVfbXMYASABKAMSDAoEdXNlchgCIAEoCRIiCgRwYXNzGAMgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldCIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIlQKCFJlamVjdGVkEg0KBWdyYW50GAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIRCgl3aXRoZHJhd24YAyABKAgiRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSKGAQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIIiQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgiaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiPwoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDCJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKKAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi1AEKA0FjaxIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCKkAQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAhCCAoGX2xpbWl0IoECCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgiagoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNEgwKBG1vc3QYBSABKA0iNgoFU3BhbnMSCgoCaWQYASABKAQSIQoFc3BhbnMYAiADKAsyEi5zaGFyZGxpbmUudjEuU3BhbiJBCgRQYWdlEgoKAmlkGAEgASgEEg0KBXF1ZXJ5GAIgASgNEh4KA3J1bhgDIAEoCzIRLnNoYXJkbGluZS52MS5SdW4iIwoGQ3JlZGl0EgoKAmlkGAEgASgEEg0KBWJ5dGVzGAIgASgNIj0KB1JlYWRFbmQSCgoCaWQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJIo4BCgVQcm9iZRINCgVzaGFyZBgBIAEoDRINCgVzdGFtcBgCIAEoBBISCgpiYWNrbG9nX21zGAMgASgNEg4KBnByb21wdBgEIAEoCBILCgNkdWUYBSABKBISDwoHdGlja19tcxgGIAEoDRIlCglhdWRpZW5jZXMYByADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKHAQoFRnJlc2gSDQoFc2hhcmQYASABKA0SDAoEZWNobxgCIAEoBBIPCgd0aW1lX21zGAMgASgDEg4KBmxlYWRlchgEIAEoCRINCgVlcG9jaBgFIAEoDRIPCgdjaGVja2VkGAYgASgSEg8KB3Rvb2tfbXMYByABKA0SDwoHaGVsZF9tcxgIIAEoDSJJCgZMb2NhdGUSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJAoHcXVlcmllcxgDIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeSJTCgVGZXRjaBIKCgJpZBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEg0KBWVwb2NoGAMgASgNEg0KBWFmdGVyGAQgASgEEg8KB3Rocm91Z2gYBSABKAQiOQoGQ2Vuc3VzEg0KBXNoYXJkGAEgASgNEg8KB21lbWJlcnMYAiABKA0SDwoHYXRfZWFzZRgKIAEoCCI5CgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCRIPCgdyZXNlcnZlGAMgASgIKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi3w0KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJgoGZm9sbG93GB0gASgLMhQuc2hhcmRsaW5lLnYxLkZvbGxvd0gAEioKCHVuZm9sbG93GB4gASgLMhYuc2hhcmRsaW5lLnYxLlVuZm9sbG93SAASJAoFcHJvYmUYHyABKAsyEy5zaGFyZGxpbmUudjEuUHJvYmVIABIkCgVmcmVzaBggIAEoCzITLnNoYXJkbGluZS52MS5GcmVzaEgAEiYKBmxvY2F0ZRghIAEoCzIULnNoYXJkbGluZS52MS5Mb2NhdGVIABIkCgVmZXRjaBgiIAEoCzITLnNoYXJkbGluZS52MS5GZXRjaEgAEiYKBmNlbnN1cxgjIAEoCzIULnNoYXJkbGluZS52MS5DZW5zdXNIABIPCgVncm91cBgkIAEoDEgAEigKB2luc3BlY3QYJSABKAsyFS5zaGFyZGxpbmUudjEuSW5zcGVjdEgAEhAKBnJlcG9ydBgmIAEoDEgAEioKCHByb2dyZXNzGDwgASgLMhYuc2hhcmRsaW5lLnYxLlByb2dyZXNzSAASKgoIaGFuZG92ZXIYPSABKAsyFi5zaGFyZGxpbmUudjEuSGFuZG92ZXJIAEIGCgRraW5kIl8KB1Byb2JsZW0SIAoEY29kZRgBIAEoDjISLnNoYXJkbGluZS52MS5Db2RlEg4KBmRldGFpbBgCIAEoCRIQCghyZXRyeV9tcxgDIAEoDRIQCghwYXVzZV9tcxgEIAEoDSIqCglDaGFsbGVuZ2USDQoFbm9uY2UYASABKAwSDgoGYnJpZGdlGAIgASgMIiwKBVByb29mEhAKCGlkZW50aXR5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCLrAQoFSGVsbG8SDwoHdmVyc2lvbhgBIAEoDRIPCgduZXR3b3JrGAIgASgMEiAKBHJvbGUYAyABKA4yEi5zaGFyZGxpbmUudjEuUm9sZRITCgttYXBfdmVyc2lvbhgEIAEoBBINCgVzaGFyZBgFIAEoDRITCgtsaXN0ZW5fcG9ydBgGIAEoDRIOCgZncmFudHMYByADKAkSIgoEcGFzcxgIIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDgoGdXJnZW50GAkgASgIEhAKCGRyYXduX2J5GBQgASgJEg8KB3ByaW1hcnkYDyABKAciTAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQiHgoHUHJvbW90ZRITCgttYXBfdmVyc2lvbhgBIAEoBCIaCghIYW5kb3ZlchIOCgZicmlkZ2UYASABKAkiJAoIUHJvZ3Jlc3MSGAoQYnl0ZXNfcGVyX3NlY29uZBgBIAEoDSJUCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIIkcKBFNlYWwSDgoGc2lnbmVyGAEgASgHEg0KBWVwb2NoGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDBINCgVwcm9vZhgEIAEoDCKGAQoDUnVuEg8KB2NoYW5uZWwYASABKAkSDQoFYWZ0ZXIYAiABKAQSEAoIcHJldmlvdXMYAyABKAwSDwoHcmVjb3JkcxgEIAEoDBIgCgRzZWFsGAUgASgLMhIuc2hhcmRsaW5lLnYxLlNlYWwSDAoEbW9yZRgGIAEoCBIMCgRoZWxkGAcgASgIIjUKBkN1cnNvchILCgNzZXEYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAyIkCgRIZWFkEg8KB2NoYW5uZWwYASABKAkSCwoDc2VxGAIgASgEIlIKBFdhbnQSDwoHY2hhbm5lbBgBIAEoCRISCgVhZnRlchgCIAEoBEgAiAEBEg0KBWVhZ2VyGAMgASgIEgwKBGhhc2gYBCABKAZCCAoGX2FmdGVyIikKBEpvaW4SIQoFd2FudHMYASADKAsyEi5zaGFyZGxpbmUudjEuV2FudCJBCgZKb2luZWQSDwoHY2hhbm5lbBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iGQoFTGVhdmUSEAoIY2hhbm5lbHMYASADKAkihgEKBEJlYXQSDwoHdGltZV9tcxgBIAEoAxIhCgVoZWFkcxgCIAMoCzISLnNoYXJkbGluZS52MS5IZWFkEg0KBXN0YWxlGAMgAygNEgwKBGVjaG8YBCABKAQSDgoGZHVlX21zGAUgASgNEg4KBnNpbGVudBgGIAEoBxINCgVicmlzaxgHIAEoCCIkCgRQaW5nEg0KBXN0YW1wGAEgASgEEg0KBWFsb25lGAIgASgIImkKCFN0YW5kaW5nEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDQoFYWZ0ZXIYAyABKAQSDQoFZGVwdGgYBCABKA0SDAoEcm9vbRgFIAEoDRIRCglsZWFmX3Jvb20YBiABKA0iLAoHQ29udGFjdBIQCghpZGVudGl0eRgBIAEoDBIPCgdhZGRyZXNzGAIgASgJIk0KBlRpY2tldBIOCgZzaWduZXIYASABKAcSEgoKZXhwaXJlc19tcxgCIAEoAxIRCglzaWduYXR1cmUYAyABKAwSDAoEdXNlchgEIAEoBiJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKKAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi5QEKA0FjaxIPCgdjaGFubmVsGEYgASgJEg8KB2F0dGVtcHQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEgoKAmlkGAMgASgMEhAKCHNhdmVkX2J5GAQgAygJEg8KB3RpbWVfbXMYBSABKAMSDAoEdGVybRgKIAEoBBIOCgZ3aW5kb3cYCyABKA0SDAoEaGVsZBgMIAEoCBINCgVyb3V0ZRgGIAEoBBINCgVzaGFyZBgHIAEoDRIOCgZsZWFkZXIYCCABKAkSCwoDdmlhGAkgASgEIqQBCgVRdWVyeRIPCgdjaGFubmVsGAEgASgJEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIQCghhZnRlcl9pZBgDIAEoDBIRCgliZWZvcmVfaWQYBCABKAwSEgoKYmVmb3JlX3NlcRgFIAEoBBISCgVsaW1pdBgGIAEoBEgAiAEBEg4KBm5ld2VzdBgHIAEoCEIICgZfbGltaXQigQIKBFNwYW4SJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIPCgd0aHJvdWdoGAMgASgEEg8KB2hlYWRfaWQYBCABKAwSDAoEbW9yZRgFIAEoCBIZChFjb21wbGV0ZV91bnRpbF9tcxgGIAEoAxINCgVlcG9jaBgHIAEoDRImCghyZXNldF90bxgIIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISFwoPZXhwaXJlZF90aHJvdWdoGAkgASgEEhEKCXVuc3RhbXBlZBgKIAEoCCJqCgRSZWFkEgoKAmlkGAEgASgEEiQKB3F1ZXJpZXMYAiADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkSEgoKZGVzY2VuZGluZxgDIAEoCBIOCgZ3aW5kb3cYBCABKA0SDAoEbW9zdBgFIAEoDSI2CgVTcGFucxIKCgJpZBgBIAEoBBIhCgVzcGFucxgCIAMoCzISLnNoYXJkbGluZS52MS5TcGFuIkEKBFBhZ2USCgoCaWQYASABKAQSDQoFcXVlcnkYAiABKA0SHgoDcnVuGAMgASgLMhEuc2hhcmRsaW5lLnYxLlJ1biIjCgZDcmVkaXQSCgoCaWQYASABKAQSDQoFYnl0ZXMYAiABKA0iPQoHUmVhZEVuZBIKCgJpZBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iSQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiKwoIVW5mb2xsb3cSDQoFc2hhcmQYASABKA0SEAoIY2hhbm5lbHMYAiADKAkijgEKBVByb2JlEg0KBXNoYXJkGAEgASgNEg0KBXN0YW1wGAIgASgEEhIKCmJhY2tsb2dfbXMYAyABKA0SDgoGcHJvbXB0GAQgASgIEgsKA2R1ZRgFIAEoEhIPCgd0aWNrX21zGAYgASgNEiUKCWF1ZGllbmNlcxgHIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIocBCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNEg8KB2NoZWNrZWQYBiABKBISDwoHdG9va19tcxgHIAEoDRIPCgdoZWxkX21zGAggASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCI5CgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDRIPCgdhdF9lYXNlGAogASgIIjkKB0luc3BlY3QSDwoHY2hhbm5lbBgBIAEoCRIMCgR1c2VyGAIgASgJEg8KB3Jlc2VydmUYAyABKAgiFwoGUmV2b2tlEg0KBXRva2VuGAEgASgJIlMKB1Jldm9rZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEhAKCHNhdmVkX2J5GAIgAygJEg4KBm1pc3NlZBgDIAMoCSJcCgNCYW4SDAoEdXNlchgBIAEoCRIPCgdjaGFubmVsGAIgASgJEhIKCnRocm91Z2hfbXMYAyABKAMSEAoIdW50aWxfbXMYBCABKAMSEAoIdGFrZW5fbXMYBSABKAMiZgoIQmFuUXVlcnkSCgoCaWQYASABKAQSHwoEYmFucxgCIAMoCzIRLnNoYXJkbGluZS52MS5CYW4SDgoGZGlnZXN0GAMgASgGEg8KB2J1Y2tldHMYBCADKAYSDAoEZnJvbRgFIAEoDSJVCglCYW5BbnN3ZXISCgoCaWQYASABKAQSHwoEYmFucxgCIAMoCzIRLnNoYXJkbGluZS52MS5CYW4SDQoFd2hvbGUYAyABKAgSDAoEbmV4dBgEIAEoDSIXCgZCYW5uZWQSDQoFdXNlcnMYASADKAYquAIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEhAKDENPREVfSU5WQUxJRBABEg8KC0NPREVfREVOSUVEEAISEwoPQ09ERV9PVkVSTE9BREVEEAMSFAoQQ09ERV9VTkFWQUlMQUJMRRAEEhMKD0NPREVfS0VZX1JFVVNFRBAFEhAKDENPREVfRVhQSVJFRBAGEhUKEUNPREVfT1VUX09GX09SREVSEAcSEAoMQ09ERV9VTktOT1dOEAgSEwoPQ09ERV9TSEFSRF9GVUxMEAkSFAoQQ09ERV9XUk9OR19TSEFSRBAKEhIKDkNPREVfRElTS19GVUxMEAsSEQoNQ09ERV9EUkFJTklORxAMEhUKEUNPREVfSU5DT01QQVRJQkxFEA0SEwoPQ09ERV9LRVlfSU5fVVNFEBQqfQoEUm9sZRIOCgpST0xFX0dVRVNUEAASEAoMUk9MRV9QUklNQVJZEAESEAoMUk9MRV9TVEFOREJZEAISDQoJUk9MRV9GRUVEEAMSDgoKUk9MRV9QQUdFUxAEEg4KClJPTEVfR1JPVVAQBRISCg5ST0xFX05FSUdIQk9VUhAGQjRaMmdpdGh1Yi5jb20vc2hhcmRsaW5lL3NoYXJkbGluZS9pbnRlcm5hbC9wcm90by93aXJlYgZwcm90bzM");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -213,6 +213,38 @@ export type Frame = Message<"shardline.v1.Frame"> & {
      */
     value: Rejected;
     case: "rejected";
+  } | {
+    /**
+     * Revoking grants.
+     *
+     * @generated from field: shardline.v1.Revoke revoke = 71;
+     */
+    value: Revoke;
+    case: "revoke";
+  } | {
+    /**
+     * @generated from field: shardline.v1.Revoked revoked = 72;
+     */
+    value: Revoked;
+    case: "revoked";
+  } | {
+    /**
+     * @generated from field: shardline.v1.BanQuery ban_query = 73;
+     */
+    value: BanQuery;
+    case: "banQuery";
+  } | {
+    /**
+     * @generated from field: shardline.v1.BanAnswer ban_answer = 74;
+     */
+    value: BanAnswer;
+    case: "banAnswer";
+  } | {
+    /**
+     * @generated from field: shardline.v1.Banned banned = 75;
+     */
+    value: Banned;
+    case: "banned";
   } | {
     /**
      * Between bridges.
@@ -1013,6 +1045,13 @@ export type Ticket = Message<"shardline.v1.Ticket"> & {
    * @generated from field: bytes signature = 3;
    */
   signature: Uint8Array;
+
+  /**
+   * The hash of the holder's user, which the signature covers too. A pass has none.
+   *
+   * @generated from field: fixed64 user = 4;
+   */
+  user: bigint;
 };
 
 /**
@@ -1306,6 +1345,13 @@ export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
  * @generated from message shardline.v1.Ack
  */
 export type Ack = Message<"shardline.v1.Ack"> & {
+  /**
+   * Between bridges, with a problem: the Send's channel, for the record of refusals.
+   *
+   * @generated from field: string channel = 70;
+   */
+  channel: string;
+
   /**
    * @generated from field: uint64 attempt = 1;
    */
@@ -1958,6 +2004,197 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
   messageDesc(file_wire, 46);
+
+/**
+ * On a guest's link. Answered by Revoked.
+ *
+ * @generated from message shardline.v1.Revoke
+ */
+export type Revoke = Message<"shardline.v1.Revoke"> & {
+  /**
+   * A JWT from an issuer.
+   *
+   * @generated from field: string token = 1;
+   */
+  token: string;
+};
+
+/**
+ * Describes the message shardline.v1.Revoke.
+ * Use `create(RevokeSchema)` to create a new message.
+ */
+export const RevokeSchema: GenMessage<Revoke> = /*@__PURE__*/
+  messageDesc(file_wire, 47);
+
+/**
+ * @generated from message shardline.v1.Revoked
+ */
+export type Revoked = Message<"shardline.v1.Revoked"> & {
+  /**
+   * @generated from field: shardline.v1.Problem problem = 1;
+   */
+  problem?: Problem | undefined;
+
+  /**
+   * The bridges that have it on disk, and the others, which fetch it when they are back in touch.
+   *
+   * @generated from field: repeated string saved_by = 2;
+   */
+  savedBy: string[];
+
+  /**
+   * @generated from field: repeated string missed = 3;
+   */
+  missed: string[];
+};
+
+/**
+ * Describes the message shardline.v1.Revoked.
+ * Use `create(RevokedSchema)` to create a new message.
+ */
+export const RevokedSchema: GenMessage<Revoked> = /*@__PURE__*/
+  messageDesc(file_wire, 48);
+
+/**
+ * A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
+ *
+ * @generated from message shardline.v1.Ban
+ */
+export type Ban = Message<"shardline.v1.Ban"> & {
+  /**
+   * @generated from field: string user = 1;
+   */
+  user: string;
+
+  /**
+   * Empty for all channels.
+   *
+   * @generated from field: string channel = 2;
+   */
+  channel: string;
+
+  /**
+   * @generated from field: int64 through_ms = 3;
+   */
+  throughMs: bigint;
+
+  /**
+   * When the last of those grants ends, or 0 if that is not known.
+   *
+   * @generated from field: int64 until_ms = 4;
+   */
+  untilMs: bigint;
+
+  /**
+   * When the first bridge took it.
+   *
+   * @generated from field: int64 taken_ms = 5;
+   */
+  takenMs: bigint;
+};
+
+/**
+ * Describes the message shardline.v1.Ban.
+ * Use `create(BanSchema)` to create a new message.
+ */
+export const BanSchema: GenMessage<Ban> = /*@__PURE__*/
+  messageDesc(file_wire, 49);
+
+/**
+ * Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
+ *
+ * @generated from message shardline.v1.BanQuery
+ */
+export type BanQuery = Message<"shardline.v1.BanQuery"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: repeated shardline.v1.Ban bans = 2;
+   */
+  bans: Ban[];
+
+  /**
+   * The digest of all the sender's bans and, once that is known to differ, of each bucket.
+   *
+   * @generated from field: fixed64 digest = 3;
+   */
+  digest: bigint;
+
+  /**
+   * @generated from field: repeated fixed64 buckets = 4;
+   */
+  buckets: bigint[];
+
+  /**
+   * The first bucket to compare.
+   *
+   * @generated from field: uint32 from = 5;
+   */
+  from: number;
+};
+
+/**
+ * Describes the message shardline.v1.BanQuery.
+ * Use `create(BanQuerySchema)` to create a new message.
+ */
+export const BanQuerySchema: GenMessage<BanQuery> = /*@__PURE__*/
+  messageDesc(file_wire, 50);
+
+/**
+ * @generated from message shardline.v1.BanAnswer
+ */
+export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: repeated shardline.v1.Ban bans = 2;
+   */
+  bans: Ban[];
+
+  /**
+   * The query is answered in full. If not, ask again with the buckets, from next.
+   *
+   * @generated from field: bool whole = 3;
+   */
+  whole: boolean;
+
+  /**
+   * @generated from field: uint32 next = 4;
+   */
+  next: number;
+};
+
+/**
+ * Describes the message shardline.v1.BanAnswer.
+ * Use `create(BanAnswerSchema)` to create a new message.
+ */
+export const BanAnswerSchema: GenMessage<BanAnswer> = /*@__PURE__*/
+  messageDesc(file_wire, 51);
+
+/**
+ * To a relay: the hashes of users whose tickets it must no longer honour.
+ *
+ * @generated from message shardline.v1.Banned
+ */
+export type Banned = Message<"shardline.v1.Banned"> & {
+  /**
+   * @generated from field: repeated fixed64 users = 1;
+   */
+  users: bigint[];
+};
+
+/**
+ * Describes the message shardline.v1.Banned.
+ * Use `create(BannedSchema)` to create a new message.
+ */
+export const BannedSchema: GenMessage<Banned> = /*@__PURE__*/
+  messageDesc(file_wire, 52);
 
 /**
  * @generated from enum shardline.v1.Code
