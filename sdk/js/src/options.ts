@@ -19,7 +19,7 @@ export interface Options {
   keep?: number;
   /** The user's channels, smallest first. They decide which shard a new device joins. */
   channels?: readonly string[];
-  /** Needed on Node 20, which has none of its own: pass that of the `ws` package. */
+  /** The class to connect with. The default is the global one, and under Node that of the `ws` package. */
   WebSocket?: SocketClass;
 }
 
@@ -40,8 +40,11 @@ export interface Status {
 
 export type Settings = Required<Omit<Options, "network" | "user">> & { network: PublicKey; user?: string };
 
+export const defaults: Pick<Options, "WebSocket"> = {};
+
 export function settle(options: Options): Settings {
-  const { keep = 1000, channels = [], storage = new MemoryStorage(), WebSocket = globalThis.WebSocket } = options;
+  const { keep = 1000, channels = [], storage = new MemoryStorage() } = options;
+  const { WebSocket = defaults.WebSocket ?? globalThis.WebSocket } = options;
   checkKind("network", typeof options.network === "string", "the network's public key");
   checkKind("bridges", Array.isArray(options.bridges), "an array of URLs");
   checkKind("grant", typeof options.grant === "function", "a function that returns a grant");

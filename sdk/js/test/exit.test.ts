@@ -4,14 +4,13 @@ import { expect, onTestFinished, test } from "vitest";
 import { Network } from "./support/network.js";
 
 const SCRIPT = `
-  import { WebSocket } from "ws";
-  import { Client } from "./src/index.ts";
+  import { Client } from "./src/index-node.ts";
   const page = process.argv[1];
   const grant = async (identity) => {
     const body = JSON.stringify({ user: "brief", identity });
     return (await (await fetch(page + "/grant", { method: "POST", body })).json()).grant;
   };
-  const client = await Client.open({ ...(await (await fetch(page + "/config")).json()), grant, WebSocket });
+  const client = await Client.open({ ...(await (await fetch(page + "/config")).json()), grant });
   await client.history("general");
   console.log(client.status.bridge);
   for await (const _ of process.stdin);

@@ -16,7 +16,7 @@ test("the manual's first example type-checks and runs against the packed package
   await run("tar", ["-xzf", join(app, tarball), "-C", installed, "--strip-components=1"]);
   // The declared dependencies are linked in, so that the test needs no registry.
   const { dependencies } = JSON.parse(await readFile(join(installed, "package.json"), "utf8"));
-  for (const name of [...Object.keys(dependencies), "ws", "@types"]) {
+  for (const name of [...Object.keys(dependencies), "@types"]) {
     await mkdir(dirname(join(app, "node_modules", name)), { recursive: true });
     await symlink(join(sdkDir, "node_modules", name), join(app, "node_modules", name));
   }

@@ -1,0 +1,8 @@
+// The package's entry under Node. Node 20 has no WebSocket, and a later one's cannot be dropped:
+// behind a frozen bridge it keeps the process alive after `close`.
+import { WebSocket } from "ws";
+import { defaults } from "./options.js";
+
+defaults.WebSocket = WebSocket;
+
+export * from "./index.js";
