@@ -26,9 +26,13 @@ type (
 	Neighbour = mesh.Neighbour
 	// ChannelStatus is the peer's place in one channel's mesh.
 	ChannelStatus = mesh.ChannelStatus
-	// Counters count payloads since the peer started.
-	Counters = mesh.Counters
 )
+
+// Counters count payloads, and the causes of dials, moves and timeouts, since the peer started.
+type Counters struct {
+	mesh.Counters
+	uplink.Tally
+}
 
 // Status is a peer at one moment.
 type Status struct {
@@ -53,7 +57,7 @@ func (p *Peer) Status() (status Status) {
 	p.node.Inspect(func(core *peercore.Core, state State, links int) {
 		status = Status{
 			Identity: identity.Of(p.key), User: core.Uplink.User, Shard: int(core.Uplink.Membership.Shard), State: state, Links: links,
-			Neighbours: core.Mesh.Neighbours(), Channels: core.Mesh.Channels(), Counters: core.Mesh.Counters,
+			Neighbours: core.Mesh.Neighbours(), Channels: core.Mesh.Channels(), Counters: Counters{core.Mesh.Counters, core.Uplink.Tally},
 		}
 		status.Bridge, status.Standby = core.Uplink.Bridges()
 	})

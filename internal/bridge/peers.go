@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -81,6 +83,9 @@ func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, rejec
 		return arrival, rejected, s.shutOut(hello, rejected)
 	}
 	arrival.Returning = s.checker.Pass(s.netmap.Load(), hello.Shard, arrival.Key, hello.Pass)
+	if len(hello.DrawnBy) <= chain.MaxNameBytes {
+		arrival.DrawnBy = strings.Clone(hello.DrawnBy)
+	}
 	if from, err := netip.ParseAddrPort(s.link.RemoteAddr().String()); err == nil {
 		arrival.Address = netip.AddrPortFrom(from.Addr().Unmap(), uint16(hello.ListenPort))
 	}

@@ -126,7 +126,7 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 		b.Close(from.id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "no quorum yet").WithRetry(startingWait))
 	default:
 		b.roster.Admit(b.clock(), from.id, roster.Arrival{
-			Key: remote.key, Shard: hello.Shard, Rights: b.world.rights,
+			Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: b.world.rights,
 			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
 			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
 			Urgent:    hello.Urgent, Primary: hello.Primary,

@@ -28,6 +28,8 @@ type Arrival struct {
 	Urgent bool
 	// Primary is the signer of a standby's primary.
 	Primary uint32
+	// DrawnBy is the channel for whose sake a newcomer chose the shard, if any.
+	DrawnBy string
 	// MaxLinks, if set, is all that the bridge's open files allow, where the map would allow more.
 	MaxLinks int
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,16 +10,23 @@ import (
 )
 
 const (
-	// slackPercent is the room past a shard's cap. It is for members that return after newcomers
-	// have taken their places, and for seats that admit at the same moment.
+	// slackPercent is the room past a shard's cap, for members that return after newcomers have taken their places.
 	slackPercent = 5
-	fullWait     = 5 * time.Second
+	// A channel may draw an eighth of the cap to its home, and at least minDrawn. The rest of a large
+	// channel's members go elsewhere, so that the home has room for its clubs.
+	drawnShare = 8
+	minDrawn   = 600
+	// goneTime is how long a seat may be silent before the others give away its share of the places.
+	goneTime = 15 * time.Second
+	// vacantTime is how long newcomers get to find the seats that are under their share.
+	vacantTime = 2 * time.Second
+	fullWait   = 5 * time.Second
 	// countedTwice is the longest that a seat goes on counting a member that has left it in silence.
 	countedTwice = answerTime + wire.BeatEvery + censusLife
 )
 
 // makeRoom applies the shard's cap to a peer that is about to have this bridge as its primary.
-// A member is answered at once, since it may be owed messages, and always keeps its place in a failover.
+// A member waits for one count at most, since it may be owed messages, and always keeps its place in a failover.
 func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wire.Problem {
 	count, limit := r.count(peer.Shard), r.netmap.Limits.ShardPeers
 	ceiling := limit + limit*slackPercent/100
@@ -34,16 +42,70 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 			// It has all its other choices still to try, so it need not wait.
 			return shardFull(peer.Shard, limit).WithRetry(0)
 		}
+		// In a crowd the others let in as many before they can tell. Each may use the whole slack, but only a third of the rest.
+		if !peer.Urgent && count.heardAll(now) && count.vacated(now) == 0 && total+(netmap.Seats-1)*(count.recent+1-(ceiling-limit)) >= ceiling {
+			return wire.Problemf(wire.Code_CODE_OVERLOADED, "shard %d is nearly full, and its seats are counting", peer.Shard).
+				WithRetry(count.recentFrom + censusEvery - now)
+		}
+		count.recent++
 	case total >= limit:
 		return shardFull(peer.Shard, limit).WithRetry(fullWait)
-	case count.recent > 0 && total+1+(netmap.Seats-1)*(count.recent+1) > ceiling:
-		// Each seat takes at most a third of the room left before the others can have heard of it.
-		return wire.Problemf(wire.Code_CODE_OVERLOADED, "shard %d is nearly full, and its seats are counting", peer.Shard).
-			WithRetry(count.recentFrom + censusLag - now + time.Duration(r.Rand.Int64N(int64(censusEvery))))
+	case count.drawn[peer.DrawnBy] >= max(limit/drawnShare, minDrawn)/netmap.Seats:
+		return wire.Problemf(wire.Code_CODE_SHARD_FULL, "shard %d has its share of that channel's members", peer.Shard).WithRetry(0)
 	default:
-		count.recent++
+		return r.checkShare(now, peer.Shard)
 	}
 	return nil
+}
+
+// checkShare holds a seat to its own share of the cap. The cap then holds however late the others'
+// counts are, as they are when all peers start at once.
+func (r *Roster) checkShare(now time.Duration, shard uint32) *wire.Problem {
+	count, limit := r.count(shard), r.netmap.Limits.ShardPeers
+	self := slices.Index(r.netmap.Shards[shard].Seats[:], r.Name)
+	seats, rank, excess := 1, 0, 0
+	for seat, other := range count.others {
+		if seat != self && !other.cutOff && now-other.at < goneTime {
+			if seats++; seat < self {
+				rank++
+			}
+			excess += max(other.members-limit/netmap.Seats-1, 0)
+		}
+	}
+	share := (limit + rank) / seats
+	if seats == netmap.Seats {
+		// What a seat has over its share comes out of the other two.
+		share -= excess / (seats - 1)
+	}
+	// Those who have just failed over hold places of the seat that they left.
+	if count.present()-len(count.failovers) < share {
+		count.overShareSince = 0
+		return nil
+	}
+	// Places that stay free are on a seat that the peers cannot reach. This one then fills them slowly.
+	count.overShareSince = cmp.Or(count.overShareSince, now)
+	if _, total := r.Members(now, shard); now-count.overShareSince >= vacantTime && count.heardAll(now) && count.recent <= (limit-total)/64 {
+		count.recent++
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has its share of shard %d: try another seat", r.Name, shard).WithRetry(censusEvery)
+}
+
+// heardAll reports whether the other seats' counts are current.
+func (c *headcount) heardAll(now time.Duration) bool {
+	heard := 1
+	for _, other := range c.others {
+		if other.cutOff || other.at != 0 && now-other.at <= seatSilence {
+			heard++
+		}
+	}
+	return heard >= netmap.Seats
+}
+
+func (c *headcount) draw(channel string, members int) {
+	if c.drawn[channel] += members; channel == "" || c.drawn[channel] == 0 {
+		delete(c.drawn, channel)
+	}
 }
 
 func shardFull(shard uint32, limit int) *wire.Problem {
@@ -52,7 +114,7 @@ func shardFull(shard uint32, limit int) *wire.Problem {
 
 // forget drops the arrivals that all seats' counts have had time to reflect.
 func (c *headcount) forget(now time.Duration) {
-	if now-c.recentFrom > censusLag {
+	if now-c.recentFrom >= censusEvery {
 		c.recent, c.recentFrom = 0, now
 	}
 	old, _ := slices.BinarySearch(c.failovers, now-countedTwice)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -88,4 +89,65 @@ func TestAMemberThatIsCutOffHoldsNoPlace(t *testing.T) {
 	r.LinkDown(2)
 	r.wait(2 * wire.BeatEvery)
 	expect(1, 1)
+}
+
+func TestTheCapHoldsThoughNoSeatHearsTheOthers(t *testing.T) {
+	admitted := 0
+	for _, name := range []string{"a", "b", "c"} {
+		r := newCappedRig()
+		r.Name = name
+		for link := range wire.LinkID(200) {
+			r.admit(link+1, true, false)
+			r.wait(50 * time.Millisecond)
+		}
+		admitted += r.Links()
+	}
+	if admitted != 100 {
+		t.Errorf("the seats let in %d, under a cap of 100", admitted)
+	}
+}
+
+func TestTwoSeatsGiveAwayTheShareOfOneThatIsGone(t *testing.T) {
+	r := newCappedRig()
+	r.wait(goneTime + time.Second)
+	r.Census(r.now, "b", &wire.Census{Members: 10})
+	for link := range wire.LinkID(100) {
+		r.admit(link+1, true, false)
+	}
+	if r.Links() != 50 {
+		t.Errorf("one of two seats let in %d", r.Links())
+	}
+}
+
+func TestALargeChannelDrawsOnlyItsShareToItsHome(t *testing.T) {
+	r := newRig(netmap.Limits{ShardPeers: 9600, BridgeLinks: 10_000})
+	arrive := func(link wire.LinkID, channel string) {
+		r.Admit(r.now, link, Arrival{Key: identity.Key{byte(link), byte(link >> 8)}, DrawnBy: channel}, true)
+	}
+	for link := range wire.LinkID(1000) {
+		arrive(link+1, "square")
+	}
+	if arrive(2000, "club"); r.Links() != 401 || r.closed[1000].GetCode() != wire.Code_CODE_SHARD_FULL {
+		t.Fatalf("%d were let in, and the last was told %v", r.Links(), r.closed[1000])
+	}
+	r.LinkDown(1)
+	if arrive(2001, "square"); r.closed[2001] != nil {
+		t.Error("the place of one that left stayed taken")
+	}
+}
+
+func TestPlacesThatAnotherSeatLeavesFreeAreGivenAway(t *testing.T) {
+	r := newCappedRig()
+	for link := range wire.LinkID(250) {
+		r.Census(r.now, "b", &wire.Census{Members: 33})
+		r.Census(r.now, "c", &wire.Census{})
+		r.admit(link+1, true, false)
+		r.wait(60 * time.Millisecond)
+		for link := range r.members {
+			r.Receive(r.now, link, wire.Wrap(&wire.Ping{}))
+		}
+	}
+	if r.Links() != 67 {
+		t.Errorf("it let in %d, where the others have 33 of 100", r.Links())
+	}
 }

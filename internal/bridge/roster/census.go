@@ -10,8 +10,7 @@ import (
 
 const (
 	censusEvery = 200 * time.Millisecond
-	// censusLag is how far behind the other seats' counts may be, and censusLife when one is void.
-	censusLag  = 3 * censusEvery
+	// censusLife is when another seat's count is void.
 	censusLife = 3 * time.Second
 	// censusSteps has a count told at once when returning members have added one such part of the cap.
 	censusSteps = 200
@@ -23,18 +22,24 @@ type headcount struct {
 	// Such a peer may be back on another seat already, so it holds no place.
 	own, silent int
 	others      [netmap.Seats]report
-	// recent counts the newcomers since recentFrom, of whom the other seats may not have heard.
+	// recent counts those since recentFrom who were let in past the seat's share, or as returning members.
 	recent     int
 	recentFrom time.Duration
+	// overShareSince is when the seat began to send newcomers to the others, or 0.
+	overShareSince time.Duration
 	// failovers are when members moved here whom their old seat may still count.
 	failovers []time.Duration
 	told      report
-	booked    turns
+	// drawn counts the newcomers that each channel has brought here.
+	drawn  map[string]int
+	booked turns
 }
 
 type report struct {
 	members int
 	at      time.Duration
+	// uneasyAt is when the seat was last away or had no time for more members.
+	uneasyAt time.Duration
 	// cutOff is set once the link that brought it has ended.
 	cutOff bool
 	// hinted is set once the standbys have been told that no later one has come.
@@ -43,7 +48,7 @@ type report struct {
 
 func (r *Roster) count(shard uint32) *headcount {
 	if r.counts[shard] == nil {
-		r.counts[shard] = &headcount{}
+		r.counts[shard] = &headcount{drawn: map[string]int{}}
 	}
 	return r.counts[shard]
 }
@@ -52,6 +57,7 @@ func (c *headcount) present() int { return c.own - c.silent }
 
 func (r *Roster) countIn(now time.Duration, peer *member) {
 	count := r.count(peer.Shard)
+	count.draw(peer.DrawnBy, 1)
 	if count.own++; peer.Returning && count.present()-count.told.members > r.netmap.Limits.ShardPeers/censusSteps {
 		r.tellCount(now, peer.Shard)
 	}
@@ -60,6 +66,7 @@ func (r *Roster) countIn(now time.Duration, peer *member) {
 func (r *Roster) countOut(peer *member) {
 	r.countSilent(peer, false)
 	r.count(peer.Shard).own--
+	r.count(peer.Shard).draw(peer.DrawnBy, -1)
 }
 
 func (r *Roster) countSilent(peer *member, silent bool) {
@@ -93,7 +100,11 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 	}
 	for seat, name := range r.netmap.Shards[census.Shard].Seats {
 		if name == bridge {
-			r.count(census.Shard).others[seat] = report{members: int(census.Members), at: now}
+			last := &r.count(census.Shard).others[seat]
+			if !census.AtEase || last.at == 0 || last.cutOff || now-last.at >= censusLife {
+				last.uneasyAt = now
+			}
+			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt}
 		}
 	}
 }
@@ -133,6 +144,7 @@ func (c *headcount) vacated(now time.Duration) (places int) {
 func (r *Roster) tellCounts(now time.Duration) {
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		r.tellCount(now, shard)
+		r.handOver(now, shard)
 	}
 }
 
@@ -141,7 +153,7 @@ func (r *Roster) tellCount(now time.Duration, shard uint32) {
 	count.told = report{members: count.present(), at: now}
 	for _, name := range r.netmap.Shards[shard].Seats {
 		if name != r.Name {
-			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present())})
+			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count)})
 		}
 	}
 }

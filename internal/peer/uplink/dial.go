@@ -30,6 +30,10 @@ const (
 	hedgeTime = time.Second
 	// welcomeTime bounds a dial with its handshake and Welcome.
 	welcomeTime = 15 * time.Second
+	// longestLine is how long a peer waits at one door before it tries a second.
+	longestLine = 20 * time.Second
+	// backlogTime is for a member that returns to fetch what it missed, before it dials a standby.
+	backlogTime = 3 * time.Second
 	// refusedTime is the wait after a refusal that only a new grant or map can change.
 	refusedTime = 3 * time.Second
 	// lostFailures is how many failures in a row suggest that the map is out of date.
@@ -42,6 +46,14 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 	switch {
 	case c.welcomed:
 		return wire.Never
+	case c.link != 0 && c == &u.third && c.urgent && !u.doubting && u.primary.stale == 0:
+		// The primary is well again.
+		return 0
+	case c.link != 0 && c.inLineUntil != 0 && c == &u.standby && !c.urgent:
+		// Its line is the slowest.
+		return min(c.inLineUntil, u.urgentAt())
+	case c.link != 0 && c.inLineUntil != 0:
+		return max(c.inLineUntil, c.opened+welcomeTime)
 	case c.link != 0 && c == &u.guest && c.failures < len(u.Seeds)-1:
 		// Another seed is still untried, so a frozen one gets less time. That time doubles, or else
 		// a crowd at the doors would give up every place in the queue just before its turn.
@@ -52,6 +64,8 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		return c.dialAt
 	case c == &u.guest || u.netmap == nil || len(u.grants) == 0:
 		return wire.Never
+	case c == &u.third:
+		return u.thirdAt()
 	case u.leisure > 0 && !u.Effects.Sending():
 		if c == &u.primary {
 			return c.dialAt + u.leisure
@@ -61,13 +75,31 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 	case u.primary.welcomed:
 		return u.standbyDueAt()
 	case u.primary.link != 0:
-		return max(u.standbyDueAt(), u.primary.opened+hedgeTime+3*u.rtt)
+		return max(u.standbyDueAt(), u.hedgeAt())
 	}
 	return wire.Never
 }
 
+// hedgeAt returns when a second bridge is dialled beside a first that has not welcomed the peer. In a
+// crowd that would only double the lines, and a newcomer whose map was slow is probably in one.
+func (u *Uplink) hedgeAt() time.Duration {
+	wait := hedgeTime + 3*u.rtt
+	if u.Membership.Pass == nil {
+		wait = max(wait, min(2*u.mapTook, wire.NoticeEvery))
+	}
+	return max(u.primary.opened+wait, min(u.primary.inLineUntil, u.primary.opened+longestLine))
+}
+
+// keptInLine takes a bridge's word that it is there, and that the dial waits its turn.
+func (u *Uplink) keptInLine(now time.Duration, c *conn) {
+	if c.inLineUntil == 0 {
+		u.Tally.DialsKeptInLine++
+	}
+	c.inLineUntil = now + 2*wire.NoticeEvery
+}
+
 func (u *Uplink) dialDue(now time.Duration) {
-	for _, c := range []*conn{&u.guest, &u.primary, &u.standby} {
+	for _, c := range []*conn{&u.guest, &u.primary, &u.standby, &u.third} {
 		switch {
 		case now < u.dialAt(c):
 		case c.link != 0:
@@ -99,6 +131,7 @@ func (u *Uplink) dialGuest(now time.Duration) {
 	default:
 		address = u.netmap.Bridges[(first+tries/2)%len(u.netmap.Bridges)].Address
 	}
+	u.Tally.DialsForMap++
 	u.guest.link, u.guest.opened = u.Effects.Dial(address, identity.Key{}), now
 	u.Effects.Send(u.guest.link, u.hello(wire.Role_ROLE_GUEST))
 }
@@ -111,6 +144,7 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 		c.dialAt = wire.Never
 		return
 	}
+	u.hangUp(&u.third)
 	var best *netmap.Bridge
 	seats := u.netmap.Seated(shard)
 	for _, seat := range u.Rand.Perm(netmap.Seats) {
@@ -122,16 +156,40 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 	*c = conn{link: u.Effects.Dial(best.Address, best.Key), bridge: *best, opened: now, failures: c.failures, hadPass: u.Membership.Pass != nil}
 	hello := u.hello(wire.Role_ROLE_STANDBY)
 	if c == &u.primary {
-		hello.Role = wire.Role_ROLE_PRIMARY
+		hello.Role, hello.DrawnBy = wire.Role_ROLE_PRIMARY, u.drawnBy(shard)
+		c.urgent = u.Membership.Pass != nil && (u.Effects.Sending() || u.servedAt != 0 && now-u.servedAt < restlessTime)
 	} else {
 		c.urgent, u.crowding.turnedAway = now >= u.urgentAt(), false
 		hello.Primary = u.primary.bridge.Key.Signer()
 	}
 	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
+	u.countDial(c)
 	u.Effects.Send(c.link, hello)
 	if c == &u.primary {
 		u.Effects.PrimaryChanged(now, c.link, shard)
 	}
+}
+
+// drawnBy returns the channel for whose sake a newcomer tries a shard, if it has other shards to try.
+func (u *Uplink) drawnBy(shard uint32) string {
+	for _, channel := range u.Channels {
+		if len(u.placement) > 1 && u.netmap.Home(channel) == shard {
+			return channel
+		}
+	}
+	return ""
+}
+
+// standbyWait puts the standby off while the handshakes of others are more pressing. For
+// newcomers the door does that.
+func (u *Uplink) standbyWait(c *conn) time.Duration {
+	switch {
+	case u.leisure > 0 || c.hadPass && !c.urgent && c.inLineUntil != 0:
+		return crowdWait + u.jitter(crowdSpread)
+	case c.hadPass && u.servedAt == 0 && u.movedAt == 0:
+		return backlogTime + u.jitter(standbySpread)
+	}
+	return u.jitter(standbySpread)
 }
 
 func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
@@ -140,14 +198,20 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.drop(now, c, seedEvery)
 		return
 	}
-	if !c.welcomed {
-		// TCP, TLS and Hello took a round trip each.
-		u.measure(c, (now-c.opened)/3)
-		c.welcomed, c.pinged, c.failures = true, now, 0
+	if c == &u.third {
+		u.takeThird(now)
+		c = &u.standby
 	}
-	standbyWait := u.jitter(standbySpread)
-	if u.leisure > 0 {
-		standbyWait = crowdWait + u.jitter(crowdSpread)
+	standbyWait := u.standbyWait(c)
+	if !c.welcomed {
+		// TCP, TLS and Hello took a round trip each. A wait in line says nothing of that.
+		waited := c.inLineUntil != 0
+		c.welcomed, c.pinged, c.failures, c.inLineUntil = true, now, 0, 0
+		if !waited {
+			u.measure(c, (now-c.opened)/3)
+		} else if u.rtt == 0 {
+			u.ping(now, c)
+		}
 	}
 	u.User, u.Refusal, u.denial, u.leisure = welcome.User, nil, denial{}, 0
 	u.setClock(now, c, welcome.TimeMs)
@@ -164,6 +228,8 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 	case c.urgent || u.primary.stale > 0:
 		u.ping(now, &u.primary)
 		u.ping(now, c)
+	case u.handover.holds(now):
+		u.ping(now, c)
 	default:
 		u.fetchStandby(now)
 	}
@@ -173,6 +239,7 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 	if !u.primary.welcomed || c == &u.primary {
 		u.Refusal = problem
 	}
+	c.end = refused
 	u.noteDenial(now, c, problem)
 	if c == &u.standby && problem.Code == wire.Code_CODE_OVERLOADED {
 		u.noteCrowding(now)
@@ -212,7 +279,11 @@ func (u *Uplink) hangUp(c *conn) {
 func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	wasUp, tried := c.welcomed, now-c.opened
 	u.failedAt[c.bridge.Name] = now
+	if u.countDrop(now, c); c == &u.primary && wasUp {
+		u.servedAt = c.heard
+	}
 	u.hangUp(c)
+	u.hangUp(&u.third)
 	if c.failures++; c.failures >= netmap.Seats {
 		// A dial that timed out has waited already.
 		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)

@@ -70,11 +70,12 @@ type Uplink struct {
 	User string
 	// Refusal is the last goodbye, until a bridge welcomes the peer.
 	Refusal *wire.Problem
+	Tally   Tally
 	denial  denial
 
-	netmap                  *netmap.Map
-	grants                  []string
-	primary, standby, guest conn
+	netmap                         *netmap.Map
+	grants                         []string
+	primary, standby, third, guest conn
 	// shown are the grants that have been shown lately, ended ones included.
 	shown []string
 	// placement is the shards still to try, the present one first.
@@ -91,6 +92,11 @@ type Uplink struct {
 	doubting bool
 	crowding crowding
 	slow     slowFrames
+	handover handover
+	// thirdRestUntil is the earliest that staleness has the third seat tried again.
+	thirdRestUntil time.Duration
+	// servedAt is when a primary that has since been dropped was last heard, and mapTook how long the first map did.
+	servedAt, mapTook time.Duration
 	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
 	movedAt, restUntil time.Duration
 	rtt, lag           time.Duration
@@ -108,6 +114,12 @@ type conn struct {
 	// urgent is whether its Hello asked a full bridge to make room.
 	urgent        bool
 	opened, heard time.Duration
+	// inLineUntil is how long the bridge's last word holds that the dial waits at its door.
+	inLineUntil time.Duration
+	end         ending
+	// queued is how much longer than a round trip its last answer took.
+	queued     time.Duration
+	staleSince time.Duration
 	// pinged is when the last Ping left, and awaited whether its answer is still to come.
 	pinged  time.Duration
 	awaited bool
@@ -138,11 +150,12 @@ func New(config Config) *Uplink {
 // SetMap takes a newer map, and leaves bridges that have lost their seats.
 func (u *Uplink) SetMap(now time.Duration, m *netmap.Map) {
 	if u.netmap == nil {
-		u.netmap = m
+		u.netmap, u.mapTook = m, now-u.guest.opened
 		u.place()
 	}
 	u.netmap = m
 	u.hangUp(&u.guest)
+	u.hangUp(&u.third)
 	for _, c := range []*conn{&u.standby, &u.primary} {
 		if current := m.Named(c.bridge.Name); c.link != 0 &&
 			(!m.HasSeat(c.bridge.Name, u.Membership.Shard) || current.Key != c.bridge.Key) {
@@ -177,7 +190,7 @@ func (u *Uplink) SetGrants(grants []string) {
 		}
 		u.denial = denial{}
 		u.shown = append(u.shown[max(len(u.shown)+1-2*access.MaxGrants, 0):], grant)
-		for _, c := range []*conn{&u.primary, &u.standby} {
+		for _, c := range []*conn{&u.primary, &u.standby, &u.third} {
 			if c.link != 0 {
 				u.Effects.Send(c.link, wire.Grant(grant))
 				c.grantFollowed = !c.welcomed
@@ -238,7 +251,7 @@ func (u *Uplink) MayHavePosted(channel string) bool {
 func (u *Uplink) RTT() time.Duration { return u.rtt }
 
 func (u *Uplink) find(link wire.LinkID) *conn {
-	for _, c := range []*conn{&u.primary, &u.standby, &u.guest} {
+	for _, c := range []*conn{&u.primary, &u.standby, &u.third, &u.guest} {
 		if c.link == link {
 			return c
 		}
@@ -261,10 +274,19 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	case *wire.Frame_Page:
 		c.flowed = now
 	case nil, *wire.Frame_Progress:
-		u.noteSlowFrame(now, c, frame.GetProgress())
+		if c.welcomed {
+			u.noteSlowFrame(now, c, frame.GetProgress())
+		} else {
+			u.keptInLine(now, c)
+		}
+	case *wire.Frame_Handover:
+		if c == &u.primary {
+			u.askedToMove(now, kind.Handover.Bridge)
+		}
 	case *wire.Frame_Beat:
-		if c != &u.guest {
+		if c != &u.guest && c != &u.third {
 			u.beat(now, c, kind.Beat)
+			u.handOver(now)
 		}
 	}
 	return true
@@ -273,6 +295,7 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 // LinkDown handles the loss of a link, which may be none of this uplink's.
 func (u *Uplink) LinkDown(now time.Duration, link wire.LinkID) {
 	if c := u.find(link); c != nil {
+		c.end = closed
 		u.drop(now, c, 0)
 	}
 }

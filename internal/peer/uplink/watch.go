@@ -64,7 +64,7 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 	case !u.standby.welcomed:
 		standby = wire.Never
 	case u.standby.awaited:
-		standby = min(max(doubt, u.overdueAt(&u.standby)), u.standby.pinged+deadTime)
+		standby = u.standby.pinged + deadTime
 	default:
 		standby = max(doubt, u.standby.pinged+probeEvery)
 	}
@@ -74,15 +74,15 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 // outdoneAt returns when a stale or hinted-at primary is left for a standby that was asked no earlier,
 // and is fresher or the only one to answer.
 func (u *Uplink) outdoneAt() time.Duration {
-	primary, standby := &u.primary, &u.standby
+	primary, standby, slowness := &u.primary, &u.standby, u.slowness()
 	switch {
 	case primary.hinted > primary.heard && standby.answeredAt > primary.hinted:
-		return u.doubtAt()
+		return u.doubtAt() + slowness
 	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
 	case primary.awaited && standby.stale <= primary.stale:
-		return standby.answeredAt + graceTime
+		return standby.answeredAt + graceTime + slowness
 	case standby.stale < primary.stale:
-		return standby.answeredAt
+		return standby.answeredAt + slowness
 	}
 	return wire.Never
 }
@@ -111,6 +111,10 @@ func (u *Uplink) Tick(now time.Duration) {
 	default:
 		u.ping(now, &u.standby)
 	}
+	if now >= u.recheckAt() {
+		u.ping(now, &u.primary)
+		u.ping(now, &u.standby)
+	}
 	u.tickDenial(now)
 	u.dialDue(now)
 }
@@ -123,6 +127,7 @@ func (u *Uplink) hastenStandby(now time.Duration) {
 func (u *Uplink) Deadline() time.Duration {
 	standby, primary := u.watchAt()
 	deadline := min(standby, primary, u.outdoneAt(), u.denial.deadline(), u.dialAt(&u.guest), u.dialAt(&u.primary), u.dialAt(&u.standby))
+	deadline = min(deadline, u.recheckAt(), u.dialAt(&u.third))
 	if !u.doubting {
 		deadline = min(deadline, u.doubtAt())
 	}
@@ -177,8 +182,9 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	switch {
 	case beat.Echo != 0:
 		c.awaited, c.answeredAt = false, now
+		c.queued = min(now-c.pinged-min(c.rtt, maxRTT), overloadGrace)
 		u.measure(c, now-c.pinged)
-		if c == &u.standby && now >= u.doubtAt() {
+		if c == &u.standby && now-u.slowness() >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
 		} else if c == &u.primary {
 			u.fetchStandby(now)
@@ -197,6 +203,9 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 	if c == &u.primary {
 		u.judgedAt = now
+	}
+	if !c.staleForChannels {
+		c.staleSince = now
 	}
 	c.stale, c.staleForChannels, c.staleForReads = 0, false, false
 	for _, home := range homes {

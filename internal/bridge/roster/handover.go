@@ -1,0 +1,62 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A seat that comes back has no members, and nothing else would bring it any. So the others hand it
+// theirs, a few at a time, until the seats are even and any two can carry the third.
+const (
+	// handoverSpan is the time in which a seat, at its pace, would hand over the whole shard.
+	handoverSpan = 100 * time.Second
+	// steadyTime is how long a seat must have been at ease before it gets any.
+	steadyTime = 10 * time.Second
+	// unevenMembers, and a tenth of the shard, is a difference between seats that is worth no move.
+	unevenMembers = 8
+	// handoverTries is how many links are looked at for each member to ask.
+	handoverTries = 16
+)
+
+// atEase reports whether this seat has time for members that could stay where they are.
+func (r *Roster) atEase(now time.Duration, count *headcount) bool {
+	crowded := max(count.booked.newcomers, count.booked.returners) > now+backlogTime
+	return !r.draining && !crowded && len(r.stale) == 0 && len(r.members) < r.netmap.Limits.BridgeLinks*15/16
+}
+
+// lighterSeat returns the lightest seat that is steady, if it has far fewer members than this one.
+func (r *Roster) lighterSeat(now time.Duration, shard uint32) (name string) {
+	count := r.count(shard)
+	_, total := r.Members(now, shard)
+	fewest := count.present() - total/10 - unevenMembers
+	for seat, other := range count.others {
+		if !other.cutOff && now-other.at < seatSilence && now-other.uneasyAt >= steadyTime && other.members < fewest {
+			name, fewest = r.netmap.Shards[shard].Seats[seat], other.members
+		}
+	}
+	return name
+}
+
+// handOver asks one census's share of members to move.
+func (r *Roster) handOver(now time.Duration, shard uint32) {
+	to := r.lighterSeat(now, shard)
+	if to == "" || len(r.stale) > 0 {
+		return
+	}
+	_, total := r.Members(now, shard)
+	asks := total/int(handoverSpan/censusEvery) + 1
+	for range asks * handoverTries * netmap.Seats {
+		links := r.slots[r.Rand.IntN(len(r.slots))].Values()
+		if len(links) == 0 {
+			continue
+		}
+		if peer := links[r.Rand.IntN(len(links))]; peer.primary && peer.Shard == shard {
+			r.Effects.Send(peer.link, &wire.Handover{Bridge: to})
+			if asks--; asks == 0 {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func TestAPeerThatIsKeptInLineDialsNoOtherBridge(t *testing.T) {
+	for name, c := range map[string]struct {
+		noticesUntil time.Duration
+		dials        wire.LinkID
+	}{"a frozen bridge": {0, 2}, "a crowded one": {time.Minute, 1}, "one that freezes meanwhile": {time.Second, 2}} {
+		d := &dialler{}
+		u := onThreeBridges(d)
+		u.SetGrants([]string{"grant"})
+		for now := step; now < 14*time.Second; now += step {
+			if u.Tick(now); now%wire.NoticeEvery == 400*time.Millisecond && now < c.noticesUntil {
+				u.Receive(now, 1, wire.Arriving())
+			}
+		}
+		if d.last != c.dials {
+			t.Errorf("%s: %d dials", name, d.last)
+		}
+	}
+}
+
+// amongSlowBridges runs a peer for a minute. Its primary beats and answers that late, and the others a little sooner.
+func amongSlowBridges(primaryLate, othersLate time.Duration) Tally {
+	p := &pinger{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	dialledAt := map[wire.LinkID]time.Duration{}
+	for p.now = step; p.now < time.Minute; p.now += step {
+		late := func(link wire.LinkID) time.Duration {
+			if p.now < 5*time.Second {
+				return 0
+			} else if link == 1 {
+				return primaryLate
+			}
+			return othersLate
+		}
+		dialled := p.last
+		if u.Tick(p.now); p.last > dialled {
+			dialledAt[p.last] = p.now
+		}
+		if at, waits := dialledAt[p.last]; waits && p.now >= at+2*late(p.last) {
+			delete(dialledAt, p.last)
+			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+		}
+		if primary, _ := u.Links(); u.primary.welcomed && p.now-u.primary.heard >= wire.BeatEvery+late(primary) {
+			u.Receive(p.now, primary, wire.Wrap(&wire.Beat{DueMs: uint32((p.now - late(primary)).Milliseconds())}))
+		}
+		waiting := p.waiting
+		p.waiting = nil
+		for _, sent := range waiting {
+			if p.now < sent.at+late(sent.link) {
+				p.waiting = append(p.waiting, sent)
+			} else {
+				u.Receive(p.now, sent.link, wire.Wrap(&wire.Beat{Echo: 1}))
+			}
+		}
+	}
+	return u.Tally
+}
+
+func TestAmongBridgesThatAreAllSlowAPeerStays(t *testing.T) {
+	if tally := amongSlowBridges(2*time.Second, 1500*time.Millisecond); tally.MovesSilent+tally.MovesStale+tally.TimeoutsPrimary+tally.TimeoutsStandby > 0 {
+		t.Errorf("with all slow: %+v", tally)
+	}
+	if tally := amongSlowBridges(2*time.Second, 0); tally.MovesSilent != 1 {
+		t.Errorf("with only the primary slow: %+v", tally)
+	}
+	if tally := amongSlowBridges(time.Hour, 1200*time.Millisecond); tally.MovesSilent == 0 {
+		t.Errorf("with the primary frozen: %+v", tally)
+	}
+}

@@ -1,0 +1,46 @@
+//go:build unix
+
+package shardline_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// BenchmarkJoin gives the processor time of a newcomer and its bridges, until it has its standby and
+// its meshes, less what they use in as long again. Run it with -benchtime 1000x.
+func BenchmarkJoin(b *testing.B) {
+	const settling = 10 * time.Second
+	network := testnet.Start(b, testnet.Config{Shards: 1, Bridges: 3})
+	before, joined := processorTime(), 0
+	for ; b.Loop(); joined++ {
+		from := map[string]shardline.Position{}
+		for _, size := range []int{1, 4, 16, 64} {
+			from[fmt.Sprint("room-", size, "-", joined%size)] = shardline.Now()
+		}
+		peer := network.Peer(b, func(o *shardline.Options) {
+			if joined%5 < 2 {
+				o.Listener = testnet.Listen(b)
+			}
+		})
+		if _, err := peer.Subscribe(b.Context(), from); err != nil {
+			b.Fatal(err)
+		}
+	}
+	time.Sleep(settling)
+	settled := processorTime()
+	time.Sleep(settling)
+	idle := processorTime() - settled
+	b.ReportMetric((settled-before-idle).Seconds()*1000/float64(joined), "cpu-ms/join")
+}
