@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -30,8 +31,6 @@ const (
 	promiseTime = 3 * time.Second
 	// doubtTime is how long a relay that has lost or refused a child comes after all others.
 	doubtTime = 10 * time.Second
-
-	ticketLife = 10 * time.Minute
 )
 
 // circle is the members of one channel, in one shard, on this bridge.
@@ -104,7 +103,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 func (r *Roster) introduce(now time.Duration, m *membership) {
 	// One with a parent and no ticket came from another bridge with its edges, which need tickets to last.
 	networkMs := r.Feeds.NetworkMs(now)
-	if due := m.ticket == nil && !m.eager && !m.peer.awaitsTurn(now) || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(m, networkMs) {
+	if due := m.ticket == nil && !m.eager && !m.peer.awaitsTurn(now) || m.ticket != nil && networkMs >= m.renewMs; due && r.renew(now, m) {
 		r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket})
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
@@ -134,14 +133,17 @@ func (r *Roster) mayOffer(now time.Duration, c *circle) bool {
 	return r.offerPace.TokensAt(time.Time{}.Add(now)) > offerBurst*halfBurstMembers/float64(halfBurstMembers+c.members)
 }
 
-// renew issues a ticket, unless it would end no later than the present one.
-func (r *Roster) renew(m *membership, networkMs int64) bool {
-	expiresMs := min(m.peer.Rights.ReadUntil(m.topic.name), networkMs+ticketLife.Milliseconds())
-	if expiresMs <= max(m.ticket.GetExpiresMs(), networkMs) {
+// renew issues a ticket, unless it would end no later than the present one, or the bridge may have missed a ban.
+func (r *Roster) renew(now time.Duration, m *membership) bool {
+	networkMs := r.Feeds.NetworkMs(now)
+	expiresMs := min(m.peer.Rights.ReadUntil(m.topic.name), networkMs+wire.TicketLife.Milliseconds())
+	if expiresMs <= max(m.ticket.GetExpiresMs(), networkMs) || r.Feeds.Lag(now, m.topic.home) > wire.TicketLag {
 		return false
 	}
 	half := (expiresMs - networkMs) / 2
-	m.ticket, m.renewMs = r.Notary.Ticket(m.topic.name, m.peer.Shard, m.peer.Key, expiresMs), networkMs+half-r.Rand.Int64N(half/4+1)
+	user := access.UserHash(m.peer.Rights.User)
+	m.ticket, m.renewMs = r.Notary.Ticket(m.topic.name, m.peer.Shard, access.Bearer(m.peer.Key, user), expiresMs), networkMs+half-r.Rand.Int64N(half/4+1)
+	m.ticket.User = user
 	return true
 }
 
@@ -149,6 +151,9 @@ func (r *Roster) renew(m *membership, networkMs int64) bool {
 func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
 	m.offers++
+	if r.refusedByRelays(m.peer, r.Feeds.NetworkMs(now)) {
+		return
+	}
 	m.doubtParent(now)
 	relays := m.circle.relays.Values()
 	var parent *membership
@@ -165,7 +170,7 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.depth, m.given = parent.depth+1, parent
 	r.offerPace.ReserveN(time.Time{}.Add(now), 1)
 	if m.ticket == nil {
-		r.renew(m, r.Feeds.NetworkMs(now))
+		r.renew(now, m)
 	}
 	contact := &wire.Contact{Identity: parent.peer.Key[:], Address: parent.peer.Address.String()}
 	r.Effects.Send(m.peer.link, &wire.Introduce{Channel: m.topic.name, Ticket: m.ticket, Contacts: []*wire.Contact{contact}})

@@ -18,9 +18,16 @@ func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
 }
 
 // Grant widens a peer's rights.
-func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) (err error) {
-	if peer := r.members[link]; peer != nil {
-		peer.Rights, err = peer.Rights.With(grant, r.Feeds.NetworkMs(now))
+func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
+	peer := r.members[link]
+	if peer == nil {
+		return nil
+	}
+	rights, err := peer.Rights.With(grant, r.Feeds.NetworkMs(now))
+	rights, rejected := r.UnderBans(rights)
+	peer.Rights = rights
+	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {
+		r.Reject(link, rejected[i])
 	}
 	return err
 }
@@ -30,6 +37,7 @@ func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
 	if peer := r.members[link]; peer != nil {
 		peer.Rights = peer.Rights.Rejecting(rejected)
 		r.Effects.Send(link, rejected)
+		r.note(peer.Arrival, "grant", "", rejected.Problem)
 	}
 }
 
@@ -49,6 +57,7 @@ func (r *Roster) setIssuers(issuers []identity.Key) {
 func (r *Roster) narrow(peer *member, rights access.Rights, withdrawn []*wire.Rejected) {
 	peer.Rights = rights
 	for _, one := range withdrawn {
+		one.Withdrawn = true
 		r.Reject(peer.link, one)
 	}
 	for m := range peer.joined.All {
@@ -65,6 +74,7 @@ func (r *Roster) stillAllowed(m *membership, networkMs int64) bool {
 	problem := m.peer.Rights.CheckRead(m.topic.name, networkMs)
 	if problem != nil {
 		r.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
+		r.note(m.peer.Arrival, "subscribe", m.topic.name, problem)
 		r.leave(m)
 	}
 	return problem == nil

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -62,6 +63,10 @@ type Counters struct {
 type Roster struct {
 	Config
 	Counters Counters
+	// Bans are added through Ban.
+	Bans bans.Set
+	// OnIncident, if set, hears of every denial and refusal.
+	OnIncident func(Incident)
 
 	netmap   *netmap.Map
 	members  map[wire.LinkID]*member
@@ -83,6 +88,8 @@ type Roster struct {
 
 	beats
 	handout
+	banNews
+	lockouts map[uint32]*lockouts
 }
 
 // member is a peer's link to this bridge.
@@ -103,6 +110,9 @@ type member struct {
 	reachable, calling bool
 	calls              int
 	callAt             time.Duration
+	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
+	toldBans int
+	untold   bool
 }
 
 // answerTime is the longest that a peer in good health goes without a ping.
@@ -115,6 +125,7 @@ func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
 		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
+		lockouts: map[uint32]*lockouts{},
 	}
 }
 
@@ -164,6 +175,7 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	case *wire.Frame_Promote:
 		r.failOver(now, peer, kind.Promote.MapVersion)
 	case *wire.Frame_Join:
+		r.tellBans(peer)
 		r.join(now, peer, kind.Join.Wants)
 	case *wire.Frame_Leave:
 		for _, channel := range kind.Leave.Channels {
@@ -198,6 +210,7 @@ func (r *Roster) LinkDown(link wire.LinkID) {
 }
 
 func (r *Roster) dismiss(peer *member, problem *wire.Problem) {
+	r.noteDismissal(peer, problem)
 	r.Effects.Close(peer.link, problem)
 	r.LinkDown(peer.link)
 }
@@ -209,6 +222,7 @@ func (r *Roster) Tick(now time.Duration) {
 	}
 	if now >= r.slotAt() {
 		r.beatNextSlot(now)
+		r.sweepBans(now)
 	}
 }
 

@@ -14,6 +14,8 @@ type edge struct {
 	// has is the highest seq that the child holds or has been sent.
 	has       uint64
 	expiresMs int64
+	// user is the hash in its ticket.
+	user uint64
 }
 
 func (e *edge) leaf() bool { return e.to.address.Port() == 0 }
@@ -87,8 +89,7 @@ func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, 
 
 func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Graft) {
 	ch := n.channels.Get(graft.Channel)
-	if ch == nil || graft.Ticket.GetExpiresMs() <= n.Uplink.NetworkMs(now) ||
-		!n.Checker.Ticket(n.netmap, ch.name, n.shard, from.key, graft.Ticket) {
+	if ch == nil || !n.honours(now, from, ch.name, graft.Ticket) {
 		if ch != nil {
 			n.removeEdge(now, ch, from)
 		}
@@ -97,10 +98,10 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 	}
 	from.address = netip.AddrPortFrom(from.address.Addr(), uint16(graft.ListenPort))
 	if old := ch.edgeTo(from); old != nil {
-		old.expiresMs = graft.Ticket.ExpiresMs
+		old.expiresMs, old.user = graft.Ticket.ExpiresMs, graft.Ticket.User
 		return
 	}
-	e := &edge{to: from, has: graft.After, expiresMs: graft.Ticket.ExpiresMs}
+	e := &edge{to: from, has: graft.After, expiresMs: graft.Ticket.ExpiresMs, user: graft.Ticket.User}
 	if !n.fits(ch, e) {
 		n.Effects.Send(from.link, &wire.Prune{Channel: ch.name})
 		return

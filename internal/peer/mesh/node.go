@@ -99,7 +99,9 @@ type Node struct {
 	writing    []*neighbour
 	neighbours ordered.Map[wire.LinkID, *neighbour]
 	// shunned holds peers that failed this one, by hop, and until when.
-	shunned           map[uint64]time.Duration
+	shunned map[uint64]time.Duration
+	// bannedUntil holds users, by their hashes.
+	bannedUntil       map[uint64]time.Duration
 	inbound, children int
 	memory            follow.Budget
 	// answerBy is the earliest of the neighbours'.
@@ -262,6 +264,8 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 		n.checkDoubts(now)
+	case *wire.Frame_Banned:
+		n.ban(now, kind.Banned.Users)
 	case *wire.Frame_Introduce:
 		n.introduced(now, kind.Introduce)
 	case *wire.Frame_Joined:

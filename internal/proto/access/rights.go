@@ -16,6 +16,8 @@ const MaxGrants = 64
 type Rights struct {
 	User   string
 	grants []*Grant
+	// bans are the user's revocations.
+	bans []*wire.Ban
 	// rejection is why a grant was turned down or withdrawn, if none has been taken since. Denials repeat it.
 	rejection string
 }
@@ -26,7 +28,7 @@ func (r Rights) With(grant *Grant, nowMs int64) (Rights, error) {
 		return r, fmt.Errorf("bad grant: it is for user %q, and the link is %q's", grant.Subject, r.User)
 	}
 	kept := slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool { return g.ExpiresAt.UnixMilli() <= nowMs })
-	return Rights{User: grant.Subject, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}, nil
+	return Rights{User: grant.Subject, bans: r.bans, grants: append(kept[max(len(kept)+1-MaxGrants, 0):], grant)}, nil
 }
 
 // Rejecting returns the same rights, whose denials then say why a grant was turned down.
@@ -41,11 +43,43 @@ func (r Rights) SignedBy(issuers []identity.Key) (_ Rights, withdrawn []*wire.Re
 		dropped := !slices.Contains(issuers, g.signer)
 		if dropped {
 			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant's issuer has been dropped from the map")
-			withdrawn = append(withdrawn, &wire.Rejected{Grant: g.tag, Problem: problem, Withdrawn: true})
+			withdrawn = append(withdrawn, &wire.Rejected{Grant: g.tag, Problem: problem})
 		}
 		return dropped
 	})
 	return r, withdrawn
+}
+
+// Under returns the rights less what the user's revocations void, and what to tell the peer of each grant that they touch.
+func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
+	if r.bans = bans; len(bans) == 0 {
+		return r, nil
+	}
+	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
+		touches := func(ban *wire.Ban) bool {
+			return (g.MayRead(ban.Channel) || g.MayPost(ban.Channel)) && r.voids(g, ban.Channel)
+		}
+		whole := r.voids(g, "")
+		if whole {
+			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Problem: wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")})
+		} else if i := slices.IndexFunc(bans, touches); i >= 0 {
+			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked in %q", bans[i].Channel)
+			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Problem: problem})
+		}
+		return whole
+	})
+	return r, rejected
+}
+
+func (r Rights) voids(g *Grant, channel string) bool {
+	return slices.ContainsFunc(r.bans, func(ban *wire.Ban) bool {
+		return (ban.Channel == "" || ban.Channel == channel) && g.IssuedAt.UnixMilli() <= ban.ThroughMs
+	})
+}
+
+// untilIn is until for a right in a channel, where a grant may be void.
+func (r Rights) untilIn(channel string, names func(*Grant, string) bool) int64 {
+	return r.until(func(g *Grant) bool { return names(g, channel) && !r.voids(g, channel) })
 }
 
 func (r Rights) until(allows func(*Grant) bool) (expiresMs int64) {
@@ -62,7 +96,7 @@ func (r Rights) Until() int64 { return r.until(func(*Grant) bool { return true }
 
 // ReadUntil returns when the right to read a channel ends.
 func (r Rights) ReadUntil(channel string) int64 {
-	return r.until(func(g *Grant) bool { return g.MayRead(channel) })
+	return r.untilIn(channel, (*Grant).MayRead)
 }
 
 // CheckRead returns nil if the channel may be read at the given time.
@@ -72,7 +106,7 @@ func (r Rights) CheckRead(channel string, nowMs int64) *wire.Problem {
 
 // CheckPost returns nil if the channel may be posted to at the given time.
 func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
-	return r.check("posting to", channel, r.until(func(g *Grant) bool { return g.MayPost(channel) }), nowMs)
+	return r.check("posting to", channel, r.untilIn(channel, (*Grant).MayPost), nowMs)
 }
 
 func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Problem {

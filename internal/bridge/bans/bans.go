@@ -1,0 +1,105 @@
+// Package bans is the set of revocations that every bridge holds. It only grows, apart from bans that
+// end, so bridges agree by fetching what they lack from each other, in any order. It does no IO.
+package bans
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	buckets = 256
+	// answerBans ends an answer, with the bucket that passes it.
+	answerBans = 1000
+)
+
+// Set is a bridge's bans. The zero value is empty.
+type Set struct {
+	buckets [buckets]ordered.Map[uint64, *wire.Ban]
+	digests [buckets]uint64
+	byUser  map[string][]*wire.Ban
+	// swept is the bucket that Sweep last looked at.
+	swept int
+}
+
+// id is the same for one revocation, whichever bridge took it.
+func id(ban *wire.Ban) uint64 {
+	text := append(append([]byte{byte(len(ban.User))}, ban.User...), ban.Channel...)
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(ban.ThroughMs)), uint64(ban.UntilMs)))
+}
+
+func ended(ban *wire.Ban, networkMs int64) bool { return ban.UntilMs != 0 && ban.UntilMs <= networkMs }
+
+// Add keeps the bans that are new and have not ended, and returns them.
+func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
+	if s.byUser == nil {
+		s.byUser = map[string][]*wire.Ban{}
+	}
+	for _, ban := range bans {
+		if id := id(ban); s.buckets[id%buckets].Get(id) == nil && !ended(ban, networkMs) {
+			s.buckets[id%buckets].Put(id, ban)
+			s.digests[id%buckets] ^= id
+			s.byUser[ban.User], added = append(slices.Clip(s.byUser[ban.User]), ban), append(added, ban)
+		}
+	}
+	return added
+}
+
+// Of returns a user's bans, in a list that never changes.
+func (s *Set) Of(user string) []*wire.Ban { return s.byUser[user] }
+
+// Sweep drops the ended bans of the next bucket, which is the same on all bridges at one time.
+func (s *Set) Sweep(networkMs int64) {
+	bucket := int(networkMs / 1000 % buckets)
+	if bucket == s.swept {
+		return
+	}
+	s.swept = bucket
+	for ban := range s.buckets[bucket].All {
+		if !ended(ban, networkMs) {
+			continue
+		}
+		s.buckets[bucket].Delete(id(ban))
+		s.digests[bucket] ^= id(ban)
+		s.byUser[ban.User] = slices.DeleteFunc(slices.Clone(s.byUser[ban.User]), func(other *wire.Ban) bool { return other == ban })
+		if len(s.byUser[ban.User]) == 0 {
+			delete(s.byUser, ban.User)
+		}
+	}
+}
+
+func (s *Set) digest() (digest uint64) {
+	for _, part := range s.digests {
+		digest ^= part
+	}
+	return digest
+}
+
+// Query asks another bridge for its bans. It takes the answer to the last query, or nil at first.
+func (s *Set) Query(last *wire.BanAnswer) *wire.BanQuery {
+	query := &wire.BanQuery{Digest: s.digest()}
+	if last != nil {
+		query.Buckets, query.From = slices.Clone(s.digests[:]), last.Next
+	}
+	return query
+}
+
+// Answer gives the bans of the buckets in which the asker differs.
+func (s *Set) Answer(query *wire.BanQuery) *wire.BanAnswer {
+	answer := &wire.BanAnswer{Id: query.Id, Whole: query.Digest == s.digest()}
+	if answer.Whole || len(query.Buckets) != buckets {
+		return answer
+	}
+	for answer.Next = query.From; answer.Next < buckets && len(answer.Bans) < answerBans; answer.Next++ {
+		if query.Buckets[answer.Next] != s.digests[answer.Next] {
+			answer.Bans = append(answer.Bans, s.buckets[answer.Next].Values()...)
+		}
+	}
+	answer.Whole = answer.Next >= buckets
+	return answer
+}

@@ -1,0 +1,87 @@
+package roster
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// banRig notes which users each link has been told are banned.
+type banRig struct {
+	*rig
+	banned map[wire.LinkID][]uint64
+}
+
+func (r banRig) Send(link wire.LinkID, m wire.Message) {
+	r.banned[link] = append(r.banned[link], wire.Wrap(m).GetBanned().GetUsers()...)
+	r.rig.Send(link, m)
+}
+
+func newBanRig() banRig {
+	r := banRig{newRig(netmap.DefaultLimits()), map[wire.LinkID][]uint64{}}
+	r.Effects = r
+	return r
+}
+
+func grantOf(user string, issuedAt int64) *access.Grant {
+	g := &access.Grant{Read: access.Everything()}
+	g.Subject, g.IssuedAt, g.ExpiresAt = user, jwt.NewNumericDate(time.Unix(issuedAt, 0)), jwt.NewNumericDate(time.Unix(9999, 0))
+	return g
+}
+
+func (r banRig) admitUser(link wire.LinkID, user string, port uint16) {
+	rights, _ := access.Rights{}.With(grantOf(user, 5), 0)
+	address := netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), port)
+	r.Admit(r.now, link, Arrival{Key: identity.Key{byte(link), byte(link >> 8)}, Rights: rights, Returning: true, Address: address}, true)
+	r.join(link, "club")
+	r.join(link, "lobby")
+}
+
+func TestABanVoidsOnlyEarlierGrantsAndOnlyItsChannel(t *testing.T) {
+	r := newBanRig()
+	r.admitUser(1, "ada", 0)
+	r.admitUser(2, "bob", 0)
+	r.Ban(r.now, []*wire.Ban{{User: "ada", Channel: "club", ThroughMs: 5000}, {User: "bob", ThroughMs: 4000}})
+	if r.Subscribers("club") != 1 || r.Subscribers("lobby") != 2 {
+		t.Fatalf("%v were denied", r.denied)
+	}
+	for _, issuedAt := range []int64{5, 6} {
+		_ = r.Grant(r.now, 1, grantOf("ada", issuedAt))
+		if r.join(1, "club"); (r.Subscribers("club") == 2) != (issuedAt == 6) {
+			t.Errorf("with a grant issued at %d, the channel has %d", issuedAt, r.Subscribers("club"))
+		}
+	}
+}
+
+func TestRelaysHearOfEachBanOnceAndSoon(t *testing.T) {
+	r := newBanRig()
+	r.admitUser(1, "leaf", 0)
+	for link := range wire.LinkID(500) {
+		r.admitUser(2+link, "relay", 7400)
+	}
+	var want []uint64
+	for _, user := range []string{"ada", "bob", "cat"} {
+		r.Ban(r.now, []*wire.Ban{{User: user, TakenMs: r.now.Milliseconds()}})
+		want = append(want, access.UserHash(user))
+		r.wait(300 * time.Millisecond)
+	}
+	r.wait(400 * time.Millisecond)
+	r.admitUser(502, "newcomer", 7400)
+	for link := range wire.LinkID(501) {
+		if !slices.Equal(r.banned[2+link], want) {
+			t.Fatalf("relay %d was told %v", link, r.banned[2+link])
+		}
+	}
+	r.wait(wire.BanLife)
+	if r.admitUser(503, "late", 7400); len(r.banned[1])+len(r.banned[503]) > 0 {
+		t.Error("a leaf was told, or a relay that came after all tickets had ended")
+	}
+}

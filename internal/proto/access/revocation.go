@@ -1,0 +1,76 @@
+package access
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// revocation is the claims of a JWT that voids the subject's grants whose iat is not later than its own.
+// Its exp, if any, is when the last of them ends.
+type revocation struct {
+	jwt.RegisteredClaims
+	Revoke bool `json:"revoke"`
+	// Channel, if present, is the only one in which they are void.
+	Channel *string `json:"channel,omitempty"`
+}
+
+// Revoke signs a revocation of a user's grants until now, in one channel or, with nil, in all. None of
+// them may last longer than lifetime, unless that is 0.
+func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
+	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Revoke: true, Channel: channel}
+	if lifetime != 0 {
+		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer)
+}
+
+// ParseRevocation checks that one of the map's issuers signed a revocation.
+func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, error) {
+	var claims revocation
+	_, err := verify(token, m, &claims)
+	switch {
+	case err != nil:
+	case !claims.Revoke:
+		err = errors.New(`it lacks the claim "revoke": true`)
+	case claims.ExpiresAt != nil && !now.Before(claims.ExpiresAt.Time):
+		err = fmt.Errorf("it expired at %s", stamp(claims.ExpiresAt))
+	default:
+		err = checkClaims(&claims.RegisteredClaims, m, now)
+	}
+	if err == nil && claims.Channel != nil {
+		err = chain.CheckChannel(*claims.Channel)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("bad revocation: %w", err)
+	}
+	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli()}
+	if claims.Channel != nil {
+		ban.Channel = *claims.Channel
+	}
+	if claims.ExpiresAt != nil {
+		ban.UntilMs = claims.ExpiresAt.UnixMilli()
+	}
+	return ban, nil
+}
+
+// UserHash is the name of a user in tickets.
+func UserHash(user string) uint64 {
+	sum := sha256.Sum256([]byte("shardline user\x00" + user))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Bearer is whom a channel's ticket is made out to: a device that acts as a user.
+func Bearer(device identity.Key, userHash uint64) identity.Key {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(device[:], userHash))
+}
