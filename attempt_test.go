@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -35,72 +32,6 @@ func bareLink(t *testing.T, network *testnet.Network, key ed25519.PrivateKey, us
 		return must(l.ReadWithin(testnet.Patience))(t).GetWelcome() != nil
 	})
 	return l
-}
-
-func TestABridgeRefusesASendWithABadSignature(t *testing.T) {
-	t.Parallel()
-	network, key := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), identity.Generate()
-	l := bareLink(t, network, key, "ada")
-	spoilers := []func(*wire.Send){
-		func(s *wire.Send) { s.Signature = nil },
-		func(s *wire.Send) { s.Signature = s.Signature[:63] },
-		func(s *wire.Send) { s.Signature[40] ^= 1 },
-		func(s *wire.Send) { s.Payload = []byte("altered") },
-		func(s *wire.Send) { s.Key += "-altered" },
-		func(s *wire.Send) { s.Salt[0] ^= 1 },
-		func(s *wire.Send) {
-			s.Signature = ed25519.Sign(identity.Generate(), chain.SendStatement(network.Map.Network, s))
-		},
-		func(s *wire.Send) { s.Signature = ed25519.Sign(key, chain.SendStatement(identity.Key{}, s)) },
-	}
-	var bad []bool
-	queue := func(spoil func(*wire.Send)) {
-		send := &wire.Send{
-			Attempt: uint64(len(bad)), Channel: "club", Key: fmt.Sprint(len(bad)), Salt: make([]byte, chain.SaltBytes),
-			Payload: []byte("genuine"), ExpiresMs: time.Now().Add(25 * time.Second).UnixMilli(),
-		}
-		send.Signature = ed25519.Sign(key, chain.SendStatement(network.Map.Network, send))
-		if bad = append(bad, spoil != nil); spoil != nil {
-			spoil(send)
-		}
-		l.Queue(send)
-	}
-	answered, saved := 0, uint64(0)
-	await := func() {
-		for l.Flush(); answered < len(bad); {
-			ack := must(l.ReadWithin(testnet.Patience))(t).GetAck()
-			if ack == nil {
-				continue
-			}
-			if answered++; ack.Problem == nil {
-				saved++
-			}
-			if forged := ack.Problem.GetCode() == wire.Code_CODE_INVALID && strings.Contains(ack.Problem.Detail, "signature"); forged != bad[ack.Attempt] {
-				t.Errorf("attempt %d, spoilt %v, was answered %v", ack.Attempt, bad[ack.Attempt], ack)
-			}
-		}
-	}
-	// A bridge checks a send that comes alone in one way, and those that come together in another.
-	for _, spoil := range spoilers {
-		queue(spoil)
-		await()
-		for range 20 {
-			queue(nil)
-		}
-		queue(spoil)
-		queue(nil)
-		await()
-	}
-	peer := network.Peer(t)
-	kept := uint64(0)
-	for message, err := range peer.History(testnet.Context(t), shardline.Query{Channel: "club"}).Messages() {
-		if kept++; err != nil || string(message.Payload) != "genuine" {
-			t.Fatalf("%+v, %v", message, err)
-		}
-	}
-	if saved == 0 || kept < saved || kept > uint64(len(bad)-2*len(spoilers)) {
-		t.Errorf("%d were acknowledged and %d kept, of %d with %d spoilt", saved, kept, len(bad), 2*len(spoilers))
-	}
 }
 
 // slowPath holds what a peer writes, and delivers it even after the peer has gone.

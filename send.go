@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -91,24 +89,16 @@ func (p *Pending) settle(ack *wire.Ack) {
 
 // admit fails the send if the one that it is behind has failed.
 func (p *Pending) admit() bool {
-	admitted := !p.failBehind()
-	p.earlier = nil
-	return admitted
-}
-
-// failBehind is admit's check, for a send that may yet have to be checked again.
-func (p *Pending) failBehind() bool {
 	earlier := p.earlier
-	if earlier == nil || !earlier.settled() {
-		return false
+	if p.earlier = nil; earlier == nil || !earlier.settled() {
+		return true
 	}
-	p.earlier = nil
 	if unknown, ok := errors.AsType[*UnknownError](earlier.err); ok {
 		p.fail(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
 		p.fail(refused)
 	}
-	return p.err != nil
+	return p.err == nil
 }
 
 // Send posts a message and waits for the outcome, as [Pending.Wait] does.
@@ -132,20 +122,8 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		pending.fail(ErrTooLarge)
 		return pending
 	}
-	// A send that is bound to fail should cost no signature, and take no turn among the hints.
-	if pending.failBehind() {
-		return pending
-	}
-	frame := &wire.Send{Channel: channel, Key: pending.key, Payload: payload}
-	if refusal := p.node.Refusal(frame); refusal != nil {
-		if pending.admit() {
-			pending.fail(publicError(refusal))
-		}
-		return pending
-	}
-	frame.Salt, frame.Payload = make([]byte, chain.SaltBytes), bytes.Clone(payload)
+	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload)}
 	rand.Read(frame.Salt)
-	frame.Signature = ed25519.Sign(ed25519.PrivateKey(p.key), chain.SendStatement(p.network, frame))
 	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
 		pending.fail(err)
 	}

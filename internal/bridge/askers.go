@@ -62,7 +62,6 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Send:
 		a.take(id, kind.Send)
 	case *wire.Frame_Probe:
-		a.host.ReportBacklog(kind.Probe.Shard, time.Duration(kind.Probe.BacklogMs)*time.Millisecond)
 		a.sources.with(kind.Probe.Shard, func(now time.Duration, s *feed.Source) { s.Probe(now, a.follower(), kind.Probe) })
 	case *wire.Frame_Follow:
 		a.follow(kind.Follow)
@@ -114,6 +113,7 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		a.Send(&wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,
 			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Term: ack.Term, Leader: ack.Leader,
+			Window: ack.Window, Held: ack.Held,
 		})
 	})
 }

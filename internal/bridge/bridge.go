@@ -73,9 +73,7 @@ type Bridge struct {
 	// peerLinks is how many links of peers the open files allow.
 	peerLinks int
 	// checkers leaves a quarter of the processors free of signature checks.
-	checkers chan struct{}
-	// sendTally counts the sends of all links.
-	sendTally sendTally
+	checkers  chan struct{}
 	errands   errands
 	failed    context.Context
 	fail      context.CancelCauseFunc
@@ -124,7 +122,7 @@ func Start(config Config) (*Bridge, error) {
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
-		WitnessFile: config.WitnessFile, Served: b.served,
+		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience,
 	})
 	if err != nil {
 		return nil, err

@@ -1,138 +1,58 @@
 package bridge
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// A link's sends are refused once they have waited this long, or their queue is full.
-// Without a queue they would wait unseen in the socket until they had expired.
-const (
-	sendQueueTime = 700 * time.Millisecond
-	// ordinarySends is more than a burst and its hedge. A send that has shared its wait with fewer of
-	// other links' was held up by its own link's, or by a pause of the bridge, and neither is an overload.
-	ordinarySends = 2500
-	// sweepEvery is how often a link that waits for its turn looks for overdue sends.
-	sweepEvery = 100 * time.Millisecond
-)
+type sendQueue = admit.Intake
 
+// queueSend never waits, so that the link's pings are not held up behind its sends.
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
-	q := &s.sends
 	s.mu.Lock()
-	queued := queuedSend{send, s.standby, time.Now(), s.sendTally.left.Load() - q.tally.left.Load(), s.link.FrameBytes()}
-	full := q.full()
-	if !full {
-		s.sendTally.entered.Add(1)
-		if q.tally.entered.Add(1); q.put(queued) {
-			go s.workSends(id)
-		}
-	}
+	wasIdle, refusal := s.sends.Put(admit.Arrival{Send: send, Hedge: s.standby, FrameBytes: s.link.FrameBytes()})
 	s.mu.Unlock()
-	if full {
-		s.await(func(time.Duration) { s.refuseSends(id, queued) })
+	if refusal != nil {
+		s.await(func(time.Duration) { s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: refusal}) })
+	} else if wasIdle {
+		s.awaitTurn(id)
 	}
 }
 
-// refuseSends needs the lock.
-func (s *session) refuseSends(id wire.LinkID, sends ...queuedSend) {
-	for _, send := range sends {
-		problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s is checking all the sends that it can", s.name)
-		s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem.WithRetry(time.Second + rand.N(2*time.Second)).WithPause()})
+// awaitTurn has the link's next sends passed on, behind those of the links that wait already.
+// TLS proves a native link's key for every byte. A WebSocket may end at a proxy, so its sends are signed.
+func (s *session) awaitTurn(id wire.LinkID) {
+	if !s.link.WebSocket {
+		s.soon(func(now time.Duration) { s.passSends(now, id, s.takeTurn(), nil) })
+		return
 	}
-}
-
-func (s *session) overdue(send queuedSend) bool {
-	return time.Since(send.arrived) > sendQueueTime && s.sendTally.entered.Load()-s.sends.tally.entered.Load() > send.others+ordinarySends
-}
-
-func (s *session) noteLeft(sends []queuedSend) []queuedSend {
-	s.sendTally.left.Add(int64(len(sends)))
-	s.sends.tally.left.Add(int64(len(sends)))
-	return sends
-}
-
-func (s *session) refuseOverdue(id wire.LinkID) []queuedSend {
-	s.mu.Lock()
-	overdue := s.noteLeft(s.sends.takeOverdue(s.overdue))
-	s.mu.Unlock()
-	if len(overdue) > 0 {
-		s.soon(func(time.Duration) { s.refuseSends(id, overdue...) })
-	}
-	return overdue
-}
-
-// awaitTurn takes a place among the checkers, and returns the sends that it refused meanwhile. A
-// refusal that waited for the turn would come after the peer had taken the attempt for lost.
-func (s *session) awaitTurn(id wire.LinkID) (refused []queuedSend) {
-	select {
-	case s.checkers <- struct{}{}:
-		return s.refuseOverdue(id)
-	default:
-	}
-	turn, sweep := make(chan struct{}), time.NewTicker(sweepEvery)
-	defer sweep.Stop()
 	go func() {
 		s.checkers <- struct{}{}
-		close(turn)
-	}()
-	for {
-		select {
-		case <-turn:
-			return append(refused, s.refuseOverdue(id)...)
-		case <-sweep.C:
-			refused = append(refused, s.refuseOverdue(id)...)
-		}
-	}
-}
-
-// workSends empties the queue. It picks a turn's sends only when the turn has come, so that none
-// is checked that has grown overdue meanwhile.
-func (s *session) workSends(id wire.LinkID) {
-	for q, busy := &s.sends, true; busy; {
-		refused := s.awaitTurn(id)
-		s.mu.Lock()
-		turn := s.noteLeft(q.takeTurn())
-		s.mu.Unlock()
+		turn := s.takeTurn()
 		signed := signedBy(s.link.Remote, s.notary.Network, turn)
 		<-s.checkers
-		s.await(func(now time.Duration) { s.passSends(now, id, turn, signed) })
-		s.mu.Lock()
-		busy = q.done(refused, turn)
-		s.mu.Unlock()
-	}
+		s.soon(func(now time.Duration) { s.passSends(now, id, turn, signed) })
+	}()
 }
 
-func checkSend(send *wire.Send, signed bool) *wire.Problem {
-	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
-	if behind := send.Behind; err == nil && behind != nil {
-		err = chain.CheckName("send key", behind.Key)
-	}
-	switch {
-	case err != nil:
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
-	case len(send.Payload) > chain.MaxPayloadBytes:
-		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
-	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
-		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
-	case !signed:
-		return wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
-	}
-	return nil
+func (s *session) takeTurn() []admit.Arrival {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sends.Turn()
 }
 
 // passSends forwards the attempts that pass the checks. It needs the lock.
-func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSend, signed []bool) {
+func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arrival, signed []bool) {
 	rights, attached := s.roster.Rights(id)
-	if !attached {
-		return
-	}
-	for i, send := range sends {
-		problem := checkSend(send.Send, signed[i])
+	for i := 0; attached && i < len(turn); i++ {
+		send := turn[i]
+		problem := admit.CheckSend(send.Send)
+		if problem == nil && s.link.WebSocket && !signed[i] {
+			problem = wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
+		}
 		if problem == nil {
 			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
 		}
@@ -143,14 +63,20 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, sends []queuedSen
 			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
 		}
 	}
+	s.mu.Lock()
+	more := s.sends.Done(turn)
+	s.mu.Unlock()
+	if more {
+		s.awaitTurn(id)
+	}
 }
 
 // forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
 // repeats what gets lost.
-func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, user string) *wire.Problem {
+func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, user string) *wire.Problem {
 	shard := s.netmap.Load().Home(send.Channel)
 	leader := s.leaderOf(shard)
-	seat := s.feeds.Route(shard, leader, send.hedge, func(seat string) bool { return s.hears(now, seat) })
+	seat := s.feeds.Route(shard, leader, send.Hedge, func(seat string) bool { return s.hears(now, seat) })
 	via := s.trunkTo(seat, wire.Role_ROLE_FEED)
 	if via == 0 {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
@@ -169,6 +95,8 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send queuedSend, us
 }
 
 func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
-	b.metrics.countSend(ack.Problem)
+	if !ack.Held {
+		b.metrics.countSend(ack.Problem)
+	}
 	b.hub.Send(peer, ack)
 }

@@ -37,7 +37,7 @@ type bareSession struct {
 
 func attach(b *Bridge) bareSession {
 	near, far := link.Pipe(identity.Key{})
-	s := bareSession{session: &session{Bridge: b, link: near}, acks: make(chan *wire.Ack, 2*ordinarySends)}
+	s := bareSession{session: &session{Bridge: b, link: near}, acks: make(chan *wire.Ack, 100)}
 	b.await(func(time.Duration) { s.id = b.hub.Add(near) })
 	go func() {
 		_ = far.Serve(func(frame *wire.Frame) error {
@@ -46,41 +46,6 @@ func attach(b *Bridge) bareSession {
 		})
 	}()
 	return s
-}
-
-func TestOverdueSendsAreRefusedWithoutATurnAtTheCheck(t *testing.T) {
-	for name, c := range map[string]struct{ own, others, refused int }{
-		"many others wait":      {10, ordinarySends + 1, 10},
-		"few others wait":       {10, ordinarySends, 0},
-		"only its own are many": {ordinarySends + 1, 10, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			b := bareBridge(t)
-			b.checkers <- struct{}{}
-			s, other := attach(b), attach(b)
-			for range c.own {
-				s.queueSend(s.id, &wire.Send{})
-			}
-			for range c.others {
-				other.queueSend(other.id, &wire.Send{})
-			}
-			time.Sleep(sendQueueTime)
-			synctest.Wait()
-			early := len(s.acks)
-			time.Sleep(sweepEvery)
-			synctest.Wait()
-			if early > 0 || len(s.acks) != c.refused {
-				t.Errorf("%s: %d were refused early and %d in all, want %d", name, early, len(s.acks), c.refused)
-			}
-			for len(s.acks) > 0 {
-				if problem := (<-s.acks).Problem; problem.GetCode() != wire.Code_CODE_OVERLOADED || problem.PauseMs == 0 {
-					t.Errorf("%s: the answer is %v", name, problem)
-				}
-			}
-			<-b.checkers
-			synctest.Wait()
-		})
-	}
 }
 
 func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
@@ -93,15 +58,15 @@ func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
 			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
 			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
 			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id), Via: uint64(asker.id)})
-			b.returnAcks(over, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
+			b.returnAcks(over, &wire.Ack{Attempt: 2, Route: uint64(peer.id), Held: true}, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
 			b.endTrunk(now, over, nil)
 		})
 		synctest.Wait()
-		if len(peer.acks) != 2 || len(asker.acks) != 1 {
+		if len(peer.acks) != 3 || len(asker.acks) != 1 {
 			t.Fatalf("the peer has %d answers, and the bridge that asked %d", len(peer.acks), len(asker.acks))
 		}
-		saved, lost, passedOn := <-peer.acks, <-peer.acks, <-asker.acks
-		if saved.Problem != nil || lost.Attempt != 2 || lost.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+		held, saved, lost, passedOn := <-peer.acks, <-peer.acks, <-peer.acks, <-asker.acks
+		if !held.Held || saved.Problem != nil || lost.Attempt != 2 || lost.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
 			t.Errorf("the peer was told %v and %v", saved, lost)
 		}
 		if passedOn.Route != uint64(peer.id) || passedOn.Via != 0 || passedOn.Problem.GetCode() != wire.Code_CODE_UNKNOWN {

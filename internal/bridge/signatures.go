@@ -3,13 +3,14 @@ package bridge
 import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // signedBy reports which sends a key has signed. Checked together, they cost a third as much each
 // as with the standard library, which has no such call.
-func signedBy(sender, network identity.Key, sends []queuedSend) []bool {
+func signedBy(sender, network identity.Key, sends []admit.Arrival) []bool {
 	switch len(sends) {
 	case 0:
 		return nil

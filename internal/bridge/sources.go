@@ -142,3 +142,13 @@ func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
 func (b *Bridge) rebuilt(shard uint32) {
 	b.sources.with(shard, func(_ time.Duration, s *feed.Source) { s.Rebuilt() })
 }
+
+// audience does not wait for the source, which may be reading the disk.
+func (b *Bridge) audience(shard uint32, channel string) (peers int, known bool) {
+	one := &b.sources.byShard[shard]
+	if !one.TryLock() {
+		return 0, false
+	}
+	defer one.Unlock()
+	return one.Audience(channel), true
+}

@@ -32,6 +32,8 @@ var ErrTooSlow = errors.New("the other end is not reading")
 type Link struct {
 	// Remote is the key that the other end proved.
 	Remote identity.Key
+	// WebSocket is set if it proved that only at the start, and not for every byte as TLS does.
+	WebSocket bool
 
 	stream io.ReadWriter
 	socket *socket

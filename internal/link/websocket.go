@@ -65,7 +65,7 @@ func AcceptWebSocket(ctx context.Context, w http.ResponseWriter, r *http.Request
 		l.Close()
 		return nil, errors.Join(errors.New("the WebSocket client did not prove its key"), err)
 	}
-	l.Remote = key
+	l.Remote, l.WebSocket = key, true
 	callerOf(upgraded.socket.Conn).proved()
 	return l, nil
 }

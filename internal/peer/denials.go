@@ -48,7 +48,8 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 		}
 	case *wire.Frame_Ack:
 		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && !p.denialEndsSend(now, ack.Attempt) {
-			ack.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
+			// With this code only its own channel waits.
+			ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
 		}
 	}
 }

@@ -151,14 +151,7 @@ func (p *Peer) Close() {
 	p.core.Outbox.Close(now)
 }
 
-// Refusal returns why Send would refuse a message now, or nil. Asking first spares a flood its signatures.
-func (p *Peer) Refusal(frame *wire.Send) *wire.Problem {
-	now := p.hub.Lock()
-	defer p.hub.Unlock()
-	return cmp.Or(p.lockedOut(now), p.core.Outbox.Refusal(now, frame))
-}
-
-// Send queues a signed message, unless admit, which runs under the lock, says no. done also runs
+// Send queues a message, unless admit, which runs under the lock, says no. done also runs
 // under the lock.
 func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) error {
 	now := p.hub.Lock()
@@ -166,7 +159,12 @@ func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) e
 	if p.hub.Context().Err() != nil {
 		return ErrClosed
 	}
-	if admit() {
+	if !admit() {
+		return nil
+	}
+	if denial := p.lockedOut(now); denial != nil {
+		done(&wire.Ack{Problem: denial})
+	} else {
 		p.core.Outbox.Add(now, &outbox.Send{Frame: frame, Done: done})
 	}
 	return nil

@@ -43,7 +43,11 @@ func (a *Attempts) Pass(to Destination, send *wire.Send) {
 }
 
 // Answer notes an ack that came over the link.
-func (a *Attempts) Answer(ack *wire.Ack) { a.open.Delete(attemptName{ack.Attempt, ack.Route, ack.Via}) }
+func (a *Attempts) Answer(ack *wire.Ack) {
+	if !ack.Held {
+		a.open.Delete(attemptName{ack.Attempt, ack.Route, ack.Via})
+	}
+}
 
 // Lost answers all of them, for a link that has ended.
 func (a *Attempts) Lost() []*wire.Ack { return a.giveUp(func(Destination) bool { return true }) }

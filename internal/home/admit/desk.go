@@ -1,23 +1,24 @@
+// Package admit decides what enters a shard's log, and answers each attempt. It does no IO.
 package admit
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
-	"sort"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/meter"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
-	// maxCopies bounds the attempts that wait on one proposal.
-	maxCopies = 32
+	// queueTime is how long a send may wait for the log. Refusing it then is the one refusal for overload.
+	queueTime = time.Second
+	// heldTime is how long an attempt waits before its sender is told that it is not lost.
+	heldTime = 100 * time.Millisecond
+	// logReserve is what favoured users may add to a full log, so that they do not wait for a commit.
+	logReserve = 512 << 10
 	// retryHint goes with answers that an election will soon change.
 	retryHint = 50 * time.Millisecond
 )
@@ -32,241 +33,223 @@ type Request struct {
 // Bytes returns roughly the memory that the request holds.
 func (r Request) Bytes() int { return r.Send.HeldBytes() }
 
-// Reply is an answer for the driver to pass to Done.
+// Reply is an ack for the driver to pass to Done.
 type Reply struct {
 	Request
 	Ack *wire.Ack
 }
 
-// flight is a send in the log that has not been applied, with every attempt that waits on it.
-type flight struct {
-	*wire.Send
-	requests []Request
+// Log is what a Desk needs of its seat's replica.
+type Log interface {
+	Status() replica.Status
+	Leads() bool
+	Now() chain.Stamp
+	Progress() *savepb.Progress
+	Committed() uint64
+	Holders(index uint64) []int
+	Propose(sends []*wire.Send, keysUnused bool) (uint64, error)
+	Trailing() bool
+	Full() bool
+	Budget() int
+	SetBudget(bytes int)
 }
 
-type proposal struct {
-	index   uint64
-	flights []*flight
-}
-
-// Desk takes attempts to a Replica's log and gives each exactly one Reply. An attempt that reached
-// the log is answered by its entry's outcome, or as unknown; any other problem means it never did.
+// Desk takes attempts to a log and gives each exactly one answer. An attempt that reached the log is
+// answered by its entry's outcome, or as unknown; any other problem means it never did. Before that,
+// an attempt with a route may get an ack that says only that it is held.
+//
+// The log is bounded by a budget, one fair queue stands before it, and while the log is full every
+// ack has a window that keeps the rest with the senders.
 type Desk struct {
-	gate    *Gate
-	replica *replica.Replica
-	ledger  apply.Ledger
-	names   [netmap.Seats]string
+	log    Log
+	ledger apply.Ledger
+	names  [netmap.Seats]string
+
+	users    accounts[user]
+	channels accounts[channel]
+	rates    rates
+	queue    queue
+	budget   budget
+	// senders counts the users with an attempt unanswered.
+	senders int
+	// young are the tickets under heldTime old, and aging those that were still queued then.
+	young, aging []*ticket
+	// toldAt is when senders were last told what is held, and openAt when the log last began to take proposals.
+	toldAt, openAt time.Duration
+	refusals       int
 
 	// epoch and term are the leadership to which the flights belong. Without one, term is 0.
 	epoch uint32
 	term  uint64
-	// serving is set from that leadership's first request.
+	// serving is set from that leadership's first turn.
 	serving  bool
 	flights  map[apply.Name][]*flight
 	proposed []proposal
-	bytes    int
-	// saved foretells a new send's wait, which the oldest send's age shows only when seconds of work
-	// have already been let in.
-	saved    meter.Rate
-	quickest quickest
-	replies  []Reply
+	// logBytes is the size of the flights, and reserveBytes of those that found the log full.
+	logBytes, reserveBytes int
+
+	now     time.Duration
+	replies []Reply
 }
 
 // NewDesk returns a Desk, which needs SetMap before its first request.
-func NewDesk(r *replica.Replica, ledger apply.Ledger) *Desk {
-	return &Desk{gate: NewGate(netmap.Limits{}), replica: r, ledger: ledger, flights: map[apply.Name][]*flight{}}
+func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
+	return &Desk{
+		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
+		rates: rates{audience: audience}, flights: map[apply.Name][]*flight{},
+	}
 }
 
 // SetMap gives the seats' names and the limits.
 func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
-	d.names, d.gate.Limits = names, limits
+	d.names, d.rates.Limits = names, limits
 }
 
-// Serve deals with as many requests as fill one entry, in order, and returns how many. It takes
-// none while a leader is settling in or handing over.
-func (d *Desk) Serve(now time.Duration, requests []Request) (int, error) {
-	status := d.follow()
-	if !status.Open {
-		if d.replica.Leads() {
-			return 0, nil
+// Offer queues a request.
+func (d *Desk) Offer(now time.Duration, request Request) {
+	d.now = now
+	t := &ticket{Request: request, user: d.users.open(request.Send.User)}
+	if t.user.unanswered++; t.user.unanswered == 1 {
+		d.senders++
+	}
+	if d.queue.put(now, t) {
+		d.young = append(d.young, t)
+	} else {
+		d.refuse(t)
+	}
+}
+
+// Serve makes at most one entry, and reports whether it could make another at once. It is due after
+// every event, and at least once a tick.
+func (d *Desk) Serve(now time.Duration) (more bool, err error) {
+	d.now = now
+	switch status := d.follow(); {
+	case status.Open:
+		if !d.serving {
+			d.serving, d.budget = true, inherit(now, d.log.Budget())
 		}
-		for _, request := range requests {
-			d.fail(request, wire.Code_CODE_UNAVAILABLE, "this bridge does not lead the channel's shard")
-		}
-		return len(requests), nil
+		more, err = d.fillEntry()
+		d.refuseOverdue()
+		d.log.SetBudget(d.budget.bequest(now))
+	case d.log.Leads():
+		// It is settling in or handing over.
+		d.openAt = now
+	default:
+		d.openAt, d.aging = now, nil
+		d.TurnAway(problem(wire.Code_CODE_UNAVAILABLE, "this bridge does not lead the channel's shard"))
 	}
-	if !d.serving {
-		d.serving, d.quickest = true, quickest{at: now}
-		d.gate.ceiling.inherit(now, d.replica.Ceiling())
+	d.tellHeld()
+	return more, err
+}
+
+// TurnAway answers all that is queued.
+func (d *Desk) TurnAway(why *wire.Problem) {
+	for t, _ := d.queue.first(d.now); t != nil; t, _ = d.queue.first(d.now) {
+		d.queue.remove(t)
+		d.answer(t, apply.Outcome{Problem: why}, nil)
 	}
-	judge := apply.Judge{Find: d.ledger.Find, Now: d.replica.Now(), Cutoff: chain.Stamp(d.replica.Progress().Cutoff)}
-	strain := Strain{
-		Quickest: d.quickest.wait, Saved: d.saved.PerSecond(now),
-		Backlog: d.replica.Backlog(), Backlogged: d.replica.Backlogged(), Trailing: d.replica.Trailing(), DiskFull: d.replica.Full(),
-	}
-	if len(d.proposed) > 0 {
-		strain.Delay = now - d.proposed[0].flights[0].requests[0].Arrived
-	}
+}
+
+func (d *Desk) fillEntry() (more bool, err error) {
+	judge := apply.Judge{Find: d.ledger.Find, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff)}
 	var batch []*flight
-	taken, overdue := 0, countOverdue(now, requests)
-	for size := 0; taken < len(requests) && size < replica.MaxBatchBytes; taken++ {
-		if request := requests[taken]; taken < overdue && !request.Send.InDoubt {
-			d.reply(request, apply.Outcome{Problem: overloaded("the shard's queue is too long", d.gate.spread(strain)).WithPause()}, nil)
-			continue
+	defer func() { d.propose(batch) }()
+	for size := 0; size < replica.MaxBatchBytes; {
+		t, standing := d.queue.first(d.now)
+		if t == nil || !d.hasRoom(standing) {
+			return false, nil
 		}
-		strain.Bytes = d.bytes
-		f, err := d.take(now, requests[taken], judge, strain)
+		d.queue.remove(t)
+		size += t.Bytes()
+		f, err := d.take(t, judge)
 		if err != nil {
-			d.propose(batch)
-			return taken, err
+			d.fail(t, wire.Code_CODE_UNAVAILABLE, err.Error())
+			return false, err
 		}
-		if size += requests[taken].Bytes(); f != nil {
+		if d.queue.rerank(d.now, t.user); f != nil {
 			batch = append(batch, f)
 		}
 	}
-	d.replica.SetCeiling(d.gate.ceiling.bequest())
-	d.propose(batch)
-	return taken, nil
+	return len(d.queue.waiting) > 0, nil
 }
 
-// countOverdue returns how many requests at the front of a long queue have waited too long. They
-// are refused unseen, since looking up their keys is what the queue waits for.
-func countOverdue(now time.Duration, requests []Request) int {
-	keep := len(requests)
-	for bytes := 0; keep > 0 && bytes < 2*ordinaryBytes; keep-- {
-		bytes += requests[keep-1].Bytes()
+func (d *Desk) hasRoom(standing float64) bool {
+	budget := d.budget.at(d.now)
+	// A full log keeps the disks busy, so a follower that has fallen behind would never catch up, and
+	// after the next fault every send would wait for it.
+	if standing > ordinaryUse && d.budget.full(d.now) && d.log.Trailing() {
+		d.budget.noteFull(d.now)
+		return false
 	}
-	return sort.Search(keep, func(i int) bool { return now-requests[i].Arrived <= queueDelay })
+	// Windows may well keep the log from filling, so it takes less to prolong an overload than to begin one.
+	if d.logBytes >= budget || d.logBytes >= leastBudget && d.budget.full(d.now) {
+		d.budget.noteFull(d.now)
+	}
+	return d.logBytes < budget || float64(d.reserveBytes) < logReserve*favour(standing, float64(d.queue.level))
 }
 
-// CheckEpoch turns away an attempt that was made for another epoch. Its sender may have been told
-// there that it was saved, and have gone on. This binds before the log and not at apply, since a
-// survivor applies the rest of the old log in the new epoch.
-func CheckEpoch(send *wire.Send, epoch uint32) *wire.Problem {
-	if send.Epoch == epoch {
-		return nil
+func (d *Desk) refuseOverdue() {
+	for ; len(d.aging) > 0; d.aging[0], d.aging = nil, d.aging[1:] {
+		t := d.aging[0]
+		if !t.queued {
+			continue
+		}
+		if d.now-max(t.Arrived, d.openAt) <= queueTime {
+			return
+		}
+		d.budget.noteFull(d.now)
+		d.queue.remove(t)
+		d.refuse(t)
 	}
-	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the attempt is for epoch %d, and the channel's shard is in epoch %d", send.Epoch, epoch).WithRetry(retryHint)
 }
 
-// checkTerm turns away an attempt whose sender has heard from a later leader. That one may vouch
-// that it was never saved, so no copy of this log may hold it: a force could apply it from there.
-func checkTerm(send *wire.Send, term uint64) *wire.Problem {
-	if send.Term <= term {
-		return nil
-	}
-	return problem(wire.Code_CODE_UNAVAILABLE, "the channel's shard has a later leader than this bridge")
+// refuse scatters its hints, so that those who were refused together do not come back together.
+func (d *Desk) refuse(t *ticket) {
+	const steps = 64
+	d.refusals++
+	hint := queueTime/2 + queueTime*time.Duration(d.refusals%steps)/steps
+	d.answer(t, apply.Outcome{Problem: overloaded("the channel's shard is saving all that it can, and others have had less of it", hint)}, nil)
 }
 
-// take answers a request, adds it to a flight, or returns a new flight for it.
-func (d *Desk) take(now time.Duration, request Request, judge apply.Judge, strain Strain) (*flight, error) {
-	send := request.Send
-	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(send, d.epoch), checkTerm(send, d.term))}); foreign.Decided() {
-		d.reply(request, foreign, nil)
-		return nil, nil
+// tellHeld sends one ack over each link that has had attempts waiting for a while.
+func (d *Desk) tellHeld() {
+	if d.now-d.toldAt < heldTime/2 {
+		return
 	}
-	name := apply.NameOf(send)
-	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
-		if len(f.requests) == maxCopies {
-			d.fail(request, wire.Code_CODE_UNKNOWN, "the send is still being saved")
+	d.toldAt = d.now
+	type way struct {
+		user       *user
+		route, via uint64
+	}
+	told := map[way]int{}
+	for ; len(d.young) > 0 && (d.young[0].Send == nil || d.now-d.young[0].Arrived >= heldTime); d.young[0], d.young = nil, d.young[1:] {
+		t := d.young[0]
+		if t.queued && !t.Send.InDoubt {
+			d.aging = append(d.aging, t)
+		}
+		if t.Send.GetRoute() == 0 || d.term == 0 {
+			continue
+		}
+		by, held := way{t.user, t.Send.Route, t.Send.Via}, Reply{t.Request, &wire.Ack{Held: true, Term: d.term, Window: d.window(t.user)}}
+		if i, ok := told[by]; ok {
+			d.replies[i] = held
 		} else {
-			request.Send = f.Send
-			f.requests = append(f.requests, request)
-		}
-		return nil, nil
-	}
-	outcome, err := judge.Repeat(send)
-	if outcome.Decided() {
-		// The record's index is not kept, but whoever holds all that is committed holds it.
-		d.reply(request, outcome, d.holders(d.replica.Committed()))
-		return nil, nil
-	}
-	if err == nil && send.ExpiresMs == 0 && d.unsavedThroughMs() != 0 {
-		d.reply(request, apply.Outcome{Problem: overloaded("the send was not saved in time", d.gate.spread(strain)), TimeMs: d.unsavedThroughMs()}, nil)
-		return nil, nil
-	}
-	if err == nil {
-		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
-		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if !outcome.Decided() {
-		if refusal := d.gate.Admit(now, send, strain); refusal != nil {
-			outcome = apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+			told[by], d.replies = len(d.replies), append(d.replies, held)
 		}
 	}
-	if outcome.Decided() {
-		d.reply(request, outcome, nil)
-		return nil, nil
-	}
-	f := &flight{Send: send, requests: []Request{request}}
-	d.flights[name], d.bytes = append(d.flights[name], f), d.bytes+request.Bytes()
-	return f, nil
 }
 
-// unsavedThroughMs returns a time up to which a send that the ledger lacks has not been saved. It
-// is committed time, so it holds even if this leader has been deposed.
-func (d *Desk) unsavedThroughMs() int64 {
-	progress := d.replica.Progress()
-	through := chain.Stamp(progress.Stamp).UnixMilli()
-	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
-		// Retention may have removed it already.
+// window shares out half as much again as the log holds, so that the queue is short and never empty.
+// A user may add whatever would go before those who fill the log.
+func (d *Desk) window(u *user) uint32 {
+	if !d.budget.full(d.now) {
 		return 0
 	}
-	return through
+	share := d.budget.bytes * 3 / 2 / max(d.senders, 1)
+	return uint32(min(1+share+int(max(float64(d.queue.level)-u.use.value(d.now), 0)), wire.MaxWindow))
 }
 
-func (d *Desk) inFlight(name apply.Name, salt []byte) *flight {
-	for _, f := range d.flights[name] {
-		if bytes.Equal(f.Salt, salt) {
-			return f
-		}
-	}
-	return nil
-}
-
-func (d *Desk) propose(batch []*flight) {
-	if len(batch) == 0 {
-		return
-	}
-	// A settled leader's log holds nothing unapplied but its own flights.
-	sends, keysUnused := make([]*wire.Send, len(batch)), true
-	for i, f := range batch {
-		sends[i], keysUnused = f.Send, keysUnused && len(d.flights[apply.NameOf(f.Send)]) == 1
-	}
-	index, err := d.replica.Propose(sends, keysUnused)
-	if err == nil {
-		d.proposed = append(d.proposed, proposal{index, batch})
-		return
-	}
-	for _, f := range batch {
-		d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNAVAILABLE, "the log took no proposal")}, nil)
-	}
-}
-
-// Applied answers the attempts in entries that the Replica has just been told are applied.
-func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
-	d.follow()
-	for len(d.proposed) > 0 && d.proposed[0].index <= changes.Progress.Index {
-		p := d.proposed[0]
-		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
-		d.quickest.note(now, now-p.flights[0].requests[0].Arrived)
-		holders, crowded := d.holders(p.index), d.gate.crowded(now)
-		for i, f := range p.flights {
-			d.saved.Add(now, f.requests[0].Bytes())
-			outcome := changes.Outcomes[p.index][i]
-			if outcome.Problem == nil && !crowded {
-				// With the ID's time, this tells the sender how much of its wait is no reason to send less.
-				outcome.TimeMs = d.replica.Now().UnixMilli()
-			}
-			d.land(f, outcome, holders)
-		}
-	}
-}
-
-// Replies returns the answers that are ready.
+// Replies returns the acks that are ready.
 func (d *Desk) Replies() []Reply {
 	d.follow()
 	replies := d.replies
@@ -274,64 +257,27 @@ func (d *Desk) Replies() []Reply {
 	return replies
 }
 
-// Abandon answers all that is in the log as unknown.
-func (d *Desk) Abandon() {
-	for _, p := range d.proposed {
-		for _, f := range p.flights {
-			d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNKNOWN, "the shard's leader changed while the send was being saved")}, nil)
-		}
-	}
-	d.proposed = nil
-}
-
-// follow abandons the flights of a leadership that has ended, since others may fill their indexes.
-func (d *Desk) follow() replica.Status {
-	status := d.replica.Status()
-	term := uint64(0)
-	if status.Settled {
-		term = status.Term
-	}
-	if term != d.term || status.Epoch != d.epoch {
-		d.term, d.serving = 0, false
-		d.Abandon()
-	}
-	d.epoch, d.term = status.Epoch, term
-	return status
-}
-
-func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
-	name := apply.NameOf(f.Send)
-	d.flights[name] = slices.DeleteFunc(d.flights[name], func(other *flight) bool { return other == f })
-	if len(d.flights[name]) == 0 {
-		delete(d.flights, name)
-	}
-	d.bytes -= f.requests[0].Bytes()
-	for _, request := range f.requests {
-		d.reply(request, outcome, holders)
-	}
-}
-
-func (d *Desk) holders(index uint64) (names []string) {
-	for _, seat := range d.replica.Holders(index) {
-		names = append(names, d.names[seat])
-	}
-	return names
-}
-
 func problem(code wire.Code, detail string) *wire.Problem {
 	return (&wire.Problem{Code: code, Detail: detail}).WithRetry(retryHint)
 }
 
-func (d *Desk) fail(request Request, code wire.Code, detail string) {
-	d.reply(request, apply.Outcome{Problem: problem(code, detail)}, nil)
+func (d *Desk) fail(t *ticket, code wire.Code, detail string) {
+	d.answer(t, apply.Outcome{Problem: problem(code, detail)}, nil)
 }
 
-func (d *Desk) reply(request Request, outcome apply.Outcome, holders []string) {
-	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term}
+func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
+	ack := &wire.Ack{Problem: outcome.Problem, TimeMs: outcome.TimeMs, Term: d.term, Window: d.window(t.user)}
 	if outcome.Problem == nil {
 		ack.Id, ack.SavedBy = outcome.ID[:], holders
-	} else if leader := d.replica.Status().Leader; leader != replica.Nobody {
+	} else if leader := d.log.Status().Leader; leader != replica.Nobody {
 		ack.Leader = d.names[leader]
 	}
-	d.replies = append(d.replies, Reply{request, ack})
+	if outcome.Problem.GetCode() == wire.Code_CODE_OVERLOADED {
+		t.user.refusals.add(d.now, 1)
+		d.channels.open(t.Send.Channel).refusals.add(d.now, 1)
+	}
+	if t.user.unanswered--; t.user.unanswered == 0 {
+		d.senders--
+	}
+	d.replies, t.Request = append(d.replies, Reply{t.Request, ack}), Request{}
 }

@@ -293,13 +293,6 @@ func (h *Host) Leader(shard uint32) string {
 	return ""
 }
 
-// ReportBacklog takes a bridge's word on how far behind it is in serving its peers.
-func (h *Host) ReportBacklog(shard uint32, backlog time.Duration) {
-	if s := h.seat(shard); s != nil && backlog > 0 {
-		s.do(func() { s.core.ReportBacklog(backlog) })
-	}
-}
-
 // HandOver moves every leadership to another bridge and keeps it away. It returns once each shard
 // that this bridge led has a new leader.
 func (h *Host) HandOver(ctx context.Context) error {

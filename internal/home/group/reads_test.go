@@ -104,18 +104,3 @@ func TestRetentionRemovesOldMessagesAndSaysSo(t *testing.T) {
 		}
 	}
 }
-
-func TestBacklogReportedToAFollowerRefusesTheHeaviest(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	sent := 0
-	c.await("the flood to be refused", func() bool {
-		c.followers(c.awaitLeader())[0].host.Load().ReportBacklog(0, 3*time.Second)
-		sent++
-		return c.send(newSend("square", fmt.Sprint(sent), nil)).Problem.GetCode() == wire.Code_CODE_OVERLOADED
-	})
-	quiet := newSend("club", "a", nil)
-	if quiet.User = "bob"; c.send(quiet).Problem != nil {
-		t.Error("a quiet sender was refused")
-	}
-}

@@ -1,50 +1,58 @@
 package group
 
 import (
-	"math/rand/v2"
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// maxWaitingBytes bounds the sends that admission has not looked at yet. More than a few bursts
-// of them may wait only for maxWaitingTime, or they would expire unseen.
-const (
-	maxWaitingBytes = 32 << 20
-	fewWaitingBytes = 4 << 20
-	maxWaitingTime  = 250 * time.Millisecond
-)
-
-// makeRoom counts a request as waiting, unless too much waits already.
-func (s *seat) makeRoom(request admit.Request) bool {
-	limit, bytes := int64(maxWaitingBytes), int64(request.Bytes())
-	if !request.Send.InDoubt && request.Arrived-time.Duration(s.waitingSince.Load()) > maxWaitingTime {
-		limit = fewWaitingBytes
-	}
-	if s.waitingBytes.Add(bytes) > limit {
-		s.waitingBytes.Add(-bytes)
-		return false
-	}
-	return true
-}
-
-// Save makes one attempt to save a send, whose signature, grant, names and sizes have been checked.
-// It never blocks, and calls done exactly once, perhaps before it returns. Calls from one goroutine
-// are proposed in order.
+// Save makes one attempt to save a send, whose sender, grant, names and sizes have been checked. It calls
+// done with exactly one answer, perhaps before it returns, and may first say that the attempt is held, as
+// admit.Desk does. Calls from one goroutine are proposed in order.
+//
+// It waits only while the seat's loop is so far behind that it has not even queued the last calls' sends.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
-	request, s := admit.Request{Send: send, Arrived: time.Since(h.started), Done: done}, h.seat(shard)
-	ack := &wire.Ack{}
-	switch {
-	case s == nil:
-		ack.Problem = notSeated(shard)
-	case !s.makeRoom(request):
-		ack.Problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the shard's queue is full").WithRetry(time.Second/2 + rand.N(time.Second)).WithPause()
-	case s.requests.put(request):
+	if s := h.seat(shard); s != nil && s.unseen.Acquire(s.ctx, int64(send.HeldBytes())) == nil &&
+		s.requests.put(admit.Request{Send: send, Arrived: time.Since(h.started), Done: done}) {
 		return
-	default:
-		ack.Problem = notSeated(shard)
 	}
+	ack := &wire.Ack{Problem: notSeated(shard)}
 	h.metrics.answered(ack, 0)
 	done(ack)
+}
+
+// unseenBytes bounds the sends that wait for a seat's loop.
+const unseenBytes = 32 << 20
+
+// serve makes at most one entry, so that a flood of sends does not hold up Raft's traffic.
+func (s *seat) serve(now time.Duration) error {
+	s.offer(now)
+	more, err := s.desk.Serve(now)
+	if errors.Is(err, store.ErrRotten) {
+		// Only the one send has failed, and it has been told.
+		more, err = true, nil
+	}
+	if more {
+		signal(s.requests.ready)
+	}
+	return err
+}
+
+func (s *seat) offer(now time.Duration) {
+	bytes := 0
+	for _, request := range s.requests.take() {
+		bytes += request.Bytes()
+		s.desk.Offer(now, request)
+	}
+	s.unseen.Release(int64(bytes))
+}
+
+func (s *seat) audience(channel string) (peers int, known bool) {
+	if ask := s.host.config.Audience; ask != nil {
+		return ask(s.shard, channel)
+	}
+	return 0, false
 }

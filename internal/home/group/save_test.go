@@ -37,17 +37,6 @@ func TestSavedMessagesOutliveTheLeaderAndARestartOfAll(t *testing.T) {
 	c.await("the first seat to lead", func() bool { return c.leader(0) == c.nodes[0] && c.leader(1) == c.nodes[0] })
 }
 
-func TestAnAckSaysWhenItsSendLeftTheLog(t *testing.T) {
-	t.Parallel()
-	ack := startCluster(t, 1).send(newSend("club", "a", []byte("one")))
-	if ack.Problem != nil {
-		t.Fatal(ack.Problem)
-	}
-	if entered := chain.IDFromBytes(ack.Id).Stamp().UnixMilli(); ack.TimeMs < entered {
-		t.Errorf("it entered at %d and left at %d", entered, ack.TimeMs)
-	}
-}
-
 func TestSendKeysOrderAndExpiry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
@@ -155,23 +144,4 @@ func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 	if ack := c.send(sends[0]); chain.IDFromBytes(ack.Id).Seq() != 1 {
 		t.Errorf("a repeat over the limit: %v", ack)
 	}
-}
-
-func TestAnAttemptWithoutAnExpiryOnlyAsks(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	id := c.save("club", "saved", nil)
-	ask := func(key string) *wire.Ack {
-		send := newSend("club", key, nil)
-		send.ExpiresMs = 0
-		return c.send(send)
-	}
-	if ack := ask("saved"); chain.IDFromBytes(ack.Id) != id {
-		t.Errorf("a saved send: %v", ack)
-	}
-	c.await("the leader to vouch that the other was not saved", func() bool {
-		ack := ask("lost")
-		return ack.Problem.GetCode() == wire.Code_CODE_OVERLOADED && ack.Problem.RetryMs > 0 && ack.TimeMs >= id.Time().UnixMilli()
-	})
-	c.wantHistory("club", []chain.ID{id}, c.nodes...)
 }

@@ -2,7 +2,6 @@ package group
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -35,21 +35,18 @@ type seat struct {
 	store  *store.Store
 	disk   *store.Shard
 
-	events       *queue[func()]
-	requests     *queue[admit.Request]
-	waitingBytes atomic.Int64
-	// waitingSince is when the oldest request arrived, as of the loop's last turn.
-	waitingSince atomic.Int64
-	writes       *queue[*replica.Write]
-	jobs         *queue[stateJob]
-	answers      *queue[func()]
+	events   *queue[func()]
+	requests *queue[admit.Request]
+	unseen   *semaphore.Weighted
+	writes   *queue[*replica.Write]
+	jobs     *queue[stateJob]
+	answers  *queue[func()]
 
 	// These belong to the loop.
 	core      *replica.Replica
 	desk      *admit.Desk
 	netmap    *netmap.Map
 	layout    replica.Layout
-	waiting   []admit.Request
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
@@ -83,7 +80,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	s := &seat{
 		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
-		writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](),
+		writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
@@ -94,7 +91,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	if h.draining.Load() {
 		s.core.Drain()
 	}
-	s.desk = admit.NewDesk(s.core, disk)
+	s.desk = admit.NewDesk(s.core, disk, s.audience)
 	s.setMap(m)
 	s.show()
 	s.running.Go(s.loop)
@@ -202,31 +199,6 @@ func (s *seat) awaitWork(ticks <-chan time.Time) bool {
 	}
 }
 
-// serve makes at most one entry, so that a flood of sends does not hold up Raft's traffic.
-func (s *seat) serve(now time.Duration) error {
-	if s.waiting = append(s.waiting, s.requests.take()...); len(s.waiting) == 0 {
-		s.waitingSince.Store(int64(now))
-		return nil
-	}
-	s.waitingSince.Store(int64(s.waiting[0].Arrived))
-	taken, err := s.desk.Serve(now, s.waiting)
-	if errors.Is(err, store.ErrRotten) {
-		request, problem := s.waiting[taken], unavailable("%v", err)
-		s.answers.put(func() { request.Done(&wire.Ack{Problem: problem}) })
-		taken, err = taken+1, nil
-	}
-	bytes := 0
-	for _, request := range s.waiting[:taken] {
-		bytes += request.Bytes()
-	}
-	s.waitingBytes.Add(-int64(bytes))
-	clear(s.waiting[:taken])
-	if s.waiting = s.waiting[taken:]; taken > 0 && len(s.waiting) > 0 {
-		signal(s.requests.ready)
-	}
-	return err
-}
-
 // perform starts the disk and the links together, so that the leader syncs while its followers do.
 func (s *seat) perform(out replica.Output) {
 	for _, job := range out.Applies {
@@ -288,7 +260,9 @@ func (s *seat) reply(now time.Duration) {
 	if replies := s.desk.Replies(); len(replies) > 0 {
 		s.answers.put(func() {
 			for _, reply := range replies {
-				s.host.metrics.answered(reply.Ack, now-reply.Arrived)
+				if !reply.Ack.Held {
+					s.host.metrics.answered(reply.Ack, now-reply.Arrived)
+				}
 				reply.Done(reply.Ack)
 			}
 		})
@@ -312,11 +286,11 @@ func (s *seat) finish() {
 	for _, event := range s.events.take() {
 		event()
 	}
+	now := time.Since(s.host.started)
+	s.offer(now)
 	s.desk.Abandon()
-	s.reply(time.Since(s.host.started))
-	for _, request := range append(s.waiting, s.requests.take()...) {
-		s.answers.put(func() { request.Done(&wire.Ack{Problem: notSeated(s.shard)}) })
-	}
+	s.desk.TurnAway(notSeated(s.shard))
+	s.reply(now)
 	for _, w := range s.waiters {
 		s.answers.put(func() { w.done(Confirmation{}, notSeated(s.shard)) })
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Applied func(shard, epoch uint32, runs []ChannelRun)
 	// Rebuilt takes the place of Applied after a snapshot or a change of epoch.
 	Rebuilt func(shard uint32)
+	// Audience is asked for every send, in the seat's loop. It may be nil.
+	Audience func(shard uint32, channel string) (peers int, known bool)
 	// Served reports whether a quorum of a shard's seats has just answered this bridge.
 	Served func(shard uint32) bool
 	// Fatal reports a failure of the disk, after which the Host saves nothing.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -15,7 +13,7 @@ func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
 	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
-	e.BacklogMs, e.Recovered, e.Ceiling = uint32(r.toldBacklog().Milliseconds()), r.recovered(), r.Ceiling()
+	e.Recovered, e.Budget = r.recovered(), uint32(r.Budget())
 	if r.Leads() {
 		e.Everywhere = r.everywhere
 	}
@@ -109,7 +107,6 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 
 func (r *Replica) hear(from int, e *savepb.Envelope) {
 	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
-	r.noteBacklog(time.Duration(e.BacklogMs) * time.Millisecond)
 	r.clock.sample(from, chain.Stamp(e.Wall))
 	if r.hard.Epoch == r.layout.Epoch {
 		r.everywhere = max(r.everywhere, e.Everywhere)
@@ -142,7 +139,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	}
 	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
 		r.renewLease()
-		r.SetCeiling(e.Ceiling)
+		r.SetBudget(int(e.Budget))
 		r.clock.now = chain.Stamp(e.Stamp)
 	}
 }

@@ -5,121 +5,269 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// maxScouts is how many lanes of a silent home go on trying.
-const maxScouts = 4
+const (
+	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
+	lifetime = 3 * time.Second
+	// allFlightBytes keeps the attempts to all homes inside a link's queue.
+	allFlightBytes = 2 * wire.MaxWindow
+	// reviewEvery is how often the sends that wait are looked at.
+	reviewEvery = 100 * time.Millisecond
+)
 
-// Home is where a channel is saved.
-type Home struct{ Shard, Epoch uint32 }
+// home sends to one shard in one epoch, and shares nothing with the others but the links.
+//
+// While it flows, the lanes take turns at its window. A leader answers each attempt quickly, if only
+// to say that it holds it, so silence means loss and not a queue. Then the home stalls: only its
+// oldest sends go, again and again, until a leader's word shows which link works.
+type home struct {
+	*Outbox
+	Home
+	pace
+	term uint64
+	link wire.LinkID
+	// stall is nil while it flows.
+	stall *stall
 
-// homeNews is what a home's answers have shown. Attempts reach a home in about the order in which
-// they were made, so until it has answered a later one, a stalled lane may only be in a queue, and
-// a new round would lengthen that. A few scouts try for all the lanes.
-type homeNews struct {
-	// term is that of the leader that last answered, and reached the latest attempt that any has.
-	term, reached uint64
-	// electedBy is the attempt whose answer told of the last change of leader.
-	electedBy uint64
-	// vacant is set from a sign that the leader is gone until a leader answers.
-	vacant bool
-	// link brought the last answer.
-	link   wire.LinkID
-	scouts []*lane
-	// scoutAt is when one more lane may try, in case the scouts' attempts are lost too.
-	scoutAt time.Duration
-	// held are the lanes that wait for the scouts, and some that no longer do.
-	held []*lane
-	silence
+	lanes ordered.Map[string, *lane]
+	// lanesMade numbers the lanes, and skewMs is group time less network time.
+	lanesMade int
+	skewMs    int64
+	// doubts and turns are the lanes that wait for room: those whose next send has an attempt open, and the rest.
+	doubts, turns []*lane
+	// flying is the size of the flight. The leader holds the attempts up to held, and unheld has the rest.
+	flight, unheld flight
+	flying         int
+	held           uint64
+	// progressAt is the last word about the oldest of those.
+	progressAt time.Duration
+	// flowsSince is when it last had no link, or was stalled.
+	flowsSince, reviewAt time.Duration
+	ghosts               map[string]ghost
 }
 
-func (o *Outbox) newsOf(l *lane) *homeNews {
-	news := o.homes[l.Home]
-	if news == nil {
-		news = new(homeNews)
-		o.homes[l.Home] = news
+func (h *home) addLane(now time.Duration, channel string) *lane {
+	if h.lanes.Len() == 0 {
+		h.link, h.stall, h.reviewAt = 0, nil, now+reviewEvery
+		h.busy.Put(h.Shard, h)
 	}
-	return news
+	h.lanesMade++
+	l := &lane{channel: channel, home: h, serial: h.lanesMade, most: maxSends}
+	h.lanes.Put(channel, l)
+	return l
 }
 
-// retryOrHold starts a stalled lane's next round, unless it should wait for the scouts.
-func (o *Outbox) retryOrHold(now time.Duration, l *lane) {
-	news, latest := o.newsOf(l), l.latest()
-	primary, standby := o.uplink.Links()
-	if standby == 0 {
-		o.uplink.Stalled(now)
+func (h *home) dropLane(l *lane) {
+	if h.lanes.Delete(l.channel); h.lanes.Len() == 0 {
+		h.doubts, h.turns, h.flight, h.unheld = nil, nil, nil, nil
+		h.busy.Delete(h.Shard)
 	}
-	// A send in doubt cannot be refused. If it is in no queue either, it waits for the scouts only briefly.
-	_, unanswered := o.attempts[latest]
-	waits := latest > news.reached && (unanswered || len(l.queue[0].open) == 0 || l.heldFor == 0)
-	switch {
-	case news.enlist(l) || waits && now >= news.scoutAt:
-		// Taking the links in turn would spend every other round on the one that is broken.
-		o.retry(now, l, primary, true)
-		news.scoutAt = now + hedgeAfter + ackRoundTrips*o.uplink.RTT()
-	case waits:
-		if l.heldFor == 0 {
-			news.held = append(news.held, l)
+}
+
+// routes leaves out a silent primary, since an attempt that is lost there could not be refused.
+func (h *home) routes() (links []wire.LinkID) {
+	primary, standby := h.uplink.Links()
+	if !h.uplink.Answering() {
+		primary = 0
+	}
+	if h.flying == 0 && (h.link == 0 || h.link != standby) {
+		h.link = cmp.Or(primary, standby)
+	}
+	for _, link := range [...]wire.LinkID{primary, standby} {
+		// Taking the links in turn would spend every other round of a stall on the one that is broken.
+		if link != 0 && (link == h.link || h.stall != nil) {
+			links = append(links, link)
 		}
-		l.heldFor, l.retryAt = latest, news.scoutAt
-		o.noteSilence(news)
-		o.release(now, news)
-	case news.link == standby:
-		o.retry(now, l, standby, false)
-	default:
-		o.retry(now, l, primary, false)
 	}
+	return links
 }
 
-func (n *homeNews) enlist(l *lane) bool {
-	n.scouts = slices.DeleteFunc(n.scouts, func(scout *lane) bool { return scout == l || scout.rounds == 0 || len(scout.queue) == 0 })
-	if len(n.scouts) == maxScouts {
-		return false
+// hasRoom lets a send in doubt past the home's window. It cannot be refused, so waiting would only make it late.
+func (h *home) hasRoom(now time.Duration, inDoubt bool) bool {
+	room := h.limit
+	if !inDoubt {
+		room = h.window(now)
 	}
-	n.scouts = append(n.scouts, l)
-	return true
+	if h.stall != nil {
+		room = min(room, 1+int(scoutBytes*min(h.uplink.RTT(), farthest)/farthest))
+	} else if h.allFlying >= allFlightBytes {
+		room = min(room, leastFlightBytes)
+	}
+	return h.flying < room
 }
 
-func fromLeader(ack *wire.Ack) bool { return ack.Term != 0 || ack.Problem == nil }
-
-// hear takes what an answer shows of the home's leader.
-func (o *Outbox) hear(now time.Duration, l *lane, link wire.LinkID, ack *wire.Ack) {
-	news := o.newsOf(l)
-	if code := ack.Problem.GetCode(); !fromLeader(ack) {
-		news.vacant = news.vacant || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_UNAVAILABLE
+// fill makes the attempts for which there is room.
+func (h *home) fill(now time.Duration) {
+	if len(h.doubts)+len(h.turns) == 0 {
 		return
 	}
-	news.vacant = false
-	elected := news.term != 0 && ack.Term > news.term
-	news.term, news.reached, news.link = cmp.Or(ack.Term, news.term), max(news.reached, ack.Attempt), link
-	if elected {
-		// Earlier attempts were taken for queued, and have probably died with the last leader.
-		news.electedBy = ack.Attempt
-		for other := range o.lanes.All {
-			if other.Home == l.Home && other.sent > 0 && other.latest() < ack.Attempt {
-				other.retryAt = now
-				o.file(other)
-			}
+	for links := h.routes(); len(links) > 0; {
+		line := &h.turns
+		if len(h.doubts) > 0 {
+			line = &h.doubts
 		}
-	}
-}
-
-func (o *Outbox) release(now time.Duration, news *homeNews) {
-	for ; len(news.held) > 0; news.held[0], news.held = nil, news.held[1:] {
-		switch l := news.held[0]; {
-		case l.heldFor == 0:
-		case l.heldFor > news.reached:
+		if len(*line) == 0 || !h.hasRoom(now, line == &h.doubts) {
 			return
-		default:
-			l.heldFor, l.retryAt = 0, now
-			o.file(l)
+		}
+		l := (*line)[0]
+		if *line, l.inTurn = (*line)[1:], false; l.ready() {
+			h.launch(now, l, links)
+			l.takeTurn()
 		}
 	}
 }
 
-// homeCanVouch reports whether the leader that last answered can speak for an attempt. Another
-// epoch may have saved it, and an earlier leader's log may live on in a backup.
-func (o *Outbox) homeCanVouch(l *lane, a attempt) bool {
-	return a.epoch == l.Epoch && a.term >= o.newsOf(l).term
+func (h *home) launch(now time.Duration, l *lane, links []wire.LinkID) {
+	send := l.queue[l.sent]
+	h.flying, h.allFlying = h.flying+send.bytes(), h.allFlying+send.bytes()
+	underWay := slices.IndexFunc(send.open, func(a *attempt) bool {
+		return !a.answered && a.link == h.link && a.epoch == h.Epoch && a.number >= l.trustsFrom
+	})
+	if underWay >= 0 {
+		send.flying = send.open[underWay]
+	} else {
+		inDoubt := len(send.open) > 0
+		for _, link := range links {
+			send.flying = h.attempt(now, l, link, inDoubt)
+		}
+	}
+	h.flight, h.unheld = append(h.flight, send.flying), append(h.unheld, send.flying)
+	l.sent++
+}
+
+func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt bool) *attempt {
+	h.lastAttempt++
+	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.allFlying)
+	made := &attempt{
+		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying,
+		expiresMs: h.uplink.NetworkMs(now+life) + h.skewMs, epoch: h.Epoch, term: h.term,
+	}
+	h.attempts[made.number], send.open = made, append(send.open, made)
+	h.links.Send(link, &wire.Send{
+		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,
+		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt,
+	})
+	return made
+}
+
+// flight has the attempts that sends wait for, oldest first, among some that none does.
+type flight []*attempt
+
+// oldest drops all before the first that is awaited and later than a given one, and returns that or nil.
+func (f *flight) oldest(after uint64) *attempt {
+	for ; len(*f) > 0; (*f)[0], *f = nil, (*f)[1:] {
+		if first := (*f)[0]; first.send.flying == first && first.number > after {
+			return first
+		}
+	}
+	return nil
+}
+
+func (h *home) land(send *Send) {
+	if send.flying != nil {
+		send.flying, h.flying, h.allFlying = nil, h.flying-send.bytes(), h.allFlying-send.bytes()
+	}
+}
+
+// rewind has a lane's sends wait for their turns again, from one of them on.
+func (h *home) rewind(l *lane, from int) {
+	for ; l.sent > from; l.sent-- {
+		h.land(l.queue[l.sent-1])
+	}
+	l.trustsFrom = h.lastAttempt + 1
+}
+
+// restart rewinds all lanes. The attempts on a link from a given one on count as under way.
+func (h *home) restart(link wire.LinkID, trustFrom uint64) {
+	lanes := slices.SortedFunc(h.lanes.All, func(a, b *lane) int {
+		return cmp.Or(cmp.Compare(a.queue[0].addedAt, b.queue[0].addedAt), cmp.Compare(a.serial, b.serial))
+	})
+	h.link, h.doubts, h.turns, h.flight, h.unheld = link, nil, nil, nil, nil
+	for _, l := range lanes {
+		h.rewind(l, 0)
+		l.trustsFrom, l.inTurn = trustFrom, false
+		l.takeTurn()
+	}
+}
+
+// take handles a word about an attempt of this epoch.
+func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
+	send, problem := made.send, ack.Problem
+	h.term = cmp.Or(ack.Term, h.term)
+	if !leaderless(problem) && (ack.Term != 0 || problem == nil) {
+		h.hear(now, made, ack)
+	}
+	if code := problem.GetCode(); code == wire.Code_CODE_OVERLOADED || code == wire.Code_CODE_DISK_FULL {
+		h.noteRefusal(send, ack)
+	}
+	switch l := send.lane; {
+	case ack.Held:
+	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(problem, l)):
+		h.settle(send, ack)
+	case problem.Permanent() && send == l.queue[0]:
+		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
+		h.giveUp(now, l)
+	case send.refusal != nil && len(send.open) == 0:
+		h.refuseFrom(send, send.refusal)
+	case send.flying == nil || made != send.flying && (h.stall == nil || made.number < l.trustsFrom):
+		// It has been given up already.
+	case leaderless(problem):
+		h.setBack(now, problem)
+	default:
+		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
+			h.skewMs = ack.TimeMs - h.uplink.NetworkMs(now)
+		}
+		h.rest(now, l, problem)
+	}
+}
+
+// hear takes a leader's word.
+func (h *home) hear(now time.Duration, made *attempt, ack *wire.Ack) {
+	if oldest := h.unheld.oldest(h.held); h.stall != nil || oldest == nil || made.number <= oldest.number {
+		h.progressAt = now
+	}
+	if primary, standby := h.uplink.Links(); h.stall != nil && (made.link == primary || made.link == standby) {
+		h.stall, h.flowsSince, h.stalledBy = nil, now, h.lastAttempt
+		h.restart(made.link, made.number)
+	}
+	h.note(now, made, ack, now-made.at-h.pathTime(now, made.ahead))
+	if ack.Held && made.link == h.link {
+		h.held = max(h.held, made.number)
+	}
+}
+
+// noteRefusal closes the lost attempts for which the leader vouches. It cannot for those that another
+// epoch may have saved, or that may live on in a backup of an earlier leader's log.
+func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
+	send.refusal = ack.Problem
+	send.open = slices.DeleteFunc(send.open, func(a *attempt) bool {
+		vouched := a.epoch == h.Epoch && a.term >= ack.Term && a.expiresMs < ack.TimeMs
+		if vouched {
+			delete(h.attempts, a.number)
+		}
+		return vouched
+	})
+}
+
+// befallsAll reports whether a permanent problem must also befall the attempts still open.
+func (h *home) befallsAll(problem *wire.Problem, l *lane) bool {
+	return problem.Code != wire.Code_CODE_DENIED || !h.uplink.MayHavePosted(l.channel)
+}
+
+func (h *home) tick(now time.Duration) {
+	if now >= h.reviewAt {
+		if h.reviewAt = now + reviewEvery; h.stall != nil || len(h.routes()) == 0 {
+			h.flowsSince = now
+		}
+		for l := range h.lanes.All {
+			h.review(now, l)
+		}
+	}
+	if h.lanes.Len() > 0 && now >= h.resendAt() {
+		h.scout(now)
+	}
+	h.fill(now)
 }

@@ -14,11 +14,33 @@ const manyLanes = 300
 func busyRig() *rig {
 	r := newRig(1, true)
 	r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1})
-	r.sent = nil
+	r.homes[0].limit, r.sent = wire.MaxWindow, nil
 	for lane := range manyLanes {
 		r.post(strconv.Itoa(lane))
 	}
 	return r
+}
+
+// silentRig has many lanes that wait for a silent home. The channel "elsewhere" has another.
+func silentRig() *rig {
+	r := busyRig()
+	r.SetHomes(0, func(channel string) Home {
+		if channel == "elsewhere" {
+			return Home{Shard: 1}
+		}
+		return Home{}
+	})
+	r.pass(leastPatience + time.Millisecond)
+	return r
+}
+
+func (r *rig) attemptsIn(channel string) (count int) {
+	for _, a := range r.sent {
+		if a.Channel == channel {
+			count++
+		}
+	}
+	return count
 }
 
 func TestFewOfManyLanesTryASilentHome(t *testing.T) {
@@ -45,29 +67,8 @@ func TestFewOfManyLanesTryAHomeWithoutALeader(t *testing.T) {
 func TestAllLanesFollowAScoutThatGetsThrough(t *testing.T) {
 	r := busyRig()
 	r.play(time.Millisecond, func(a sentAttempt) (*wire.Problem, bool) { return nil, a.link == standby })
-	if r.now > hedgeAfter+10*time.Millisecond || len(r.sent) > 2*manyLanes+20 {
+	if r.now > leastPatience+10*time.Millisecond || len(r.sent) > 2*manyLanes+20 {
 		t.Errorf("with a frozen primary, %d sends took %d attempts and %v", manyLanes, len(r.sent), r.now)
-	}
-}
-
-func TestAnElectionRepeatsTheAttemptsBeforeItOnce(t *testing.T) {
-	r := busyRig()
-	r.congestedUntil = time.Minute
-	r.pass(500 * time.Millisecond)
-	r.post("tells")
-	tells := r.last().Attempt
-	r.post("queued")
-	r.sent = nil
-	r.Ack(r.now, &wire.Ack{Attempt: tells, Term: 2})
-	r.pass(time.Millisecond)
-	repeated := map[string]bool{}
-	for _, a := range r.sent {
-		if repeated[a.Channel] = true; !a.InDoubt || a.ExpiresMs == 0 {
-			t.Fatalf("a send that cannot be refused went as %v", a.Send)
-		}
-	}
-	if len(repeated) != manyLanes || repeated["queued"] || len(r.sent) > manyLanes+maxScouts {
-		t.Errorf("%d attempts repeated %d lanes, the later one: %v", len(r.sent), len(repeated), repeated["queued"])
 	}
 }
 
@@ -86,7 +87,7 @@ func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
 		r := newRig(1, true)
 		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1})
 		outcome := r.post("rival")
-		r.pass(hedgeAfter + time.Millisecond)
+		r.pass(leastPatience + time.Millisecond)
 		r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: term, Problem: &wire.Problem{Code: wire.Code_CODE_KEY_REUSED}})
 		if got := (*outcome).GetProblem().GetCode(); got != wire.Code_CODE_KEY_REUSED {
 			t.Errorf("in term %d, with an attempt of term 1 open: %v", term, got)
@@ -97,31 +98,91 @@ func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
 	}
 }
 
-func TestSendsThatABridgeCallsLostDoNotWaitForTheNextLeadersQueue(t *testing.T) {
-	r := busyRig()
-	lost := r.sent
-	r.sent = nil
-	for _, a := range lost {
-		r.Ack(0, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+func TestANewSendWaitsForASilentHomeAndNoOther(t *testing.T) {
+	r := silentRig()
+	r.post("new")
+	r.post("elsewhere")
+	if r.pass(2 * time.Second); r.attemptsIn("new") > 0 || r.attemptsIn("elsewhere") == 0 {
+		t.Fatalf("%d attempts at the silent home, and %d at the other", r.attemptsIn("new"), r.attemptsIn("elsewhere"))
 	}
-	r.pass(hedgeAfter + 2*setbackWait)
-	for _, a := range lost {
-		if attempts := r.attemptsIn(a.Channel); attempts == 0 || len(r.sent) > manyLanes+50 {
-			t.Fatalf("channel %s was repeated %d times, in %d attempts", a.Channel, attempts, len(r.sent))
+	for _, a := range r.sent {
+		r.Ack(r.now, &wire.Ack{Attempt: a.Attempt, Term: 1})
+	}
+	if r.pass(time.Millisecond); r.attemptsIn("new") != 1 {
+		t.Errorf("once the home had answered, the new send had %d attempts", r.attemptsIn("new"))
+	}
+}
+
+func TestASendThatOnlyWaitedForASilentHomeIsRefused(t *testing.T) {
+	r := newRig(0, true)
+	for lane := range manyLanes {
+		r.post(strconv.Itoa(lane))
+	}
+	outcome := r.post("new")
+	r.pass(Patience + time.Millisecond)
+	if problem := (*outcome).GetProblem(); problem.GetCode() != wire.Code_CODE_UNAVAILABLE || problem.RetryMs == 0 {
+		t.Errorf("it came to %v", problem)
+	}
+}
+
+// An earlier leader's log may live on in a backup, and a restore would save what it holds.
+func TestALeaderVouchesOnlyForAttemptsThatNamedItsTerm(t *testing.T) {
+	for refusedIn, want := range map[uint64]wire.Code{7: wire.Code_CODE_OVERLOADED, 8: wire.Code_CODE_UNKNOWN} {
+		r := newRig(1, true)
+		r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 7})
+		outcome := r.post("c")
+		if lost := r.last(); lost.Term != 7 {
+			t.Fatalf("after an ack of term 7, an attempt named term %d", lost.Term)
+		}
+		for next := len(r.sent); r.sends > 0; r.pass(time.Millisecond) {
+			for ; next < len(r.sent); next++ {
+				r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_OVERLOADED}, TimeMs: r.now.Milliseconds(), Term: refusedIn})
+			}
+		}
+		if got := (*outcome).Problem.Code; got != want {
+			t.Errorf("lost in term 7 and refused in term %d: %v, want %v", refusedIn, got, want)
 		}
 	}
 }
 
-func TestNoSendInDoubtWaitsForRoom(t *testing.T) {
+func TestStarvedLanesTakeTurns(t *testing.T) {
 	r := newRig(0, true)
-	for range 10 {
-		r.post("c")
+	for len(r.sent) == r.sends {
+		r.post("busy-" + strconv.Itoa(r.sends%2))
 	}
-	for _, a := range r.sent {
-		r.Ack(0, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+	r.post("quiet")
+	for range 100 {
+		r.post("busy-0")
+		r.post("busy-1")
 	}
-	r.limit, r.sent = 1, nil
-	if r.pass(2 * setbackWait); len(r.sent) != 20 {
-		t.Errorf("ten sends in doubt had %d attempts over two links", len(r.sent))
+	for i := 0; r.last().Channel != "quiet"; i++ {
+		if i > 101 {
+			t.Fatal("the busy lanes keep all the room that they free")
+		}
+		r.Ack(0, &wire.Ack{Attempt: r.sent[i].Attempt})
+	}
+}
+
+func TestUnsettledSendsPastTheirNumberAreRefusedWithAHint(t *testing.T) {
+	r := newRig(32_768, true)
+	if refusal := (*r.post("another")).GetProblem(); len(r.outcomes) > 0 || refusal.GetCode() != wire.Code_CODE_OVERLOADED || refusal.RetryMs == 0 {
+		t.Fatalf("%d sends within the limit have ended, and one more came to %v", len(r.outcomes), refusal)
+	}
+	r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt})
+	if outcome := *r.post("another"); outcome != nil {
+		t.Errorf("with room for one again, a send came to %v", outcome)
+	}
+}
+
+func TestTheStandbyIsNoBetterOnlyWhileACrowdedHomeIsSilent(t *testing.T) {
+	for _, window := range []uint32{0, 10_000} {
+		r := newRig(2, true)
+		r.Ack(0, &wire.Ack{Attempt: 1, Term: 1, Window: window})
+		if r.pass(time.Second); r.StandbySilentUntil() > r.now != (window > 0) {
+			t.Errorf("with a window of %d it is silent until %v", window, r.StandbySilentUntil())
+		}
+		if r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: 1, Held: true}); r.StandbySilentUntil() > r.now {
+			t.Error("it has answered, and is still silent")
+		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 // rig is an outbox with two open links, which keep what is sent on them.
 type rig struct {
 	*Outbox
-	now      time.Duration
+	now, rtt time.Duration
 	granted  bool
 	sent     []sentAttempt
 	outcomes []*wire.Ack
@@ -37,7 +37,25 @@ func (r *rig) Answering() bool                   { return true }
 func (r *rig) Stalled(time.Duration)             {}
 func (r *rig) MayHavePosted(string) bool         { return r.granted }
 func (r *rig) NetworkMs(now time.Duration) int64 { return now.Milliseconds() }
-func (r *rig) RTT() time.Duration                { return 0 }
+func (r *rig) RTT() time.Duration                { return r.rtt }
+
+func (r *rig) UploadingUntil() time.Duration               { return 0 }
+func (r *rig) UploadTime(time.Duration, int) time.Duration { return 0 }
+
+// post returns where the send's outcome will be.
+func (r *rig) post(channel string) **wire.Ack {
+	outcome := new(*wire.Ack)
+	r.Add(r.now, &Send{Frame: &wire.Send{Channel: channel, Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) { *outcome = ack }})
+	return outcome
+}
+
+func (r *rig) pass(span time.Duration) {
+	for end := r.now + span; r.now < end; {
+		if r.now += time.Millisecond; r.now >= r.Deadline() {
+			r.Tick(r.now)
+		}
+	}
+}
 
 func newRig(sends int, granted bool) *rig {
 	r := &rig{granted: granted}
@@ -93,7 +111,7 @@ func TestOutcomes(t *testing.T) {
 
 func TestSlowAcksDoNotShrinkThePipeline(t *testing.T) {
 	const ackTime = 800 * time.Millisecond
-	r := newRig(4*fullWindow, true)
+	r := newRig(4*1024, true)
 	r.play(ackTime, func(sentAttempt) (*wire.Problem, bool) { return nil, true })
 	if r.now > 5*ackTime {
 		t.Errorf("four windows took %v, with acks that take %v", r.now, ackTime)
@@ -207,7 +225,7 @@ func TestAStallOrSlowDisksRefuseNoBurst(t *testing.T) {
 		"a stall":    func(sent time.Duration) time.Duration { return max(sent+time.Millisecond, 2900*time.Millisecond) },
 		"slow disks": func(sent time.Duration) time.Duration { return sent + 1200*time.Millisecond },
 	} {
-		r, next := newRig(0, true), 0
+		r, next, held := newRig(0, true), 0, 0
 		post := func() {
 			began := r.now
 			r.Add(began, &Send{Frame: &wire.Send{Channel: "c", Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) {
@@ -222,6 +240,9 @@ func TestAStallOrSlowDisksRefuseNoBurst(t *testing.T) {
 			}
 			for i := 0; i < 1000 && r.now%(4*time.Second) == 2*time.Second; i++ {
 				post()
+			}
+			for ; name == "slow disks" && held < len(r.sent) && r.sent[held].at+150*time.Millisecond <= r.now; held++ {
+				r.Ack(r.now, &wire.Ack{Attempt: r.sent[held].Attempt, Held: true})
 			}
 			for ; next < len(r.sent) && answerAt(r.sent[next].at) <= r.now; next++ {
 				r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt})

@@ -1,77 +1,89 @@
 package outbox
 
 import (
-	"container/list"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/meter"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
-	// flightBytes keeps the attempts of all channels well inside a link's queue.
-	flightBytes    = 2 << 20
-	minFlightBytes = 8 << 10
-	// congestedTime is an answer so slow that attempts will soon expire in the bridge's queue.
-	congestedTime = 1300 * time.Millisecond
-	// lastingTime of slow answers, besides the round trips, is a queue. After a stall they come all at once.
-	lastingTime = 500 * time.Millisecond
-	// slowTime is how long a slow answer is remembered.
-	slowTime = 3 * time.Second
+	// ackRoundTrips lead to the bridge, the leader and its quorum.
+	ackRoundTrips = 3
+	// firstFlightBytes holds a phone's backlog of a hundred posts.
+	firstFlightBytes = 256 << 10
+	// leastFlightBytes leaves a sender a few posts in a queue that may be all others' doing.
+	leastFlightBytes = 6 << 10
+	// farBridges is the most that the way between bridges adds, however near a peer is to its own.
+	farBridges = 600 * time.Millisecond
+	// A leader's first word takes under promptTime, besides the path, unless the attempt has queued on its way.
+	promptTime = 400 * time.Millisecond
+	// Between these lies the silence that counts as loss.
+	leastPatience   = 300 * time.Millisecond
+	longestPatience = 1500 * time.Millisecond
+	// paceMemory is how long a window or a slow word counts.
+	paceMemory = 5 * time.Second
 )
 
-// pace is shared by all lanes. Without it, each lane's hedges lengthen the queue that caused them,
-// until every attempt expires on its way and nothing is saved.
+// pace is how much a home is sent at once. The leader's window bounds its own queue. It cannot see
+// those on the way to it, such as a slow link's or a starved bridge's, so the sender bounds them.
 type pace struct {
-	// flying is the bytes of the present rounds, and limit the most that may be.
-	flying, limit int
-	// starved are the lanes that wait for room in flight, in turn.
-	starved list.List
-	saved   meter.Rate
-	// bookedUntil is when the sends that were refused so far will have had their turn.
-	bookedUntil time.Duration
-	// ackTime is how long an answer is given, until slowUntil.
-	ackTime, slowUntil time.Duration
-	// Every answer since behindSince, and until behindUntil, has been slow or has left a lane starved.
-	behindSince, behindUntil time.Duration
-	// congestedUntil is set once that has lasted.
-	congestedUntil time.Duration
-	cutAt          time.Duration
+	granted      int
+	grantedUntil time.Duration
+	// limit is the sender's own bound, which was last lowered paceMemory before limitedUntil.
+	limit        int
+	limitedUntil time.Duration
+	// quickest is the least that a first word has taken, and slowest the most lately.
+	quickest, slowest, slowestUntil time.Duration
+	// reached is the last attempt of which a leader has spoken, and stalledBy the last before a stall ended.
+	reached, stalledBy uint64
 }
 
-// drainRate returns the bytes that are being saved a second, or a trickle.
-func drainRate(saved *meter.Rate, now time.Duration) int {
-	return max(saved.PerSecond(now), minFlightBytes)
+// note takes a leader's word, which came after a wait beyond the path's own time.
+func (p *pace) note(now time.Duration, made *attempt, ack *wire.Ack, waited time.Duration) {
+	if p.granted, p.grantedUntil = int(ack.Window), 0; ack.Window > 0 {
+		p.grantedUntil = now + paceMemory
+	}
+	if made.number <= p.reached {
+		return
+	}
+	if p.reached = made.number; waited >= p.slowest || now >= p.slowestUntil {
+		p.slowest, p.slowestUntil = waited, now+paceMemory
+	}
+	p.quickest = max(min(p.quickest, waited), 0)
+	// So many bytes took that long, so these would be prompt. Words from a slow home are few, so they count for more.
+	prompt, growth := p.quickest+promptTime, time.Duration(2)
+	if ack.Held {
+		growth = 4
+	}
+	fitting := int(int64(made.ahead) * prompt.Milliseconds() / max(waited, prompt/growth).Milliseconds())
+	if waited <= prompt {
+		p.limit = min(max(p.limit, fitting), wire.MaxWindow)
+	} else if made.number > p.stalledBy {
+		p.limit, p.limitedUntil = max(min(p.limit, fitting), leastFlightBytes), now+paceMemory
+	}
 }
 
-// patience returns how long a lane waits for an answer, besides the round trips.
+// expectCrowd is for sends that have waited for a link. A crowd's may have come back with them.
+func (p *pace) expectCrowd(now time.Duration) {
+	p.slowest, p.slowestUntil = longestPatience/2, now+paceMemory
+}
+
+// window returns the bytes in flight at which no further attempt is made.
+func (p *pace) window(now time.Duration) int {
+	if now < p.grantedUntil {
+		return min(p.limit, p.granted)
+	}
+	return p.limit
+}
+
 func (p *pace) patience(now time.Duration) time.Duration {
-	if now < p.slowUntil {
-		return p.ackTime
+	if now >= p.slowestUntil {
+		return leastPatience
 	}
-	return hedgeAfter
+	return min(max(2*p.slowest, leastPatience), longestPatience)
 }
 
-// answered takes how long an attempt of some size waited, besides the round trips of its path.
-func (p *pace) answered(now, waited, path time.Duration, bytes int, slow bool) {
-	if ackTime := min(2*waited, holdTime); ackTime > p.patience(now)*3/4 {
-		p.ackTime, p.slowUntil = max(ackTime, hedgeAfter), now+slowTime
-	}
-	if now >= p.behindUntil {
-		p.behindSince = now
-	}
-	if p.behindUntil = now; slow || p.starved.Len() > 0 {
-		p.behindUntil += slowTime
-	}
-	lasting := p.behindUntil > now && now-p.behindSince >= lastingTime+path
-	if lasting {
-		p.congestedUntil = now + slowTime
-	}
-	switch {
-	case now >= p.congestedUntil && now >= p.bookedUntil:
-		p.limit = flightBytes
-	case waited < congestedTime/2:
-		p.limit = min(p.limit+bytes/2, flightBytes)
-	case slow && lasting && now-p.cutAt > congestedTime:
-		p.limit, p.cutAt = max(min(p.limit, p.flying)/2, minFlightBytes), now
-	}
+// pathTime is how long an answer takes with no queue.
+func (o *Outbox) pathTime(now time.Duration, bytes int) time.Duration {
+	return ackRoundTrips*o.uplink.RTT() + o.uplink.UploadTime(now, bytes)
 }

@@ -75,7 +75,6 @@ export class Client {
       attached: (promoted) => {
         this.subscriptions.attached(promoted);
         if (promoted) this.requests.hasten();
-        this.posts.restart();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
       mapChanged: (map) => {

@@ -4,12 +4,12 @@ import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { decodeDraft, encodeDraft } from "./drafts.js";
 import { closedError, ShardlineError } from "./errors.js";
-import type { Ack } from "./gen/wire_pb.js";
+import { type Ack, Code } from "./gen/wire_pb.js";
 import { epochAt, formatId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
-import { Pace } from "./pace.js";
-import { type Decisions, type Moment, Pipeline, type Terms } from "./pipeline.js";
+import type { Link } from "./link.js";
+import { type Decisions, type Moment, Sender, type Terms } from "./sender.js";
 import { type Draft, sendStatement } from "./statements.js";
 import { sortable, under } from "./storage.js";
 import type { Uplink } from "./uplink.js";
@@ -18,9 +18,10 @@ import type { Writer } from "./writer.js";
 const PREFIX = "outbox/";
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
-/** While answers are slow, hedges are too few to spend one on a frozen standby. So it is pinged, and must answer. */
-const PING_GAP_MS = 1000;
-const PING_ANSWER_MS = 400;
+/** How long after a bridge's last word of its progress an upload counts as going on. */
+const UPLOAD_MS = 1000;
+/** How often a denied post is tried while the backend is asked for a new grant. */
+const APPEAL_MS = 250;
 
 /** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
 export interface Receipt {
@@ -59,7 +60,7 @@ class Entry implements Post, Draft {
   error?: ShardlineError;
   maybeSaved = false;
   signature?: Uint8Array;
-  /** Resolves when the entry is on disk and in its pipeline. */
+  /** Resolves when the entry is on disk and with the sender. */
   admitted = Promise.resolve();
 
   constructor(
@@ -73,19 +74,13 @@ class Entry implements Post, Draft {
 
 const nameOf = ({ channel, key }: Pick<Draft, "channel" | "key">) => JSON.stringify([channel, key]);
 
-/** How long a saved post was in its home's log. The home says so only if sending less would not shorten that. */
-const savingMs = ({ id, timeMs, problem }: Ack) => (problem ? 0 : Math.max(Number(timeMs) - timeAt(view(id), 0), 0));
-
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
-export class Outbox implements Decisions<Entry> {
+export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
-  private readonly pipelines = new Map<string, Pipeline<Entry>>();
-  private readonly attempts = new Map<bigint, { pipeline?: Pipeline<Entry>; review: Review }>();
-  private readonly pace = new Pace();
+  private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
   private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
-  private lastAttempt = 0n;
   private lastNumber = 0;
   private readonly restored = new WeakSet<Entry>();
   private bytes = 0;
@@ -138,40 +133,15 @@ export class Outbox implements Decisions<Entry> {
   }
 
   tick(now: number): void {
-    if (!this.uplink.primary?.welcomed) {
-      if (this.pipelines.size > 0) this.pace.offline(now);
-      return;
-    }
-    const moment = this.moment(now);
-    const { standby } = this.uplink;
-    const doubted = standby?.welcomed && this.attempts.size > 0 && this.pace.slow(now);
-    if (doubted && now - standby.pingedAt > PING_GAP_MS) standby.ping();
-    const turns = [...this.pipelines];
-    this.pace.flying = turns.reduce((sum, [, pipeline]) => sum + pipeline.flying, 0);
-    this.pace.following = turns.reduce((sum, [, pipeline]) => sum + pipeline.following, 0);
-    for (const [channel, pipeline] of turns) {
-      const before = this.lastAttempt;
-      pipeline.tick(moment);
-      if (!pipeline.empty && this.lastAttempt === before) continue;
-      // Channels take turns at the room in flight: one that has had some goes to the back.
-      this.pipelines.delete(channel);
-      if (!pipeline.empty) this.pipelines.set(channel, pipeline);
-    }
-  }
-
-  restart(): void {
-    for (const pipeline of this.pipelines.values()) pipeline.restart();
+    this.sender.tick(this.moment(now));
   }
 
   mapChanged(): void {
-    for (const [channel, pipeline] of this.pipelines) pipeline.enterEpoch(this.epochOf(channel));
+    this.sender.moveLanes();
   }
 
   takeAck(ack: Ack): void {
-    const made = this.attempts.get(ack.attempt);
-    if (!made) return;
-    ack.problem &&= made.review(ack.problem);
-    made.pipeline?.takeAck(ack, this.moment(performance.now()), savingMs(ack));
+    this.sender.takeAck(ack, this.moment(performance.now()));
   }
 
   /** The storage is another user's. This client's posts, none of them attempted, leave it, and the rest are hidden. */
@@ -185,20 +155,14 @@ export class Outbox implements Decisions<Entry> {
     if (this.leftovers.length > 0) void this.erase([], false);
   }
 
-  attempt(entry: Entry, terms: Terms, viaStandby: boolean): bigint {
-    const { primary, standby } = this.uplink;
+  attempt(entry: Entry, terms: Terms, link: Link): Review {
     const { channel, key, salt, payload, signature } = entry;
-    const attempt = ++this.lastAttempt;
-    this.attempts.set(attempt, { pipeline: this.pipelines.get(channel), review: entry.appeal.attempt() });
-    const silent = standby?.askedAt && performance.now() - standby.askedAt > PING_ANSWER_MS + 2 * standby.rttMs;
-    const link = viaStandby && standby?.welcomed && !silent ? standby : primary;
+    const review = entry.appeal.attempt();
     if (entry.state !== "sending") this.update(entry, "sending");
-    link?.send({ case: "send", value: { attempt, channel, key, salt, payload, signature, ...terms } });
-    return attempt;
-  }
-
-  forget(attempt: bigint): void {
-    this.attempts.delete(attempt);
+    link.send({ case: "send", value: { channel, key, salt, payload, signature, ...terms } });
+    // With this code only its own channel waits for the backend.
+    return (problem) =>
+      review(problem) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
   saved(entry: Entry, { id, savedBy }: Ack): void {
@@ -232,7 +196,7 @@ export class Outbox implements Decisions<Entry> {
     );
   }
 
-  /** Signing and storing run side by side, and posts still enter their pipelines in call order. */
+  /** Signing and storing run side by side, and posts still reach the sender in call order. */
   private admit(entry: Entry, written: Promise<void> | undefined): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
     this.entries.set(nameOf(entry), entry);
@@ -242,10 +206,7 @@ export class Outbox implements Decisions<Entry> {
       .then(() => Promise.all([signed, written]))
       .then(([signature]) => {
         entry.signature = signature;
-        const pipeline =
-          this.pipelines.get(entry.channel) ?? new Pipeline(this, this.pace, this.epochOf(entry.channel));
-        this.pipelines.set(entry.channel, pipeline);
-        pipeline.push(entry, !written);
+        this.sender.push(entry, !written, performance.now());
         this.changed(entry);
       });
     this.admitting = entry.admitted.catch(() => void this.remove(entry));
@@ -275,11 +236,16 @@ export class Outbox implements Decisions<Entry> {
     this.changed(entry);
   }
 
-  private epochOf(channel: string): number {
-    return this.uplink.map?.epochOf(channel) ?? 0;
+  private homeOf(channel: string): { shard: number; epoch: number } {
+    const { map } = this.uplink;
+    return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
   }
 
-  private moment(now: number): Moment {
-    return { now, networkMs: this.uplink.networkMs(), rttMs: this.uplink.primary?.rttMs ?? 0 };
+  private moment(now: number): Moment<Link> {
+    const [primary, standby] = [this.uplink.primary, this.uplink.standby].map((link) =>
+      link?.welcomed ? link : undefined,
+    );
+    const uploadingUntil = Math.max(primary?.uploadingAt ?? -Infinity, standby?.uploadingAt ?? -Infinity) + UPLOAD_MS;
+    return { now, networkMs: this.uplink.networkMs(), rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil };
   }
 }

@@ -7,8 +7,9 @@ import { loadSha256 } from "../src/sha256.js";
 import { numbered } from "./support/talk.js";
 
 const STEP_MS = 10;
+const HELD_MS = 200;
 
-/** `savingMs` is the part of `afterMs` that the home says was spent in its log. */
+/** `savingMs` is the part of `afterMs` for which the home holds the attempt. It says so if that is long. */
 type Answer = { afterMs: number; savingMs?: number; problem?: { code: Code; retryMs?: number } } | undefined;
 
 beforeAll(loadSha256);
@@ -56,24 +57,18 @@ class Rig {
     const link = {
       welcomed: true,
       rttMs: 2,
-      pingedAt: 0,
-      askedAt: undefined as number | undefined,
-      ping() {
-        link.pingedAt = performance.now();
-        if (frozen()) link.askedAt ??= link.pingedAt;
-      },
+      uploadingAt: -Infinity,
       send: (frame: Outgoing) => {
         if (frame.case !== "send" || frozen()) return;
         const { attempt, key = "" } = frame.value;
         const [at, answer] = [performance.now(), this.answer(key)];
         this.attempts.push({ key, at });
-        const ack = create(AckSchema, {
-          attempt,
-          id: new Uint8Array(16),
-          timeMs: BigInt(answer?.savingMs ?? 0),
-          problem: answer?.problem,
-        });
-        if (answer) this.acks.push({ ack, due: at + answer.afterMs });
+        if (!answer) return;
+        const { afterMs, savingMs = 0, problem } = answer;
+        if (savingMs > HELD_MS) {
+          this.acks.push({ ack: create(AckSchema, { attempt, held: true }), due: at + afterMs - savingMs + HELD_MS });
+        }
+        this.acks.push({ ack: create(AckSchema, { attempt, id: new Uint8Array(16), problem }), due: at + afterMs });
       },
     };
     return link;
@@ -157,7 +152,7 @@ test("after an election on slow disks a burst does not wait for the answer to it
 });
 
 test.each([false, true])(
-  "after slow answers a lost attempt is repeated within 1.6 s (standby frozen: %s)",
+  "after slow answers a lost attempt is repeated on each link within 1.6 s (standby frozen: %s)",
   async (frozen) => {
     const rig = new Rig();
     for (const afterMs of [STEP_MS, 1400]) {
@@ -169,7 +164,7 @@ test.each([false, true])(
     const sentAt = performance.now();
     await rig.send("c", "lost");
     rig.pass(1600);
-    expect(rig.attempts.filter(({ key, at }) => key === "lost" && at > sentAt)).toHaveLength(1);
+    expect(rig.attempts.filter(({ key, at }) => key === "lost" && at > sentAt)).toHaveLength(frozen ? 1 : 2);
   },
 );
 

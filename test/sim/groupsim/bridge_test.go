@@ -43,14 +43,16 @@ type bridge struct {
 
 // process does for the cores what package group does.
 type process struct {
-	core    *replica.Replica
-	desk    *admit.Desk
-	seat    int
-	started time.Duration
-	waiting []admit.Request
-	writes  []*replica.Write
-	applies []replica.Apply
-	reads   []read
+	core *replica.Replica
+	desk *admit.Desk
+	// refusing makes it short of disk, and budget overloaded.
+	refusing bool
+	budget   int
+	seat     int
+	started  time.Duration
+	writes   []*replica.Write
+	applies  []replica.Apply
+	reads    []read
 
 	writing, applying bool
 	frozen            bool
@@ -80,7 +82,7 @@ func (b *bridge) start() {
 	saved := b.disk.now().saved()
 	saved.Witnessed = b.witnessed
 	p := &process{core: replica.New(config, b.layout, saved), seat: seat, started: b.now}
-	p.desk, b.process = admit.NewDesk(p.core, b.disk), p
+	p.desk, b.process = admit.NewDesk(deskLog{p.core, p}, b.disk, func(string) (int, bool) { return 0, true }), p
 	b.nameSeats()
 	var tick func()
 	tick = func() {
@@ -158,6 +160,14 @@ func (b *bridge) soon(delay time.Duration, event func()) {
 	b.after(delay, func() { b.do(p, event) })
 }
 
+type deskLog struct {
+	*replica.Replica
+	process *process
+}
+
+func (l deskLog) Full() bool          { return l.process.refusing || l.Replica.Full() }
+func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process.budget)) }
+
 // do is one turn of the driver's loop.
 func (b *bridge) do(p *process, event func()) {
 	if p == nil || p != b.process {
@@ -169,9 +179,8 @@ func (b *bridge) do(p *process, event func()) {
 	}
 	p.core.SetTime(b.now-p.started, dawn.Add(b.now+b.skew))
 	event()
-	taken, err := p.desk.Serve(b.now, p.waiting)
+	_, err := p.desk.Serve(b.now)
 	check(err)
-	p.waiting = p.waiting[taken:]
 	out := p.core.Take()
 	b.checkLeader(b)
 	b.losses = append(b.losses, out.Losses...)

@@ -78,19 +78,23 @@ func (w *world) newSend(channel int, behind *send) *send {
 	return s
 }
 
-func (w *world) attempt(b *bridge, s *send) { w.offer(b, s, dawn.Add(w.now+attemptLife).UnixMilli()) }
+// ask makes an attempt that a leader refuses if it is new, to learn what became of the earlier ones.
+func (w *world) ask(b *bridge, s *send) {
+	if p := b.process; p != nil {
+		p.refusing = true
+		w.attempt(b, s)
+		p.refusing = false
+	}
+}
 
-// ask makes an attempt that cannot be saved, to learn what became of the earlier ones.
-func (w *world) ask(b *bridge, s *send) { w.offer(b, s, 0) }
-
-func (w *world) offer(b *bridge, s *send, expiresMs int64) {
+func (w *world) attempt(b *bridge, s *send) {
 	p, began := b.process, w.now
 	if p == nil {
 		return
 	}
 	frame := &wire.Send{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
-		Payload: []byte(s.key), ExpiresMs: expiresMs, Epoch: w.layout.Epoch,
+		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + attemptLife).UnixMilli(), Epoch: w.layout.Epoch,
 		Term: w.heard[w.layout.Epoch],
 	}
 	if s.resalted {
@@ -101,7 +105,7 @@ func (w *world) offer(b *bridge, s *send, expiresMs int64) {
 	}
 	s.open = append(s.open, frame)
 	b.do(p, func() {
-		p.waiting = append(p.waiting, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
+		p.desk.Offer(w.now, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
 			if ack.Term != 0 {
 				w.heard[frame.Epoch] = ack.Term
 			}

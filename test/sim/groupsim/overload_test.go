@@ -27,33 +27,17 @@ func (w *world) burst(leader *bridge, size int) (saved int) {
 }
 
 func TestAnElectionDoesNotLetAFloodInAfresh(t *testing.T) {
-	const size = 100
-	for _, backlog := range []time.Duration{0, 2 * time.Second} {
+	for _, budget := range []int{0, 300 << 10} {
 		script(t, fair, func(w *world, a, _, _ *bridge) {
-			a.process.core.ReportBacklog(backlog)
-			w.run(200 * ms)
-			w.burst(a, size)
+			a.process.budget = budget
+			w.run(300 * ms)
 			a.kill()
 			w.must(time.Second, "a new leader", func() bool { return w.leader() != nil && w.leader().status().Open })
-			if saved := w.burst(w.leader(), size); backlog == 0 && saved < size || backlog > 0 && saved > size/4 {
-				broken("after a backlog of %v, the next leader saved %d of %d", backlog, saved, size)
+			if w.burst(w.leader(), 1); (w.leader().process.core.Budget() > 0) != (budget > 0) {
+				broken("after a budget of %d, the next leader has %d", budget, w.leader().process.core.Budget())
 			}
 		})
 	}
-}
-
-func TestEverySeatRemembersAStrainFromSubscribersForAMinute(t *testing.T) {
-	script(t, fair, func(w *world, a, b, c *bridge) {
-		c.process.core.ReportBacklog(2 * time.Second)
-		w.run(time.Second)
-		a.kill()
-		if w.run(50 * time.Second); !b.process.core.Backlogged() || !c.process.core.Backlogged() {
-			broken("the strain went with the leader")
-		}
-		if w.run(15 * time.Second); b.process.core.Backlogged() || c.process.core.Backlogged() {
-			broken("the seats keep reminding each other of the strain")
-		}
-	})
 }
 
 func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
@@ -82,31 +66,6 @@ func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 		expect(5*time.Second, false, "has caught up")
 		c.kill()
 		expect(2*time.Second, false, "is dead")
-	})
-}
-
-func TestAFollowerThatStuttersDoesNotProlongAnOverloadForEver(t *testing.T) {
-	script(t, fair, func(w *world, a, _, c *bridge) {
-		// refusedIn counts the refusals of 15 posts a second, while c's disk is slow one second in three.
-		refusedIn := func(span time.Duration) (refused int) {
-			for end := w.now + span; w.now < end; {
-				if c.slowness = 0; w.now%(3*time.Second) < time.Second {
-					c.slowness = 1200 * ms
-				}
-				refused += 5 - w.burst(a, 5)
-				w.run(33 * ms)
-			}
-			return refused
-		}
-		if refused := refusedIn(10 * time.Second); refused > 0 {
-			broken("%d were refused for the follower alone", refused)
-		}
-		a.process.core.ReportBacklog(2 * time.Second)
-		refusedIn(time.Minute)
-		if refused := refusedIn(10 * time.Second); refused > 0 {
-			broken("%d were still refused a minute after the strain", refused)
-		}
-		c.slowness = 0
 	})
 }
 

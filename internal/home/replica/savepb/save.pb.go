@@ -821,15 +821,14 @@ type Envelope struct {
 	// Group time, from the leader.
 	Stamp uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The wall time that the leader trusts.
-	Trusted   uint64  `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Cleared   bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	Fitness   Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
-	Space     Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
-	BacklogMs uint32  `protobuf:"varint,10,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	Trusted uint64  `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Cleared bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Fitness Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
+	Space   Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
 	// It is reluctant only for a slow write that is some seconds past.
 	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// The most load that the leader lets one user have, or 0 if the shard is not overloaded.
-	Ceiling float32 `protobuf:"fixed32,18,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// The bytes that the leader lets its log hold unapplied, or 0 if the shard is not overloaded.
+	Budget uint32 `protobuf:"varint,18,opt,name=budget,proto3" json:"budget,omitempty"`
 	// As in Hard.
 	Everywhere uint64 `protobuf:"varint,19,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -945,13 +944,6 @@ func (x *Envelope) GetSpace() Space {
 	return Space_SPACE_AMPLE
 }
 
-func (x *Envelope) GetBacklogMs() uint32 {
-	if x != nil {
-		return x.BacklogMs
-	}
-	return 0
-}
-
 func (x *Envelope) GetRecovered() bool {
 	if x != nil {
 		return x.Recovered
@@ -959,9 +951,9 @@ func (x *Envelope) GetRecovered() bool {
 	return false
 }
 
-func (x *Envelope) GetCeiling() float32 {
+func (x *Envelope) GetBudget() uint32 {
 	if x != nil {
-		return x.Ceiling
+		return x.Budget
 	}
 	return 0
 }
@@ -1505,7 +1497,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\x8e\x05\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xed\x04\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1518,12 +1510,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12\x18\n" +
 	"\acleared\x18\a \x01(\bR\acleared\x124\n" +
 	"\afitness\x18\b \x01(\x0e2\x1a.shardline.save.v1.FitnessR\afitness\x12.\n" +
-	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1d\n" +
-	"\n" +
-	"backlog_ms\x18\n" +
-	" \x01(\rR\tbacklogMs\x12\x1c\n" +
-	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x18\n" +
-	"\aceiling\x18\x12 \x01(\x02R\aceiling\x12\x1e\n" +
+	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1c\n" +
+	"\trecovered\x18\x10 \x01(\bR\trecovered\x12\x16\n" +
+	"\x06budget\x18\x12 \x01(\rR\x06budget\x12\x1e\n" +
 	"\n" +
 	"everywhere\x18\x13 \x01(\x04R\n" +
 	"everywhere\x12\x14\n" +

@@ -10,7 +10,6 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	math "math"
 	unsafe "unsafe"
 )
 
@@ -665,13 +664,12 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Ceiling != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Ceiling))))
+	if m.Budget != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Budget))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x95
+		dAtA[i] = 0x90
 	}
 	if m.Recovered {
 		i--
@@ -684,11 +682,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.BacklogMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Space != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Space))
@@ -1481,17 +1474,14 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Space != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Space))
 	}
-	if m.BacklogMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
-	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
 	if m.Recovered {
 		n += 3
 	}
-	if m.Ceiling != 0 {
-		n += 6
+	if m.Budget != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Budget))
 	}
 	if m.Everywhere != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Everywhere))
@@ -3161,25 +3151,6 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
-			}
-			m.BacklogMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BacklogMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Raft", wireType)
@@ -3366,16 +3337,24 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Kind = &Envelope_Pulse{Pulse: v}
 		case 18:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
+			m.Budget = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Budget |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Ceiling = float32(math.Float32frombits(v))
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Everywhere", wireType)

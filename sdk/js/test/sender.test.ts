@@ -1,20 +1,17 @@
-import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
-import { AckSchema, Code } from "../src/gen/wire_pb.js";
-import { Pace } from "../src/pace.js";
-import { Pipeline, type Terms } from "../src/pipeline.js";
-import type { Draft } from "../src/statements.js";
+import { Code } from "../src/gen/wire_pb.js";
+import type { Terms } from "../src/sender.js";
+import { Sending } from "./support/sending.js";
 import { numbered, seeded } from "./support/talk.js";
 
 const STEP_MS = 20;
 const FAULTS_END_MS = 30_000;
 
-/** A pipeline against a model of a home, over links that lose, delay and reorder until the faults end. */
+/** A sender against a model of a home, over links that lose, delay and reorder until the faults end. */
 function simulate(seed: number, keys: string[], forceOdds = 0, strayOdds = 0) {
   const random = seeded(seed);
   const log: string[] = [];
   const outcomes = new Map<string, "saved" | "failed" | "maybe">();
-  const pace = new Pace();
   /** Posts that a force took off the log, with the epoch that it began. */
   const lostIn = new Map<string, number>();
   /** The epoch that the client knew of when each post was reported saved. */
@@ -24,11 +21,10 @@ function simulate(seed: number, keys: string[], forceOdds = 0, strayOdds = 0) {
   let [homeEpoch, knownEpoch] = [0, 0];
   const skewMs = (random() - 0.5) * 60_000;
   let pending: { due: number; happen(): void }[] = [];
-  let [now, lastAttempt] = [0, 0n];
+  let now = 0;
   const chance = (odds: number) => now < FAULTS_END_MS && random() < odds;
   const travel = (happen: () => void) =>
     chance(0.1) || pending.push({ due: now + (chance(0.2) ? random() * 3000 : 1), happen });
-  const moment = () => ({ now, networkMs: 1e6 + now, rttMs: 10 });
   const groupMs = () => Math.round(1e6 + now + skewMs);
 
   function decide(key: string, { epoch, expiresMs, behind }: Terms): Code | undefined {
@@ -44,35 +40,28 @@ function simulate(seed: number, keys: string[], forceOdds = 0, strayOdds = 0) {
     return chance(0.1) ? Code.UNKNOWN : undefined;
   }
 
-  const pipeline: Pipeline<Draft> = new Pipeline<Draft>(
-    {
-      attempt({ key }, terms) {
-        const attempt = ++lastAttempt;
-        travel(() => {
-          const stray = strayOdds > 0 && terms.epoch === homeEpoch && chance(strayOdds);
-          if (stray && strays.push(key) && chance(0.5)) return;
-          const code = stray ? Code.UNKNOWN : decide(key, terms);
-          const ack = create(AckSchema, { attempt, timeMs: BigInt(groupMs()), problem: code ? { code } : undefined });
-          travel(() => pipeline.takeAck(ack, moment()));
-        });
-        return attempt;
-      },
-      forget() {},
-      waiting() {},
-      saved({ key }) {
-        outcomes.set(key, "saved");
-        savedIn.set(key, knownEpoch);
-      },
-      failed: ({ key }, _, maybeSaved) => outcomes.set(key, maybeSaved ? "maybe" : "failed"),
+  const s: Sending = new Sending({
+    attempt({ key }, terms) {
+      travel(() => {
+        const stray = strayOdds > 0 && terms.epoch === homeEpoch && chance(strayOdds);
+        if (stray && strays.push(key) && chance(0.5)) return;
+        const code = stray ? Code.UNKNOWN : decide(key, terms);
+        const ack = { attempt: terms.attempt, timeMs: BigInt(groupMs()), problem: code ? { code } : undefined };
+        travel(() => s.ack(ack));
+      });
     },
-    pace,
-    knownEpoch,
-    random,
-  );
+    saved({ key }) {
+      outcomes.set(key, "saved");
+      savedIn.set(key, knownEpoch);
+    },
+    failed: ({ key }, _, maybeSaved) => outcomes.set(key, maybeSaved ? "maybe" : "failed"),
+  });
+  s.rttMs = 10;
   for (const unsent = [...keys]; now < 120_000 && (outcomes.size < keys.length || pending.length > 0); now += STEP_MS) {
     const key = random() < 0.2 ? unsent.shift() : undefined;
-    if (key) pipeline.push({ channel: "c", key, salt: new Uint8Array(), payload: new Uint8Array() }, false);
-    if (chance(0.002)) pipeline.restart();
+    s.now = now;
+    if (key) s.post("c", key, 0);
+    if (chance(0.002)) s.links = s.links.map((link = 0) => link + 1);
     if (forceOdds > 0 && chance(forceOdds)) {
       homeEpoch++;
       for (const lost of log.splice(-1 - Math.floor(random() * 5))) lostIn.set(lost, homeEpoch);
@@ -81,13 +70,12 @@ function simulate(seed: number, keys: string[], forceOdds = 0, strayOdds = 0) {
     }
     if (knownEpoch < homeEpoch && random() < 0.05) {
       knownEpoch = homeEpoch;
-      pipeline.enterEpoch(knownEpoch);
+      s.force(knownEpoch);
     }
     const due = pending.filter((event) => event.due <= now);
     pending = pending.filter((event) => event.due > now);
     for (const { happen } of due) happen();
-    pace.flying = pipeline.flying;
-    pipeline.tick(moment());
+    s.tick();
   }
   return { log, outcomes, lostIn, savedIn, revived };
 }
@@ -129,48 +117,35 @@ test("a force from a deposed leader's disk saves no post that failed for certain
 
 test("posts wait until every attempt of those that failed before them has lapsed", () => {
   const made: Terms[] = [];
-  let now = 0;
-  const attempt = (_: Draft, terms: Terms) => BigInt(made.push(terms));
-  const pace = new Pace();
-  const pipeline = new Pipeline<Draft>({ attempt, forget() {}, waiting() {}, saved() {}, failed() {} }, pace, 0);
-  const moment = () => ({ now, networkMs: now, rttMs: 10 });
-  const push = (key: string, bytes: number) =>
-    pipeline.push({ channel: "c", key, salt: new Uint8Array(), payload: new Uint8Array(bytes) }, true);
-  push("hedged", 0);
-  push("not hedged", 100_000);
-  for (; now < 3000; now += STEP_MS) pipeline.tick(moment());
+  const s = new Sending({ attempt: (_, terms) => made.push(terms) });
+  s.post("c", "hedged", 0, true);
+  s.post("c", "not hedged", 100_000, true);
+  for (; s.now < 3000; s.now += STEP_MS) s.tick();
   const lastHedge = made.at(-1);
-  for (const attempt of [1n, 2n])
-    pipeline.takeAck(create(AckSchema, { attempt, problem: { code: Code.DENIED } }), moment());
-  push("next", 0);
-  pace.flying = 0;
-  pipeline.tick(moment());
-  expect(made.at(-1)?.behind?.lapsesMs).toBe(lastHedge?.expiresMs);
+  for (const attempt of [1n, 2n]) s.ack({ attempt, problem: { code: Code.DENIED } });
+  s.post("c", "next", 0);
+  s.tick();
+  expect(made.at(-1)?.behind).toMatchObject({ key: "not hedged", lapsesMs: lastHedge?.expiresMs });
 });
 
-test("a post that gets no answer for a minute is still attempted every 2 s", () => {
-  const times: number[] = [];
-  let now = 0;
-  const out = { attempt: () => BigInt(times.push(now)), forget() {}, waiting() {}, saved() {}, failed() {} };
-  const pipeline = new Pipeline<Draft>(out, new Pace(), 0);
-  pipeline.push({ channel: "c", key: "k", salt: new Uint8Array(), payload: new Uint8Array(1000) }, false);
-  for (; now < 60_000; now += STEP_MS) pipeline.tick({ now, networkMs: now, rttMs: 10 });
-  expect(Math.max(...times.map((at, i) => (times[i + 1] ?? now) - at))).toBeLessThan(2000);
+test("a post that gets no answer for a minute is still attempted on each link every 4 s", () => {
+  const times: number[][] = [[], []];
+  const s: Sending = new Sending({ attempt: (_, __, link) => times[link - 1]?.push(s.now) });
+  s.post("c", "k");
+  for (; s.now < 60_000; s.now += STEP_MS) s.tick();
+  for (const onLink of times)
+    expect(Math.max(...onLink.map((at, i) => (onLink[i + 1] ?? s.now) - at))).toBeLessThan(4000);
 });
 
 test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued posts go together", (relief) => {
-  let [now, attempts] = [0, 0n];
-  const out = { attempt: () => ++attempts, forget() {}, waiting() {}, saved() {}, failed() {} };
-  const pace = new Pace();
-  const pipeline = new Pipeline<Draft>(out, pace, 0);
-  const moment = () => ({ now, networkMs: now, rttMs: 300 });
-  const [salt, payload] = [new Uint8Array(), new Uint8Array()];
-  for (const key of numbered("post", 20)) pipeline.push({ channel: "c", key, salt, payload }, false);
-  for (; now < 10_000; now += STEP_MS) pipeline.tick(moment());
+  let attempts = 0n;
+  const s = new Sending({ attempt: () => ++attempts });
+  s.rttMs = 300;
+  for (const key of numbered("post", 20)) s.post("c", key);
+  for (; s.now < 10_000; s.now += STEP_MS) s.tick();
   const before = attempts;
-  if (relief === "a new primary") pipeline.restart();
-  else pipeline.takeAck(create(AckSchema, { attempt: attempts }), moment());
-  pace.flying = pipeline.flying;
-  pipeline.tick(moment());
+  if (relief === "a new primary") s.links = [2, undefined];
+  else s.ack({ attempt: attempts });
+  s.tick();
   expect(attempts - before).toBeGreaterThanOrEqual(4n);
 });

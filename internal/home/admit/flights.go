@@ -1,0 +1,226 @@
+package admit
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// maxCopies bounds the attempts that wait on one proposal.
+	maxCopies = 32
+	// diskHint is short, so that a post that was refused just before space was freed is still on time.
+	diskHint = 2 * time.Second
+)
+
+// flight is a send in the log that has not been applied, with every attempt that waits on it.
+type flight struct {
+	*wire.Send
+	tickets   []*ticket
+	inReserve bool
+}
+
+type proposal struct {
+	index   uint64
+	flights []*flight
+	at      time.Duration
+	// ahead is the bytes that the log held unapplied, with these.
+	ahead int
+}
+
+// CheckEpoch turns away an attempt that was made for another epoch. Its sender may have been told
+// there that it was saved, and have gone on. This binds before the log and not at apply, since a
+// survivor applies the rest of the old log in the new epoch.
+func CheckEpoch(send *wire.Send, epoch uint32) *wire.Problem {
+	if send.Epoch == epoch {
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the attempt is for epoch %d, and the channel's shard is in epoch %d", send.Epoch, epoch).WithRetry(retryHint)
+}
+
+// checkTerm turns away an attempt whose sender has heard from a later leader. That one may vouch
+// that it was never saved, so no copy of this log may hold it: a force could apply it from there.
+func checkTerm(send *wire.Send, term uint64) *wire.Problem {
+	if send.Term <= term {
+		return nil
+	}
+	return problem(wire.Code_CODE_UNAVAILABLE, "the channel's shard has a later leader than this bridge")
+}
+
+// take answers a ticket whose turn has come, adds it to a flight, or returns a new flight for it.
+func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
+	send, name := t.Send, apply.NameOf(t.Send)
+	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(send, d.epoch), checkTerm(send, d.term))}); foreign.Decided() {
+		d.answer(t, foreign, nil)
+		return nil, nil
+	}
+	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
+		if len(f.tickets) == maxCopies {
+			d.fail(t, wire.Code_CODE_UNKNOWN, "the send is still being saved")
+		} else {
+			// One payload in memory serves them all.
+			send.Payload, f.tickets = f.Payload, append(f.tickets, t)
+		}
+		return nil, nil
+	}
+	outcome, err := judge.Repeat(send)
+	if outcome.Decided() {
+		// The record's index is not kept, but whoever holds all that is committed holds it.
+		d.answer(t, outcome, d.holders(d.log.Committed()))
+		return nil, nil
+	}
+	if err == nil {
+		earlier := apply.Name{Channel: send.Channel, User: send.User, Key: send.Behind.GetKey()}
+		outcome, err = judge.Obstacle(send, d.inFlight(earlier, send.Behind.GetSalt()) != nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !outcome.Decided() {
+		outcome = d.charge(t)
+	}
+	if outcome.Decided() {
+		d.answer(t, outcome, nil)
+		return nil, nil
+	}
+	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budget.at(d.now)}
+	if f.inReserve {
+		d.reserveBytes += send.HeldBytes()
+	}
+	d.flights[name], d.logBytes = append(d.flights[name], f), d.logBytes+send.HeldBytes()
+	return f, nil
+}
+
+// charge counts a send that is about to enter the log, unless it is over one of the map's limits.
+func (d *Desk) charge(t *ticket) apply.Outcome {
+	if d.log.Full() {
+		refusal := wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
+		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+	}
+	c, favour := d.channels.open(t.Send.Channel), d.queue.favour(d.queue.standing(d.now, t.user, t.Send.InDoubt))
+	if refusal := d.rates.admit(d.now, t.Send, t.user, c, favour); refusal != nil {
+		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
+	}
+	d.queue.charge(d.now, t.user, t.Bytes())
+	c.use.add(d.now, t.Bytes())
+	return apply.Outcome{}
+}
+
+// unsavedThroughMs returns a time up to which a send that the ledger lacks has not been saved. It
+// is committed time, so it holds even if this leader has been deposed.
+func (d *Desk) unsavedThroughMs() int64 {
+	progress := d.log.Progress()
+	through := chain.Stamp(progress.Stamp).UnixMilli()
+	if through-chain.Stamp(progress.Cutoff).UnixMilli() < apply.MaxLifetime.Milliseconds() {
+		// Retention may have removed it already.
+		return 0
+	}
+	return through
+}
+
+func (d *Desk) inFlight(name apply.Name, salt []byte) *flight {
+	for _, f := range d.flights[name] {
+		if bytes.Equal(f.Salt, salt) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (d *Desk) propose(batch []*flight) {
+	if len(batch) == 0 {
+		return
+	}
+	// A settled leader's log holds nothing unapplied but its own flights.
+	sends, keysUnused := make([]*wire.Send, len(batch)), true
+	for i, f := range batch {
+		sends[i], keysUnused = f.Send, keysUnused && len(d.flights[apply.NameOf(f.Send)]) == 1
+	}
+	index, err := d.log.Propose(sends, keysUnused)
+	if err == nil {
+		d.proposed = append(d.proposed, proposal{index, batch, d.now, d.logBytes})
+		return
+	}
+	for _, f := range batch {
+		d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNAVAILABLE, "the log took no proposal")}, nil)
+	}
+}
+
+// Applied answers the attempts in entries that the log has just been told are applied.
+func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
+	d.now = now
+	if d.follow(); !d.serving {
+		d.learnUse(changes.Runs)
+	}
+	for len(d.proposed) > 0 && d.proposed[0].index <= changes.Progress.Index {
+		p, before := d.proposed[0], d.logBytes
+		d.proposed[0], d.proposed = proposal{}, d.proposed[1:]
+		holders := d.holders(p.index)
+		for i, f := range p.flights {
+			d.land(f, changes.Outcomes[p.index][i], holders)
+		}
+		d.budget.applied(now, now-p.at, before-d.logBytes, p.ahead)
+	}
+}
+
+// learnUse keeps a follower's accounts, so that it knows the floods if it comes to lead.
+func (d *Desk) learnUse(runs []apply.ChannelRun) {
+	for _, saved := range runs {
+		for seq := saved.Run.After() + 1; seq <= saved.Run.Through(); seq++ {
+			record := saved.Run.Record(seq)
+			d.queue.charge(d.now, d.users.open(string(record.User())), (&wire.Send{Payload: record.Payload()}).HeldBytes())
+		}
+	}
+}
+
+// Abandon answers all that is in the log as unknown.
+func (d *Desk) Abandon() {
+	for _, p := range d.proposed {
+		for _, f := range p.flights {
+			d.land(f, apply.Outcome{Problem: problem(wire.Code_CODE_UNKNOWN, "the shard's leader changed while the send was being saved")}, nil)
+		}
+	}
+	d.proposed = nil
+}
+
+// follow abandons the flights of a leadership that has ended, since others may fill their indexes.
+func (d *Desk) follow() replica.Status {
+	status := d.log.Status()
+	term := uint64(0)
+	if status.Settled {
+		term = status.Term
+	}
+	if term != d.term || status.Epoch != d.epoch {
+		d.term, d.serving = 0, false
+		d.Abandon()
+	}
+	d.epoch, d.term = status.Epoch, term
+	return status
+}
+
+func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
+	name := apply.NameOf(f.Send)
+	d.flights[name] = slices.DeleteFunc(d.flights[name], func(other *flight) bool { return other == f })
+	if len(d.flights[name]) == 0 {
+		delete(d.flights, name)
+	}
+	if d.logBytes -= f.HeldBytes(); f.inReserve {
+		d.reserveBytes -= f.HeldBytes()
+	}
+	for _, t := range f.tickets {
+		d.answer(t, outcome, holders)
+	}
+}
+
+func (d *Desk) holders(index uint64) (names []string) {
+	for _, seat := range d.log.Holders(index) {
+		names = append(names, d.names[seat])
+	}
+	return names
+}

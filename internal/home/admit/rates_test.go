@@ -1,0 +1,85 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+func (r *rig) post(user, channel string, bytes int, inDoubt bool) *outcome {
+	o := r.offer(user, channel, bytes, inDoubt)
+	r.commit()
+	return o
+}
+
+func TestOrdinaryUseIsNeverRefused(t *testing.T) {
+	for _, audience := range []int{0, 999, 150_000} {
+		r := newRig(nil)
+		for r.audience = audience; r.clock < 2*time.Minute; r.clock += 50 * time.Millisecond {
+			// The town square's peak comes on top.
+			if !r.post("ada", "club", 1024, false).saved() || !r.post(fmt.Sprint(r.keys), "club", 1024, false).saved() {
+				t.Fatalf("with an audience of %d, a post was refused at %v", audience, r.clock)
+			}
+		}
+		for i := 0; audience < 1000 && i < 1000; i++ {
+			if o := r.post("ada", "club", 1024, false); !o.saved() {
+				t.Fatalf("with an audience of %d, post %d of a burst got %v", audience, i, o)
+			}
+		}
+	}
+}
+
+func TestAFloodIsHeldToItsLimitAndRefusedBeforeItsNeighbours(t *testing.T) {
+	for name, c := range map[string]struct {
+		users, bytes, audience int
+		inDoubt                bool
+		want                   float64
+	}{
+		"one user":          {1, 1024, 0, false, 200},
+		"one that lies":     {1, 1024, 0, true, 200},
+		"ten users":         {10, 1024, 0, false, 1000},
+		"ten that lie":      {10, 1024, 0, true, 1000},
+		"small posts":       {10, 10, 0, false, 1000},
+		"large posts":       {1, 100_000, 0, false, 10.5},
+		"an audience":       {10, 1024, 1000, false, 175},
+		"a town's audience": {10, 1024, 150_000, false, 53},
+	} {
+		r, saved := newRig(nil), 0.0
+		r.audience = c.audience
+		for i := range 40_000 {
+			r.clock = time.Duration(i) * time.Second / 2000
+			if o := r.post(fmt.Sprint(i%c.users), "square", c.bytes, c.inDoubt); !o.saved() && !o.refused() {
+				t.Fatalf("%s: the flood got %v", name, o)
+			} else if o.saved() && i >= 20_000 {
+				saved++
+			}
+			if i%1000 == 999 && (!r.post("bob", "square", 1024, false).saved() || !r.post("eve", "club", 1024, false).saved()) {
+				t.Fatalf("%s: a quiet user was refused at %v", name, r.clock)
+			}
+		}
+		if rate := saved / 10; rate > 1.05*c.want || rate < 0.9*c.want {
+			t.Errorf("%s: %.1f a second were saved, want %v", name, rate, c.want)
+		}
+	}
+}
+
+func TestWhoeverFollowsAHintGetsIn(t *testing.T) {
+	r := newRig(func(l *netmap.Limits) { l.ChannelMessageRate, l.ChannelMessageBurst = 100, 10 })
+	var hints []time.Duration
+	for i := range 510 {
+		if o := r.post(fmt.Sprint(i), "club", 1024, false); o.refused() {
+			hints = append(hints, o.Problem.Retry())
+		}
+	}
+	if len(hints) != 500 || hints[499] > 5*time.Second {
+		t.Fatalf("%d refusals, the last for %v", len(hints), hints[len(hints)-1])
+	}
+	for i, hint := range hints {
+		r.clock = hint + time.Millisecond
+		if o := r.post(fmt.Sprint(i), "club", 1024, false); !o.saved() {
+			t.Fatalf("back after %v: %v", hint, o)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// A stalled home has one send in flight, since the silence may be a queue that repeats would lengthen.
+	// A far peer has up to scoutBytes, since the others would lose a round trip of up to farthest.
+	scoutBytes = 8 << 10
+	farthest   = 300 * time.Millisecond
+	// heldPatience is how long an attempt that a leader holds is waited for. A bridge reports that leader's loss.
+	heldPatience = 3 * time.Second
+	// scoutRate is the bytes a second that repeats to silent homes may take of a phone's link.
+	scoutRate = 48_000
+	// setbackWait is the pause after an answer such as "no leader".
+	setbackWait = 40 * time.Millisecond
+	// quickTime is how long a stall keeps its full pace: while its sends can still be on time.
+	quickTime = 5 * time.Second
+	// longestSilence is the slowest pace, at which the end of a stall is still soon found.
+	longestSilence = 3 * time.Second
+)
+
+var homeSilent = &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE, Detail: "the channel's shard does not answer"}
+
+type stall struct {
+	since, scoutAt time.Duration
+	// cause is what a send that was never attempted is refused for.
+	cause *wire.Problem
+}
+
+func (s *stall) slowdown(now time.Duration) time.Duration {
+	return 1 + 5*min((now-s.since)/quickTime, 2)
+}
+
+// leaderless reports whether an answer says that no leader took the attempt, or that the one who did is gone.
+func leaderless(problem *wire.Problem) bool {
+	code := problem.GetCode()
+	return code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_UNKNOWN || code == wire.Code_CODE_DRAINING
+}
+
+// resendAt is the home's one timer for what may be lost.
+func (h *home) resendAt() time.Duration {
+	if h.stall != nil {
+		return max(h.stall.scoutAt, h.uplink.UploadingUntil())
+	}
+	due := wire.Never
+	if first := h.unheld.oldest(h.held); first != nil {
+		since := max(first.at, h.progressAt)
+		due = since + h.patience(since) + ackRoundTrips*h.uplink.RTT()
+	}
+	if first := h.flight.oldest(0); first != nil && first.number <= h.held {
+		due = min(due, first.at+heldPatience+ackRoundTrips*h.uplink.RTT())
+	}
+	return max(due, h.uplink.UploadingUntil())
+}
+
+func (h *home) stallNow(now time.Duration) {
+	if h.stall == nil {
+		h.stall = &stall{since: now, scoutAt: wire.Never, cause: homeSilent}
+	}
+}
+
+func (h *home) setBack(now time.Duration, problem *wire.Problem) {
+	if h.stallNow(now); problem.Code == wire.Code_CODE_UNAVAILABLE {
+		h.stall.cause = problem
+	}
+	h.stall.scoutAt = min(h.stall.scoutAt, now+max(setbackWait*h.stall.slowdown(now), min(problem.Retry(), time.Second)))
+}
+
+// scout repeats the oldest sends. It does not wait for an answer's round trips between repeats: a bridge
+// passes attempts to a silent leader until it hears of the next, so a far peer would miss that moment by as long.
+func (h *home) scout(now time.Duration) {
+	if _, standby := h.uplink.Links(); standby == 0 {
+		h.uplink.Stalled(now)
+	}
+	h.stallNow(now)
+	h.restart(h.link, h.lastAttempt+1)
+	h.fill(now)
+	scouting := 0
+	for _, other := range h.busy.Values() {
+		if other.stall != nil {
+			scouting += other.flying
+		}
+	}
+	upload := time.Duration(scouting*len(h.routes())) * time.Second / scoutRate
+	h.stall.scoutAt = now + min(h.patience(now)*h.stall.slowdown(now), longestSilence) + upload.Truncate(time.Millisecond)
+}
+
+// StandbySilentUntil returns until when the standby counts as no better than the primary, because a home
+// that was crowded answers through neither. A move would then only put every attempt in doubt.
+func (o *Outbox) StandbySilentUntil() (until time.Duration) {
+	for _, h := range o.busy.Values() {
+		if h.stall != nil && h.stall.cause == homeSilent && o.seen.standby != 0 {
+			until = max(until, h.grantedUntil, h.limitedUntil)
+		}
+	}
+	return until
+}

@@ -1,0 +1,331 @@
+import { fromProblem, ShardlineError } from "./errors.js";
+import { type Ack, Code, type Problem } from "./gen/wire_pb.js";
+import { type Attempt, inDoubt, type Lane, oldest, type Slot } from "./lane.js";
+import { ACK_ROUND_TRIPS, bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES, Pace } from "./pace.js";
+import type { Moment, Sender } from "./sender.js";
+import type { Draft } from "./statements.js";
+
+/** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
+const ATTEMPT_LIFE_MS = 15_000;
+/** A post's oldest unanswered attempts are forgotten beyond this many. */
+const MAX_OPEN_ATTEMPTS = 32;
+/** Keeps the attempts to all homes inside a bridge's bound for a link. */
+const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
+/**
+ * A stalled home has one post in flight, since the silence may be a queue that repeats would lengthen.
+ * A far client has up to this, since the others would lose a round trip of up to FARTHEST_MS.
+ */
+const SCOUT_BYTES = 8 << 10;
+const FARTHEST_MS = 300;
+/** How long an attempt that a leader holds is waited for. A bridge reports that leader's loss. */
+const HELD_PATIENCE_MS = 3000;
+/** What repeats to silent homes may take of a phone's link. */
+const SCOUT_BYTES_PER_MS = 48;
+/** The pause after an answer such as "no leader". */
+const SETBACK_MS = 40;
+/** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
+const QUICK_MS = 5000;
+const LONGEST_SILENCE_MS = 3000;
+/** How often the posts that wait are looked at. */
+const REVIEW_MS = 100;
+/** A post that has waited this long for room, besides the path's time, may be late. */
+const LINE_MS = 1000;
+/** How many posts a lane has in flight after a setback that was no refusal. */
+const WARIEST_POSTS = 8;
+
+/** No leader took the attempt, or the one who did is gone. */
+const leaderless = (code?: Code) => code === Code.UNAVAILABLE || code === Code.UNKNOWN || code === Code.DRAINING;
+const slowdown = ({ since }: { since: number }, now: number) =>
+  1 + 5 * Math.min(Math.floor((now - since) / QUICK_MS), 2);
+
+/**
+ * Sends to one shard in one epoch, and shares nothing with the others but the links.
+ *
+ * While it flows, the lanes take turns at its window. A leader answers each attempt quickly, if only
+ * to say that it holds it, so silence means loss and not a queue. Then the home stalls: only its
+ * oldest posts go, again and again, until a leader's word shows which link works.
+ */
+export class Home<T extends Draft, L> {
+  readonly lanes = new Map<string, Lane<T>>();
+  private readonly pace: Pace;
+  private link?: unknown;
+  private stall?: { since: number; scoutAt: number };
+  /** The lanes that wait for room: those whose next post is in doubt, and the rest. */
+  private doubts: Lane<T>[] = [];
+  private turns: Lane<T>[] = [];
+  /** The attempts that posts wait for, and their size. The leader holds those up to `held`, and `unheld` has the rest. */
+  private flight: Attempt<T>[] = [];
+  private unheld: Attempt<T>[] = [];
+  private flying = 0;
+  private held = 0;
+  /** The last word about the oldest of those. */
+  private progressAt = 0;
+  private reviewAt = 0;
+  /** Group time less network time. */
+  private skewMs = 0;
+
+  constructor(
+    private readonly sender: Sender<T, L>,
+    readonly epoch: number,
+  ) {
+    this.pace = new Pace(sender.firstFlightBytes);
+  }
+
+  get scouting(): number {
+    return this.stall ? this.flying : 0;
+  }
+
+  /** Takes a lane that is new, or has a new post. */
+  adopt(lane: Lane<T>): void {
+    if (this.lanes.size === 0) [this.link, this.stall, this.reviewAt] = [undefined, undefined, 0];
+    this.lanes.set(lane.channel, lane);
+    this.takeTurn(lane);
+    const error = lane.slots.at(-2)?.held;
+    if (error) this.hold(lane, lane.slots.length - 1, error);
+  }
+
+  /** Gives up a lane, with all that this home has said of it. */
+  release(lane: Lane<T>): void {
+    this.rewind(lane, 0);
+    this.lanes.delete(lane.channel);
+    [this.doubts, this.turns] = [this.doubts.filter((l) => l !== lane), this.turns.filter((l) => l !== lane)];
+    Object.assign(lane, { inTurn: false, restsUntil: 0, most: Infinity, barrier: undefined });
+    for (const slot of lane.slots) {
+      slot.lost ||= slot.ack !== undefined;
+      slot.ack = undefined;
+      for (const made of slot.open) this.sender.close(made, true);
+    }
+  }
+
+  tick(moment: Moment<L>): void {
+    const { now, primary, standby } = moment;
+    if (this.link === undefined || (this.link !== primary && this.link !== standby)) {
+      if (this.link !== undefined) this.restart(undefined, this.sender.lastAttempt + 1);
+      [this.link, this.stall] = [primary, undefined];
+    }
+    if (primary === undefined) {
+      this.pace.expectCrowd(now);
+      return;
+    }
+    if (now >= this.reviewAt) {
+      this.reviewAt = now + REVIEW_MS;
+      for (const lane of this.lanes.values()) this.review(lane, moment);
+    }
+    if (now >= this.resendAt(moment)) this.scout(moment);
+    this.fill(moment);
+  }
+
+  /** Handles a word about an attempt. */
+  take(made: Attempt<T>, ack: Ack, moment: Moment<L>): void {
+    const { slot } = made;
+    const { lane } = slot;
+    const problem = ack.problem && made.review(ack.problem);
+    const awaited = made === slot.flying || (slot.flying && this.stall && made.number >= lane.trustsFrom);
+    if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
+    if (!leaderless(problem?.code) && (ack.term > 0n || !problem)) this.hear(made, ack, moment);
+    if (ack.held || slot.ack) return;
+    if (!problem) {
+      slot.ack = ack;
+      this.land(slot);
+      this.popSaved(lane);
+    } else if (slot === lane.slots[0] && !fromProblem(problem).transient) {
+      this.popFailed(slot, fromProblem(problem));
+    } else if (problem.code === Code.OVERLOADED || problem.code === Code.DISK_FULL) {
+      if (awaited || !inDoubt(slot)) this.refuse(slot, problem, moment.now);
+    } else if (awaited && leaderless(problem.code)) {
+      this.setBack(moment.now, problem.retryMs);
+    } else if (awaited) {
+      if (problem.code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - moment.networkMs;
+      this.rest(lane, 0, moment.now + Math.min(Math.max(problem.retryMs, SETBACK_MS), 1000), WARIEST_POSTS, Infinity);
+    }
+  }
+
+  private takeTurn(lane: Lane<T>): void {
+    const { next } = lane;
+    if (!next || lane.inTurn) return;
+    lane.inTurn = true;
+    (inDoubt(next) ? this.doubts : this.turns).push(lane);
+  }
+
+  /** Taking the links in turn would spend every other round of a stall on the one that is broken. */
+  private routes({ primary, standby }: Moment<L>): L[] {
+    return [primary, standby].filter((link): link is L => link !== undefined && (link === this.link || !!this.stall));
+  }
+
+  /** A post in doubt passes the home's window. A refusal would settle nothing, so waiting would only make it late. */
+  private hasRoom({ now, rttMs }: Moment<L>, doubted: boolean): boolean {
+    let room = doubted ? this.pace.limit : this.pace.window(now);
+    if (this.stall) room = Math.min(room, 1 + (SCOUT_BYTES * Math.min(rttMs, FARTHEST_MS)) / FARTHEST_MS);
+    else if (this.sender.flying >= ALL_FLIGHT_BYTES) room = Math.min(room, LEAST_FLIGHT_BYTES);
+    return this.flying < room;
+  }
+
+  private fill(moment: Moment<L>): void {
+    while (this.hasRoom(moment, this.doubts.length > 0)) {
+      const lane = this.doubts.shift() ?? this.turns.shift();
+      if (!lane) return;
+      lane.inTurn = false;
+      const slot = lane.next;
+      if (!slot) continue;
+      if (!slot.ack) this.launch(slot, moment);
+      lane.sent++;
+      this.takeTurn(lane);
+    }
+  }
+
+  private launch(slot: Slot<T>, moment: Moment<L>): void {
+    this.flying += bytesOf(slot.post);
+    this.sender.flying += bytesOf(slot.post);
+    slot.held = undefined;
+    slot.flying = slot.open.find(({ link, number }) => link === this.link && number >= slot.lane.trustsFrom);
+    const doubted = inDoubt(slot);
+    if (!slot.flying) for (const link of this.routes(moment)) slot.flying = this.attempt(slot, link, doubted, moment);
+    if (slot.flying) for (const list of [this.flight, this.unheld]) list.push(slot.flying);
+  }
+
+  private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs }: Moment<L>): Attempt<T> {
+    const number = ++this.sender.lastAttempt;
+    const expiresMs = Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS);
+    const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted };
+    const review = this.sender.out.attempt(slot.post, { ...terms, behind: slot.lane.behind }, link);
+    const made = { number, slot, link, at: now, ahead: this.flying, review };
+    slot.expiresMs = Math.max(slot.expiresMs, expiresMs);
+    this.sender.attempts.set(number, made);
+    if (slot.open.push(made) > MAX_OPEN_ATTEMPTS) this.sender.close(slot.open[0] ?? made, true);
+    return made;
+  }
+
+  private land(slot: Slot<T>): void {
+    if (!slot.flying) return;
+    slot.flying = undefined;
+    this.flying -= bytesOf(slot.post);
+    this.sender.flying -= bytesOf(slot.post);
+  }
+
+  /** A lane's posts wait for their turns again, from one of them on. */
+  private rewind(lane: Lane<T>, from: number): void {
+    for (const slot of lane.slots.slice(from, lane.sent)) this.land(slot);
+    lane.sent = Math.min(lane.sent, from);
+    lane.trustsFrom = this.sender.lastAttempt + 1;
+  }
+
+  /** Rewinds all lanes. The attempts on a link from a given one on count as under way. */
+  private restart(link: unknown, trustFrom: number): void {
+    [this.link, this.doubts, this.turns, this.flight, this.unheld] = [link, [], [], [], []];
+    const addedAt = (lane: Lane<T>) => lane.slots[0]?.addedAt ?? 0;
+    for (const lane of [...this.lanes.values()].sort((a, b) => addedAt(a) - addedAt(b))) {
+      this.rewind(lane, 0);
+      [lane.trustsFrom, lane.inTurn] = [trustFrom, false];
+      this.takeTurn(lane);
+    }
+  }
+
+  /** Takes a leader's word. */
+  private hear(made: Attempt<T>, ack: Ack, { now, rttMs, primary, standby, uploadingUntil }: Moment<L>): void {
+    if (this.stall || made.number <= (oldest(this.unheld, this.held)?.number ?? Infinity)) this.progressAt = now;
+    if (this.stall && (made.link === primary || made.link === standby)) {
+      [this.stall, this.pace.stalledBy] = [undefined, this.sender.lastAttempt];
+      this.restart(made.link, made.number);
+    }
+    this.pace.note(now, made, ack, now - Math.max(made.at, uploadingUntil) - ACK_ROUND_TRIPS * rttMs);
+    if (ack.held && made.link === this.link) this.held = Math.max(this.held, made.number);
+  }
+
+  /** The home's one timer for what may be lost. */
+  private resendAt({ rttMs, uploadingUntil }: Moment<L>): number {
+    if (this.stall) return Math.max(this.stall.scoutAt, uploadingUntil);
+    const since = Math.max(oldest(this.unheld, this.held)?.at ?? Infinity, this.progressAt);
+    const first = oldest(this.flight, 0);
+    const heldUntil = first && first.number <= this.held ? first.at + HELD_PATIENCE_MS : Infinity;
+    return Math.max(Math.min(since + this.pace.patienceMs(since), heldUntil) + ACK_ROUND_TRIPS * rttMs, uploadingUntil);
+  }
+
+  private setBack(now: number, hintMs: number): void {
+    this.stall ??= { since: now, scoutAt: Infinity };
+    const waitMs = Math.max(SETBACK_MS * slowdown(this.stall, now), Math.min(hintMs, 1000));
+    this.stall.scoutAt = Math.min(this.stall.scoutAt, now + waitMs);
+  }
+
+  /**
+   * Repeats the oldest posts. It does not wait for an answer's round trips between repeats: a bridge passes
+   * attempts to a silent leader until it hears of the next, so a far client would miss that moment by as long.
+   */
+  private scout(moment: Moment<L>): void {
+    const { now } = moment;
+    this.stall ??= { since: now, scoutAt: Infinity };
+    this.restart(this.link, this.sender.lastAttempt + 1);
+    this.fill(moment);
+    const uploadMs = Math.floor((this.sender.scouting * this.routes(moment).length) / SCOUT_BYTES_PER_MS);
+    const silenceMs = Math.min(this.pace.patienceMs(now) * slowdown(this.stall, now), LONGEST_SILENCE_MS);
+    this.stall.scoutAt = now + silenceMs + uploadMs;
+  }
+
+  /** Starts a lane again later, for a problem that is its channel's alone. */
+  private rest(lane: Lane<T>, from: number, until: number, most: number, step: number): void {
+    this.rewind(lane, from);
+    [lane.restsUntil, lane.most, lane.step] = [until, most, step];
+    this.reviewAt = Math.min(this.reviewAt, until);
+  }
+
+  private refuse(slot: Slot<T>, problem: Problem, now: number): void {
+    const { lane } = slot;
+    const from = lane.slots.indexOf(slot);
+    // A post behind one that was refused before it is no news.
+    if (lane.slots[from - 1]?.held) return;
+    this.rest(lane, from, now + Math.max(problem.retryMs, SETBACK_MS), 1, 1);
+    this.hold(lane, from, fromProblem(problem));
+  }
+
+  /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
+  private hold(lane: Lane<T>, from: number, error: ShardlineError): void {
+    for (const slot of lane.slots.slice(from)) {
+      if (slot.held || slot.ack) continue;
+      slot.held = error;
+      this.sender.out.waiting(slot.post, error);
+    }
+  }
+
+  /** Wakes a lane that has rested, and tells of its posts that have waited too long. */
+  private review(lane: Lane<T>, { now, rttMs }: Moment<L>): void {
+    let from = lane.sent;
+    let slot = lane.slots[from];
+    while (slot && !slot.held && (slot.ack || inDoubt(slot))) slot = lane.slots[++from];
+    const lateAt = slot && !slot.held ? slot.addedAt + LINE_MS + ACK_ROUND_TRIPS * rttMs : Infinity;
+    if (now < lateAt) this.reviewAt = Math.min(this.reviewAt, lateAt);
+    else
+      this.hold(lane, from, new ShardlineError("unavailable", "the bridges have yet to answer earlier posts", LINE_MS));
+    if (now < lane.restsUntil) this.reviewAt = Math.min(this.reviewAt, lane.restsUntil);
+    else lane.restsUntil = 0;
+    this.takeTurn(lane);
+  }
+
+  private pop(lane: Lane<T>, slot: Slot<T>): void {
+    for (const made of slot.open) this.sender.close(made, true);
+    lane.slots.shift();
+    lane.sent = Math.max(lane.sent - 1, 0);
+  }
+
+  private popSaved(lane: Lane<T>): void {
+    for (let slot = lane.slots[0]; slot?.ack; slot = lane.slots[0]) {
+      this.pop(lane, slot);
+      [lane.barrier, lane.most] = [undefined, lane.most + lane.step];
+      this.sender.out.saved(slot.post, slot.ack);
+    }
+    if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.channel);
+    this.takeTurn(lane);
+  }
+
+  private popFailed(slot: Slot<T>, error: ShardlineError): void {
+    const { lane, post } = slot;
+    // While its key names another payload, no attempt can save this one.
+    const maybeSaved = error.code !== "key_reused" && (slot.restored || inDoubt(slot));
+    if (maybeSaved) {
+      const lapsesMs = BigInt(Math.max(slot.expiresMs, Number(lane.barrier?.lapsesMs ?? 0)));
+      lane.barrier = { key: post.key, salt: post.salt, lapsesMs };
+    }
+    this.land(slot);
+    this.pop(lane, slot);
+    this.sender.out.failed(post, error, maybeSaved);
+    this.popSaved(lane);
+  }
+}

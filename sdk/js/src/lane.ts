@@ -1,0 +1,77 @@
+import type { Review } from "./appeal.js";
+import type { ShardlineError } from "./errors.js";
+import type { Ack } from "./gen/wire_pb.js";
+import type { Draft } from "./statements.js";
+
+export interface Behind {
+  key: string;
+  salt: Uint8Array;
+  lapsesMs?: bigint;
+}
+
+export interface Attempt<T extends Draft> {
+  readonly number: number;
+  readonly slot: Slot<T>;
+  readonly link: unknown;
+  readonly at: number;
+  /** The bytes that were in flight to its home, with its own. */
+  readonly ahead: number;
+  readonly review: Review;
+}
+
+/** An unsettled post. */
+export interface Slot<T extends Draft> {
+  readonly post: T;
+  readonly lane: Lane<T>;
+  readonly addedAt: number;
+  /** Unanswered attempts, oldest first. */
+  open: Attempt<T>[];
+  /** The attempt whose answer it waits for. It has none while it waits for its turn. */
+  flying?: Attempt<T>;
+  /** An attempt that is no longer open may have been saved. */
+  lost: boolean;
+  /** An earlier run of the program may have sent it. */
+  readonly restored: boolean;
+  expiresMs: number;
+  /** Kept until the posts before it are settled too. */
+  ack?: Ack;
+  /** Why it waits, from when the app is told until its next attempt. */
+  held?: ShardlineError;
+}
+
+/** A refusal of its next attempt would leave open whether it is saved. */
+export const inDoubt = ({ open, lost }: Slot<Draft>) => open.length > 0 || lost;
+
+/** Drops a flight's attempts before the first that is awaited and later than a given one, and returns that. */
+export function oldest<T extends Draft>(flight: Attempt<T>[], after: number): Attempt<T> | undefined {
+  while (flight[0] && (flight[0].slot.flying !== flight[0] || flight[0].number <= after)) flight.shift();
+  return flight[0];
+}
+
+/** One channel's unsettled posts. The first few of them are in flight. */
+export class Lane<T extends Draft> {
+  readonly slots: Slot<T>[] = [];
+  sent = 0;
+  inTurn = false;
+  /** The first attempt that has not been given up. */
+  trustsFrom = 0;
+  /** After a setback it rests, and then has no more than `most` in flight, which each saved post raises by `step`. */
+  restsUntil = 0;
+  most = Infinity;
+  step = 0;
+  /** A failed post of which an attempt may still be on its way. It must not land after its successors. */
+  barrier?: Behind;
+
+  constructor(readonly channel: string) {}
+
+  /** The post whose turn it would be. */
+  get next(): Slot<T> | undefined {
+    return this.restsUntil === 0 && this.sent < this.most ? this.slots[this.sent] : undefined;
+  }
+
+  /** What the next attempt may only be saved behind. */
+  get behind(): Behind | undefined {
+    const before = this.slots[this.sent - 1]?.post;
+    return before ? { key: before.key, salt: before.salt } : this.barrier;
+  }
+}

@@ -1,0 +1,52 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
+import { AckSchema } from "../../src/gen/wire_pb.js";
+import { type Decisions, type Moment, Sender, type Terms } from "../../src/sender.js";
+import type { Draft } from "../../src/statements.js";
+
+type Hooks = Partial<Omit<Decisions<Draft, number>, "attempt">> & {
+  attempt(post: Draft, terms: Terms, link: number): void;
+};
+
+/** A sender with links 1 and 2, on a clock that the test moves. Channels that begin with "elsewhere" have a home of their own. */
+export class Sending {
+  now = 0;
+  rttMs = 0;
+  epoch = 0;
+  links: (number | undefined)[] = [1, 2];
+  readonly sender: Sender<Draft, number>;
+
+  constructor(hooks: Hooks, firstFlightBytes?: number) {
+    const attempt = (post: Draft, terms: Terms, link: number) => {
+      hooks.attempt(post, terms, link);
+      return <P>(problem: P) => problem;
+    };
+    const homeOf = (channel: string) =>
+      channel.startsWith("elsewhere") ? { shard: 1, epoch: 0 } : { shard: 0, epoch: this.epoch };
+    this.sender = new Sender({ saved() {}, waiting() {}, failed() {}, ...hooks, attempt }, homeOf, firstFlightBytes);
+  }
+
+  get moment(): Moment<number> {
+    const { now, rttMs } = this;
+    return { now, rttMs, networkMs: 1e6 + now, primary: this.links[0], standby: this.links[1], uploadingUntil: 0 };
+  }
+
+  post(channel: string, key: string, bytes = 1000, restored = false): Draft {
+    const draft = { channel, key, salt: new Uint8Array(), payload: new Uint8Array(bytes) };
+    this.sender.push(draft, restored, this.now);
+    return draft;
+  }
+
+  ack(ack: MessageInitShape<typeof AckSchema>): void {
+    this.sender.takeAck(create(AckSchema, ack), this.moment);
+  }
+
+  tick(): void {
+    this.sender.tick(this.moment);
+  }
+
+  force(epoch: number): void {
+    this.epoch = epoch;
+    this.sender.moveLanes();
+  }
+}
