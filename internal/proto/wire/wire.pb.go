@@ -225,6 +225,8 @@ type Frame struct {
 	//	*Frame_BanQuery
 	//	*Frame_BanAnswer
 	//	*Frame_Banned
+	//	*Frame_Erase
+	//	*Frame_Erased
 	//	*Frame_Follow
 	//	*Frame_Unfollow
 	//	*Frame_Probe
@@ -585,6 +587,24 @@ func (x *Frame) GetBanned() *Banned {
 	return nil
 }
 
+func (x *Frame) GetErase() *Erase {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetErased() *Erased {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Erased); ok {
+			return x.Erased
+		}
+	}
+	return nil
+}
+
 func (x *Frame) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Kind.(*Frame_Follow); ok {
@@ -842,6 +862,15 @@ type Frame_Banned struct {
 	Banned *Banned `protobuf:"bytes,75,opt,name=banned,proto3,oneof"`
 }
 
+type Frame_Erase struct {
+	// Erasing a user.
+	Erase *Erase `protobuf:"bytes,85,opt,name=erase,proto3,oneof"`
+}
+
+type Frame_Erased struct {
+	Erased *Erased `protobuf:"bytes,86,opt,name=erased,proto3,oneof"`
+}
+
 type Frame_Follow struct {
 	// Between bridges.
 	Follow *Follow `protobuf:"bytes,29,opt,name=follow,proto3,oneof"`
@@ -962,6 +991,10 @@ func (*Frame_BanQuery) isFrame_Kind() {}
 func (*Frame_BanAnswer) isFrame_Kind() {}
 
 func (*Frame_Banned) isFrame_Kind() {}
+
+func (*Frame_Erase) isFrame_Kind() {}
+
+func (*Frame_Erased) isFrame_Kind() {}
 
 func (*Frame_Follow) isFrame_Kind() {}
 
@@ -2751,10 +2784,14 @@ type Send struct {
 	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	// An earlier attempt is lost and may be saved, so a refusal would settle nothing. Within bounds, overload lets this one pass.
 	InDoubt bool `protobuf:"varint,15,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The payload is the ID of a message of the channel, which this deletes.
+	Deletes bool `protobuf:"varint,80,opt,name=deletes,proto3" json:"deletes,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
 	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
 	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
 	Route  uint64 `protobuf:"varint,11,opt,name=route,proto3" json:"route,omitempty"`
+	// The user may delete others' messages.
+	Moderates bool `protobuf:"varint,81,opt,name=moderates,proto3" json:"moderates,omitempty"`
 	// Set by a seat that passes it on to the leader, which happens once at most.
 	Via           uint64 `protobuf:"varint,12,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2868,6 +2905,13 @@ func (x *Send) GetInDoubt() bool {
 	return false
 }
 
+func (x *Send) GetDeletes() bool {
+	if x != nil {
+		return x.Deletes
+	}
+	return false
+}
+
 func (x *Send) GetUser() string {
 	if x != nil {
 		return x.User
@@ -2887,6 +2931,13 @@ func (x *Send) GetRoute() uint64 {
 		return x.Route
 	}
 	return 0
+}
+
+func (x *Send) GetModerates() bool {
+	if x != nil {
+		return x.Moderates
+	}
+	return false
 }
 
 func (x *Send) GetVia() uint64 {
@@ -3223,7 +3274,9 @@ type Span struct {
 	ExpiredThrough uint64 `protobuf:"varint,9,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
 	// The home has stamped nothing since its last election, so messages that a rollback has lost may be
 	// later than complete_until_ms.
-	Unstamped     bool `protobuf:"varint,10,opt,name=unstamped,proto3" json:"unstamped,omitempty"`
+	Unstamped bool `protobuf:"varint,10,opt,name=unstamped,proto3" json:"unstamped,omitempty"`
+	// Between bridges: changes whenever the seat has erased a payload in the channel.
+	Revision      uint64 `protobuf:"fixed64,80,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3326,6 +3379,13 @@ func (x *Span) GetUnstamped() bool {
 		return x.Unstamped
 	}
 	return false
+}
+
+func (x *Span) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -4202,6 +4262,130 @@ func (x *Inspect) GetReserve() bool {
 	return false
 }
 
+// From an operator to a shard's leader, which looks through some of the shard and deletes the user's
+// messages there. Answered by Erased.
+type Erase struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The last answer's next, from any seat, or empty at the start.
+	From          []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Erase) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Erase) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Erase) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type Erased struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Problem *Problem               `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	Deleted uint64                 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Empty once the whole shard has been looked through.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erased) Reset() {
+	*x = Erased{}
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erased) ProtoMessage() {}
+
+func (x *Erased) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erased.ProtoReflect.Descriptor instead.
+func (*Erased) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Erased) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+func (x *Erased) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Erased) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // On a guest's link. Answered by Revoked.
 type Revoke struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4213,7 +4397,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4409,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4422,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Revoke) GetToken() string {
@@ -4260,7 +4444,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4456,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4469,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Revoked) GetProblem() *Problem {
@@ -4326,7 +4510,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4522,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4535,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Ban) GetUser() string {
@@ -4405,7 +4589,7 @@ type BanQuery struct {
 
 func (x *BanQuery) Reset() {
 	*x = BanQuery{}
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4601,7 @@ func (x *BanQuery) String() string {
 func (*BanQuery) ProtoMessage() {}
 
 func (x *BanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4614,7 @@ func (x *BanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanQuery.ProtoReflect.Descriptor instead.
 func (*BanQuery) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BanQuery) GetId() uint64 {
@@ -4481,7 +4665,7 @@ type BanAnswer struct {
 
 func (x *BanAnswer) Reset() {
 	*x = BanAnswer{}
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4677,7 @@ func (x *BanAnswer) String() string {
 func (*BanAnswer) ProtoMessage() {}
 
 func (x *BanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4690,7 @@ func (x *BanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanAnswer.ProtoReflect.Descriptor instead.
 func (*BanAnswer) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BanAnswer) GetId() uint64 {
@@ -4547,7 +4731,7 @@ type Banned struct {
 
 func (x *Banned) Reset() {
 	*x = Banned{}
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4743,7 @@ func (x *Banned) String() string {
 func (*Banned) ProtoMessage() {}
 
 func (x *Banned) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4756,7 @@ func (x *Banned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Banned.ProtoReflect.Descriptor instead.
 func (*Banned) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Banned) GetUsers() []uint64 {
@@ -4586,7 +4770,7 @@ var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xc7\x10\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xa4\x11\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -4623,7 +4807,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\tban_query\x18I \x01(\v2\x16.shardline.v1.BanQueryH\x00R\bbanQuery\x128\n" +
 	"\n" +
 	"ban_answer\x18J \x01(\v2\x17.shardline.v1.BanAnswerH\x00R\tbanAnswer\x12.\n" +
-	"\x06banned\x18K \x01(\v2\x14.shardline.v1.BannedH\x00R\x06banned\x12.\n" +
+	"\x06banned\x18K \x01(\v2\x14.shardline.v1.BannedH\x00R\x06banned\x12+\n" +
+	"\x05erase\x18U \x01(\v2\x13.shardline.v1.EraseH\x00R\x05erase\x12.\n" +
+	"\x06erased\x18V \x01(\v2\x14.shardline.v1.ErasedH\x00R\x06erased\x12.\n" +
 	"\x06follow\x18\x1d \x01(\v2\x14.shardline.v1.FollowH\x00R\x06follow\x124\n" +
 	"\bunfollow\x18\x1e \x01(\v2\x16.shardline.v1.UnfollowH\x00R\bunfollow\x12+\n" +
 	"\x05probe\x18\x1f \x01(\v2\x13.shardline.v1.ProbeH\x00R\x05probe\x12+\n" +
@@ -4755,7 +4941,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05Prune\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xfe\x02\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xb6\x03\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -4768,11 +4954,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06behind\x18\b \x01(\v2\x14.shardline.v1.BehindR\x06behind\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x19\n" +
-	"\bin_doubt\x18\x0f \x01(\bR\ainDoubt\x12\x12\n" +
+	"\bin_doubt\x18\x0f \x01(\bR\ainDoubt\x12\x18\n" +
+	"\adeletes\x18P \x01(\bR\adeletes\x12\x12\n" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +
-	"\x05route\x18\v \x01(\x04R\x05route\x12\x10\n" +
+	"\x05route\x18\v \x01(\x04R\x05route\x12\x1c\n" +
+	"\tmoderates\x18Q \x01(\bR\tmoderates\x12\x10\n" +
 	"\x03via\x18\f \x01(\x04R\x03via\"K\n" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
@@ -4802,7 +4990,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"before_seq\x18\x05 \x01(\x04R\tbeforeSeq\x12\x19\n" +
 	"\x05limit\x18\x06 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06newest\x18\a \x01(\bR\x06newestB\b\n" +
-	"\x06_limit\"\xe4\x02\n" +
+	"\x06_limit\"\x80\x03\n" +
 	"\x04Span\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.shardline.v1.CursorR\x05after\x12\x18\n" +
@@ -4814,7 +5002,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\breset_to\x18\b \x01(\v2\x14.shardline.v1.CursorR\aresetTo\x12'\n" +
 	"\x0fexpired_through\x18\t \x01(\x04R\x0eexpiredThrough\x12\x1c\n" +
 	"\tunstamped\x18\n" +
-	" \x01(\bR\tunstamped\"\x91\x01\n" +
+	" \x01(\bR\tunstamped\x12\x1a\n" +
+	"\brevision\x18P \x01(\x06R\brevision\"\x91\x01\n" +
 	"\x04Read\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aqueries\x18\x02 \x03(\v2\x13.shardline.v1.QueryR\aqueries\x12\x1e\n" +
@@ -4879,7 +5068,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\areserve\x18\x03 \x01(\bR\areserve\"\x1e\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"E\n" +
+	"\x05Erase\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"g\n" +
+	"\x06Erased\x12/\n" +
+	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\x04R\adeleted\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x1e\n" +
 	"\x06Revoke\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"m\n" +
 	"\aRevoked\x12/\n" +
@@ -4948,7 +5145,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -4999,12 +5196,14 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Fetch)(nil),     // 46: shardline.v1.Fetch
 	(*Census)(nil),    // 47: shardline.v1.Census
 	(*Inspect)(nil),   // 48: shardline.v1.Inspect
-	(*Revoke)(nil),    // 49: shardline.v1.Revoke
-	(*Revoked)(nil),   // 50: shardline.v1.Revoked
-	(*Ban)(nil),       // 51: shardline.v1.Ban
-	(*BanQuery)(nil),  // 52: shardline.v1.BanQuery
-	(*BanAnswer)(nil), // 53: shardline.v1.BanAnswer
-	(*Banned)(nil),    // 54: shardline.v1.Banned
+	(*Erase)(nil),     // 49: shardline.v1.Erase
+	(*Erased)(nil),    // 50: shardline.v1.Erased
+	(*Revoke)(nil),    // 51: shardline.v1.Revoke
+	(*Revoked)(nil),   // 52: shardline.v1.Revoked
+	(*Ban)(nil),       // 53: shardline.v1.Ban
+	(*BanQuery)(nil),  // 54: shardline.v1.BanQuery
+	(*BanAnswer)(nil), // 55: shardline.v1.BanAnswer
+	(*Banned)(nil),    // 56: shardline.v1.Banned
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
 	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
@@ -5034,56 +5233,59 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
 	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	49, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
-	50, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
-	52, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
-	53, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
-	54, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
-	41, // 32: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	42, // 33: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	43, // 34: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	44, // 35: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	45, // 36: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	46, // 37: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	47, // 38: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	48, // 39: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	10, // 40: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
-	9,  // 41: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
-	0,  // 42: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 43: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	24, // 44: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	24, // 45: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	3,  // 46: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
-	12, // 47: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	16, // 48: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 49: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	15, // 50: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	24, // 51: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	23, // 52: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	15, // 53: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	24, // 54: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	15, // 55: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	32, // 56: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 57: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	14, // 58: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 59: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	14, // 60: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	14, // 61: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	34, // 62: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	35, // 63: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	13, // 64: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 65: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	16, // 66: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	15, // 67: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	34, // 68: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	3,  // 69: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
-	51, // 70: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
-	51, // 71: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	51, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
+	52, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
+	54, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
+	55, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
+	56, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
+	49, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
+	50, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
+	41, // 34: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	42, // 35: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	43, // 36: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	44, // 37: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	45, // 38: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	46, // 39: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	47, // 40: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	48, // 41: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	10, // 42: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	9,  // 43: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
+	0,  // 44: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 45: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	24, // 46: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	24, // 47: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 48: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	12, // 49: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	16, // 50: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 51: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	15, // 52: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	24, // 53: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	23, // 54: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	15, // 55: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	24, // 56: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	15, // 57: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	32, // 58: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 59: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	14, // 60: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 61: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	14, // 62: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	14, // 63: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	34, // 64: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	35, // 65: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	13, // 66: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 67: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	16, // 68: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 69: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	34, // 70: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	3,  // 71: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
+	3,  // 72: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	53, // 73: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	53, // 74: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -5126,6 +5328,8 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_BanQuery)(nil),
 		(*Frame_BanAnswer)(nil),
 		(*Frame_Banned)(nil),
+		(*Frame_Erase)(nil),
+		(*Frame_Erased)(nil),
 		(*Frame_Follow)(nil),
 		(*Frame_Unfollow)(nil),
 		(*Frame_Probe)(nil),
@@ -5147,7 +5351,7 @@ func file_proto_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
