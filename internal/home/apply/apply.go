@@ -60,19 +60,20 @@ type growth struct {
 // overlay is a Ledger with the entries so far on top.
 type overlay struct {
 	Ledger
-	shard, epoch  uint32
-	stamp, cutoff chain.Stamp
-	order         []*growth
-	channels      map[string]*growth
-	added         map[Name]chain.Record
-	steps         []Step
+	shard, epoch    uint32
+	stamp, cutoff   chain.Stamp
+	aged, slowSince uint64
+	order           []*growth
+	channels        map[string]*growth
+	added           map[Name]chain.Record
+	steps           []Step
 }
 
 // Entries applies entries, which follow from, without changing the ledger.
 func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
 	o := &overlay{
 		Ledger: ledger, shard: shard, epoch: epoch,
-		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff),
+		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff), aged: from.Aged, slowSince: from.SlowSince,
 		channels: map[string]*growth{}, added: map[Name]chain.Record{},
 	}
 	progress := &savepb.Progress{Index: from.Index, Term: from.Term}
@@ -91,6 +92,7 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 		}
 	}
 	progress.Stamp, progress.Cutoff, changes.Steps = uint64(o.stamp), uint64(o.cutoff), o.steps
+	progress.Aged, progress.SlowSince = o.aged, o.slowSince
 	for _, g := range o.order {
 		run, err := chain.NewRun(g.from.ID.Seq(), g.from.Hash, g.records)
 		if err != nil {
@@ -107,6 +109,9 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		return nil, err
 	}
 	step := Step{From: o.stamp, To: max(o.stamp, chain.Stamp(batch.Stamp)), BeginsTerm: beginsTerm}
+	if batch.Stamp != 0 {
+		o.aged, o.slowSince = batch.Aged, batch.SlowSince
+	}
 	o.stamp, o.cutoff = step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
 	outcomes := make([]Outcome, len(batch.Sends))
 	for i, encoded := range batch.Sends {

@@ -104,6 +104,7 @@ func BenchmarkRefill(b *testing.B) {
 	x.start(empty)
 	x.pace(b.N, func(i int) bool { return i == 0 || !empty.host.Load().Status()[0].Cleared })
 	b.ReportMetric(b.Elapsed().Seconds(), "refill-s")
+	b.ReportMetric((counted(x.nodes[0].host.Load().metrics.snapshotBytes)+counted(x.nodes[1].host.Load().metrics.snapshotBytes))/1e9, "GB")
 	x.report()
 }
 

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -12,18 +14,34 @@ const (
 	// agreement is how close two wall clocks must be to vouch for each other.
 	agreement = time.Second
 	sampleAge = 2 * time.Second
+	// A step of the wall clocks is trusted once it has stood for doubtTime. Group time follows one forward
+	// after a further leapShare-th of its size: 29 s for a night's sleep, and 9 hours for a year.
+	doubtTime = 10 * time.Second
+	leapShare = 1000
 )
 
-// clock keeps group time. A leader follows wall time that two seats agree on, and otherwise its
-// monotonic clock. Other seats carry the leader's time forward, so that a successor goes on from it.
+// clock keeps three times. The more harm a wrong one does, the more slowly it follows the wall
+// clocks. Each is zero until a leader or the log has told it, and is carried on by the monotonic
+// clock, so that a successor goes on from it. See journal/wrong-clocks.md.
 type clock struct {
 	elapsed time.Duration
 	wall    chain.Stamp
-	// now is zero until a leader or the log has told it.
-	now     chain.Stamp
 	samples [netmap.Seats]sample
+
+	// trusted is the wall time that two seats agree on. It judges grants, and can go back.
+	trusted  chain.Stamp
+	doubting bool
+	// doubtedAt is when the wall clocks left it, and levelAt when group time was last up with it.
+	doubtedAt, levelAt time.Duration
+
+	// now is group time, which goes into IDs and so never goes back. While it is ahead of the trusted
+	// time, as it has been since slowSince, it runs at half speed, so that attempts still expire.
+	now, slowSince chain.Stamp
 	// proposed is the last stamp that this seat put in the log.
 	proposed chain.Stamp
+
+	// aged is what retention goes by. It never leaps, and runs at half to twice the monotonic clock's speed.
+	aged chain.Stamp
 }
 
 // sample is another seat's wall clock, and when it was heard.
@@ -38,21 +56,98 @@ func span(d time.Duration) chain.Stamp {
 
 func (c *clock) sample(seat int, wall chain.Stamp) { c.samples[seat] = sample{wall, c.elapsed} }
 
-// passed takes in a stamp from the log.
-func (c *clock) passed(stamp chain.Stamp) { c.now = max(c.now, stamp) }
+func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
+
+// passed takes in what the log says.
+func (c *clock) passed(progress *savepb.Progress, leading bool) {
+	c.now, c.aged = max(c.now, chain.Stamp(progress.Stamp)), max(c.aged, chain.Stamp(progress.Aged))
+	if leading {
+		return
+	}
+	if c.slowSince = chain.Stamp(progress.SlowSince); progress.Aged == 0 {
+		c.aged = 0
+	}
+}
+
+// told takes in the leader's times.
+func (c *clock) told(e *savepb.Envelope) {
+	if c.now = chain.Stamp(e.Stamp); e.Trusted != 0 {
+		c.consider(chain.Stamp(e.Trusted))
+	}
+}
+
+// consider takes a wall time that two seats or the leader vouch for.
+func (c *clock) consider(wall chain.Stamp) {
+	switch {
+	case c.trusted == 0 || agree(wall, c.trusted) || c.doubting && c.elapsed-c.doubtedAt >= doubtTime:
+		c.trusted, c.doubting = wall, false
+	case !c.doubting:
+		c.doubting, c.doubtedAt = true, c.elapsed
+	}
+}
 
 func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 	step := span(elapsed) - span(c.elapsed)
 	c.elapsed, c.wall = elapsed, wall
-	if leading {
-		if agreed, ok := c.agreed(); ok {
-			// When the clocks have stepped back, half speed lets them catch up while attempts still expire.
-			c.now = max(agreed, c.now+step/2)
-			return
+	for _, t := range [...]*chain.Stamp{&c.trusted, &c.now, &c.aged} {
+		if *t != 0 {
+			*t += step
 		}
 	}
-	if c.now != 0 {
-		c.now += step
+	if !leading {
+		c.levelAt = elapsed
+		return
+	}
+	// Nothing says how long a group that has just started was down.
+	starting := c.trusted == 0
+	agreed, ok := c.agreed()
+	if ok {
+		c.consider(agreed)
+	} else {
+		agreed = c.trusted
+	}
+	if c.trusted == 0 {
+		c.slowSince = 0
+		return
+	}
+	c.steer(min(agreed, c.trusted), step, starting)
+	if target := min(c.now, c.trusted); c.aged == 0 {
+		c.aged = target
+	} else {
+		c.aged = min(max(target, c.aged-step/2), c.aged+step)
+	}
+}
+
+// steer moves group time, which has just gone on by step, towards a goal.
+func (c *clock) steer(goal, step chain.Stamp, starting bool) {
+	switch {
+	case goal < c.now:
+		c.now, c.levelAt = max(goal, c.now-step/2), c.elapsed
+	case starting || agree(c.now, goal) || span(c.elapsed-c.levelAt) >= (goal-c.now)/leapShare:
+		c.now, c.levelAt = goal, c.elapsed
+	}
+	if c.now <= c.trusted+span(agreement) {
+		c.slowSince = 0
+	} else if c.slowSince == 0 {
+		c.slowSince = c.now
+	}
+}
+
+// date gives an entry its times.
+func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
+	batch.Stamp = uint64(c.now)
+	keep := span(retention)
+	if keep == 0 {
+		c.aged = 0
+		return
+	}
+	batch.Aged, batch.SlowSince = uint64(c.aged), uint64(c.slowSince)
+	switch reached := min(c.aged, c.now, cmp.Or(c.trusted, c.now)); {
+	case c.slowSince != 0 && c.now-c.slowSince >= keep/2:
+		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
+		batch.Cutoff = uint64(c.now - keep/2)
+	case keep < reached:
+		batch.Cutoff = uint64(reached - keep)
 	}
 }
 
@@ -67,7 +162,7 @@ func (c *clock) agreed() (chain.Stamp, bool) {
 	}
 	for i, wall := range walls {
 		for _, other := range walls[i+1:] {
-			if max(wall, other)-min(wall, other) <= span(agreement) {
+			if agree(wall, other) {
 				return wall, true
 			}
 		}

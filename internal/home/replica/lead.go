@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -19,20 +20,24 @@ func (r *Replica) Now() chain.Stamp {
 	return r.clock.now
 }
 
+// Trusted returns the time by which grants are judged. It is group time, but for a while after a step of the wall clocks.
+func (r *Replica) Trusted() chain.Stamp {
+	now := r.Now()
+	return cmp.Or(r.clock.trusted, now)
+}
+
 // Propose logs sends as one entry and returns its index. The seat must be Open. For
 // keysUnused, see savepb.Batch.
 func (r *Replica) Propose(sends []*wire.Send, keysUnused bool) (uint64, error) {
 	stamp := r.Now()
-	batch := &savepb.Batch{Stamp: uint64(stamp), Sends: make([][]byte, len(sends)), KeysUnused: keysUnused}
+	batch := &savepb.Batch{Sends: make([][]byte, len(sends)), KeysUnused: keysUnused}
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(&wire.Send{
 			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
 			ExpiresMs: s.ExpiresMs, Behind: s.Behind,
 		})
 	}
-	if keep := span(r.layout.Retention); keep > 0 && keep < stamp {
-		batch.Cutoff = uint64(stamp - keep)
-	}
+	r.clock.date(batch, r.layout.Retention)
 	if err := r.node.Propose(savepb.Encode(batch)); err != nil {
 		return 0, err
 	}

@@ -150,7 +150,7 @@ func New(config Config, layout Layout, saved Saved) *Replica {
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
 func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 	r.clock.advance(elapsed, chain.StampAt(wall), r.Leads())
-	r.clock.passed(chain.Stamp(r.progress.Stamp))
+	r.clock.passed(r.progress, r.Leads())
 }
 
 // Tick marks the passing of TickInterval.

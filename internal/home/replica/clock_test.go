@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+)
+
+var dawn = time.Unix(1_900_000_000, 0)
+
+// keeper leads seats whose wall clocks are all off alike, and saves a message at each step.
+type keeper struct {
+	clock
+	t                    *testing.T
+	real, off, retention time.Duration
+	progress             *savepb.Progress
+	kept                 []keptMessage
+	// early and late are the most by which a message has missed its time.
+	early, late time.Duration
+}
+
+type keptMessage struct {
+	stamp uint64
+	saved time.Duration
+}
+
+func (k *keeper) run(d, step time.Duration) {
+	for end := k.real + d; k.real < end; {
+		k.real += step
+		wall := chain.StampAt(dawn.Add(k.real + k.off))
+		k.samples[1] = sample{wall, k.elapsed + step}
+		k.advance(k.elapsed+step, wall, true)
+		batch := new(savepb.Batch)
+		if k.date(batch, k.retention); batch.Stamp < k.progress.Stamp {
+			k.t.Fatalf("group time went back at %v", k.real)
+		}
+		k.progress = &savepb.Progress{Stamp: batch.Stamp, Cutoff: max(k.progress.Cutoff, batch.Cutoff), Aged: batch.Aged, SlowSince: batch.SlowSince}
+		for k.kept = append(k.kept, keptMessage{batch.Stamp, k.real}); k.kept[0].stamp < k.progress.Cutoff; k.kept = k.kept[1:] {
+			k.early = max(k.early, k.kept[0].saved+k.retention-k.real)
+		}
+		k.late = max(k.late, k.real-k.kept[0].saved-k.retention)
+	}
+}
+
+func (k *keeper) restart(after time.Duration) {
+	k.real, k.clock = k.real+after, clock{}
+	k.passed(k.progress, false)
+}
+
+func TestWrongClocksAndOutages(t *testing.T) {
+	wrongFor := func(off, lasting time.Duration, restart bool) func(*keeper) {
+		return func(k *keeper) {
+			if k.off = off; restart {
+				k.restart(0)
+			}
+			k.run(lasting, time.Second)
+			k.off = 0
+		}
+	}
+	const slack = 2 * time.Minute
+	for name, test := range map[string]struct {
+		fault              func(*keeper)
+		early, late, ahead time.Duration
+	}{
+		"a year ahead for a moment":      {wrongFor(year, 2*time.Second, false), 0, 0, 0},
+		"a year ahead for hours":         {wrongFor(year, 8*time.Hour, false), 0, 0, 0},
+		"a year ahead for half a day":    {wrongFor(year, 12*time.Hour, false), 4 * time.Hour, 12 * time.Hour, year},
+		"a year ahead through a restart": {wrongFor(year, time.Hour, true), time.Hour, time.Hour, year},
+		"a day ahead for an hour":        {wrongFor(day, time.Hour, false), time.Hour, day, 0},
+		"a year behind for an hour":      {wrongFor(-year, time.Hour, false), time.Hour / 2, time.Hour, 0},
+		"down for a night":               {func(k *keeper) { k.restart(8 * time.Hour) }, 0, 8 * time.Hour, 0},
+	} {
+		k := &keeper{t: t, retention: 3 * day, progress: new(savepb.Progress)}
+		k.run(4*day, time.Minute)
+		test.fault(k)
+		k.run(doubtTime+2*time.Second, time.Second)
+		if off := k.trusted.Time().Sub(dawn.Add(k.real)).Abs(); off > agreement {
+			t.Errorf("%s: grants are then judged by a time that is off by %v", name, off)
+		}
+		k.run(7*day, time.Minute)
+		if k.early > test.early+slack || k.late > test.late+slack {
+			t.Errorf("%s: messages expired up to %v early and %v late", name, k.early, k.late)
+		}
+		k.late = 0
+		if k.run(day, time.Minute); k.late > slack || k.now.Time().Sub(dawn.Add(k.real)).Abs() > test.ahead+agreement {
+			t.Errorf("%s: a week later messages expire %v late, and group time is %v", name, k.late, k.now.Time())
+		}
+	}
+}
+
+func TestGroupTimeFollowsHostsThatHaveSlept(t *testing.T) {
+	k := &keeper{t: t, progress: new(savepb.Progress)}
+	k.run(time.Minute, time.Second)
+	k.real += 8 * time.Hour
+	if k.run(time.Minute, time.Second); !agree(k.now, chain.StampAt(dawn.Add(k.real))) {
+		t.Errorf("group time is %v behind", dawn.Add(k.real).Sub(k.now.Time()))
+	}
+}
