@@ -9,7 +9,7 @@ import type { HistoryPage } from "./gathering.js";
 import { History, type HistoryOptions } from "./history.js";
 import { checkCount } from "./limits.js";
 import { type Options, type Settings, type Status, settle } from "./options.js";
-import { Outbox, type Post } from "./outbox.js";
+import { type Cancellation, Outbox, type Post } from "./outbox.js";
 import { Owner } from "./owner.js";
 import { Profile } from "./profile.js";
 import { Reads } from "./reads.js";
@@ -176,6 +176,12 @@ export class Client {
     this.checkOpen();
     this.duty.called(performance.now());
     return this.posts.add(channel, payload, options.key);
+  }
+
+  /** Takes a post out of the outbox and the storage, also offline. It then fails as `cancelled`, and later posts go on. */
+  async cancel(post: Post): Promise<Cancellation> {
+    this.checkOpen();
+    return this.posts.cancel(post);
   }
 
   /** Delivers a channel from its stored cursor on. Channels that are subscribed together share one catch-up. */

@@ -9,6 +9,7 @@ export type ErrorCode =
   | "overloaded"
   | "unavailable"
   | "outbox_full"
+  | "cancelled"
   | "diverged"
   | "damaged"
   | "locked"

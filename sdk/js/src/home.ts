@@ -97,6 +97,20 @@ export class Home<T extends Draft, L> {
     }
   }
 
+  /** Fails a post wherever it stands in its lane, unless it is known to be saved. */
+  withdraw(post: T, error: ShardlineError): void {
+    const lane = this.lanes.get(post.channel);
+    const slot = lane?.slots.find((slot) => slot.post === post);
+    if (!lane || !slot || slot.ack || slot.withdrawn) return;
+    const at = lane.slots.indexOf(slot);
+    this.rewind(lane, at);
+    for (const made of slot.open) this.sender.close(made, true);
+    [slot.withdrawn, slot.held] = [true, undefined];
+    if (!slot.lost) lane.slots.splice(at, 1);
+    this.sender.out.failed(post, error, slot.lost || slot.restored);
+    this.popSaved(lane);
+  }
+
   tick(moment: Moment<L>): void {
     const { now, primary, standby } = moment;
     if (this.link === undefined || (this.link !== primary && this.link !== standby)) {
@@ -279,7 +293,7 @@ export class Home<T extends Draft, L> {
   /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
   private hold(lane: Lane<T>, from: number, error: ShardlineError): void {
     for (const slot of lane.slots.slice(from)) {
-      if (slot.held || slot.ack) continue;
+      if (slot.held || slot.ack || slot.withdrawn) continue;
       slot.held = error;
       this.sender.out.waiting(slot.post, error);
     }
@@ -306,8 +320,12 @@ export class Home<T extends Draft, L> {
   }
 
   private popSaved(lane: Lane<T>): void {
-    for (let slot = lane.slots[0]; slot?.ack; slot = lane.slots[0]) {
+    for (let slot = lane.slots[0]; slot?.ack || slot?.withdrawn; slot = lane.slots[0]) {
       this.pop(lane, slot);
+      if (!slot.ack) {
+        lane.bar(slot);
+        continue;
+      }
       [lane.barrier, lane.most] = [undefined, lane.most + lane.step];
       this.sender.out.saved(slot.post, slot.ack);
     }
@@ -319,10 +337,7 @@ export class Home<T extends Draft, L> {
     const { lane, post } = slot;
     // While its key names another payload, no attempt can save this one.
     const maybeSaved = error.code !== "key_reused" && (slot.restored || inDoubt(slot));
-    if (maybeSaved) {
-      const lapsesMs = BigInt(Math.max(slot.expiresMs, Number(lane.barrier?.lapsesMs ?? 0)));
-      lane.barrier = { key: post.key, salt: post.salt, lapsesMs };
-    }
+    if (maybeSaved) lane.bar(slot);
     this.land(slot);
     this.pop(lane, slot);
     this.sender.out.failed(post, error, maybeSaved);

@@ -8,7 +8,7 @@ export type { Cursor } from "./id.js";
 export { IndexedDbStorage } from "./indexeddb.js";
 export type { Socket, SocketClass } from "./link.js";
 export type { Options, State, Status } from "./options.js";
-export type { Post, PostState, Receipt } from "./outbox.js";
+export type { Cancellation, Post, PostState, Receipt } from "./outbox.js";
 export { type Change, type Entry, type KeyRange, MemoryStorage, type Storage } from "./storage.js";
 export type { ChannelEvent, Handler, SubscribeOptions, Subscription } from "./subscription.js";
 export type { Progress } from "./subscriptions.js";

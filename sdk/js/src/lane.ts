@@ -37,6 +37,8 @@ export interface Slot<T extends Draft> {
   ack?: Ack;
   /** Why it waits, from when the app is told until its next attempt. */
   held?: ShardlineError;
+  /** It was cancelled while in doubt. It keeps its place until it is first, and then becomes the barrier. */
+  withdrawn?: boolean;
 }
 
 /** A refusal of its next attempt would leave open whether it is saved. */
@@ -66,7 +68,14 @@ export class Lane<T extends Draft> {
 
   /** The post whose turn it would be. */
   get next(): Slot<T> | undefined {
-    return this.restsUntil === 0 && this.sent < this.most ? this.slots[this.sent] : undefined;
+    const slot = this.slots[this.sent];
+    return this.restsUntil === 0 && this.sent < this.most && !slot?.withdrawn ? slot : undefined;
+  }
+
+  /** Keeps later posts behind one that leaves in doubt. */
+  bar({ post, expiresMs }: Slot<T>): void {
+    const lapsesMs = BigInt(Math.max(expiresMs, Number(this.barrier?.lapsesMs ?? 0)));
+    this.barrier = { key: post.key, salt: post.salt, lapsesMs };
   }
 
   /** What the next attempt may only be saved behind. */

@@ -35,6 +35,9 @@ export interface Receipt {
 /** "queued" until the first attempt; "waiting" once it is refused or held back, until the next. */
 export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
 
+/** "cancelled": it will never be saved. "maybe-saved": it is not sent again, but an earlier attempt may get through. */
+export type Cancellation = "cancelled" | "maybe-saved" | "saved";
+
 export interface Post {
   readonly channel: string;
   /** The send key, which the saved message also carries. */
@@ -130,6 +133,20 @@ export class Outbox implements Decisions<Entry, Link> {
     }
     await entry.admitted;
     return entry;
+  }
+
+  async cancel(post: Post): Promise<Cancellation> {
+    checkKind("the post", post instanceof Entry, "one from `send` or `outbox`");
+    const entry = post as Entry;
+    await entry.admitted;
+    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"));
+    return entry.saved.then(
+      () => "saved",
+      (error) => {
+        if (entry.state !== "failed") throw error;
+        return entry.maybeSaved ? "maybe-saved" : "cancelled";
+      },
+    );
   }
 
   tick(now: number): void {

@@ -66,6 +66,10 @@ export class Sender<T extends Draft, L> {
     home.adopt(lane);
   }
 
+  withdraw(post: T, error: ShardlineError): void {
+    this.homeFor(post.channel).withdraw(post, error);
+  }
+
   /** Follows a new map. A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
   moveLanes(): void {
     const lanes = [...this.homes.values()].flatMap((home) => [...home.lanes.values()].map((lane) => ({ home, lane })));

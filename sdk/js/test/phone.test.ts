@@ -1,11 +1,11 @@
 // What a phone needs, on real bridges.
 import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { type ChannelEvent, MemoryStorage } from "../src/index.js";
+import { type ChannelEvent, MemoryStorage, type Post } from "../src/index.js";
 import { Model } from "./model/model.js";
 import { Network } from "./support/network.js";
 import { sleep, until } from "./support/one-fault.js";
-import { listen, numbered, say, textOf } from "./support/talk.js";
+import { listen, numbered, say, seeded, textOf } from "./support/talk.js";
 
 async function start(): Promise<Network> {
   const network = await Network.start();
@@ -111,3 +111,47 @@ test("in the background a post that cannot be saved keeps no client awake", () =
     await sleep(16_000);
     expect([phone.outbox, vi.getTimerCount()]).toEqual([[post], 0]);
   }));
+
+test("a queued post can be cancelled, also after a restart, and the others keep their order", async () => {
+  const [network, storage] = [await start(), new MemoryStorage()];
+  const before = await network.client("phone", { storage });
+  before.disconnect();
+  const posts = await Promise.all(numbered("post", 6).map((text) => before.send("club", text)));
+  for (const post of posts.filter((_, i) => i % 3 === 0)) {
+    expect([await before.cancel(post), await before.cancel(post)]).toEqual(["cancelled", "cancelled"]);
+    await expect(post.saved).rejects.toMatchObject({ code: "cancelled" });
+  }
+  await before.close();
+  const after = await network.client("phone", { storage });
+  after.disconnect();
+  const [first, second, ...rest] = after.outbox as [Post, Post, ...Post[]];
+  expect(await after.cancel(second)).toBe("maybe-saved");
+  after.connect();
+  await Promise.all(rest.map(({ saved }) => saved));
+  expect(await after.cancel(first)).toBe("saved");
+  expect(await network.texts("club")).toEqual(["post 1", "post 4", "post 5"]);
+});
+
+test("whenever posts are cancelled, each answer is true and the channel is in call order", async () => {
+  const network = await start();
+  await network.liftLimits();
+  const [client, random] = [await network.client("phone"), seeded(3)];
+  const rounds = numbered("club", 40).map(async (channel) => {
+    await sleep(random() * 1500);
+    const posts = await Promise.all(numbered("post", 12).map((text) => client.send(channel, text)));
+    const answers = await Promise.all(
+      posts.map((post) =>
+        random() < 0.3 ? sleep(random() * 10).then(() => client.cancel(post)) : post.saved.then(() => "saved"),
+      ),
+    );
+    const texts = await network.texts(channel);
+    const due = numbered("post", 12).filter((text, i) =>
+      answers[i] === "maybe-saved" ? texts.includes(text) : answers[i] === "saved",
+    );
+    expect(texts).toEqual(due);
+    return answers;
+  });
+  await sleep(700).then(() => network.kill(client.status.bridge));
+  expect((await Promise.all(rounds)).flat()).toContain("maybe-saved");
+  expect(client.outbox).toEqual([]);
+});
