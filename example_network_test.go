@@ -15,11 +15,7 @@ import (
 // that gives the options of one more user.
 func startNetwork() (options func() shardline.Options, stop func()) {
 	var scope exampleScope
-	return testnet.Start(&scope, testnet.Config{Shards: 2, Bridges: 3}).Options, func() {
-		for _, cleanup := range slices.Backward(scope.cleanups) {
-			cleanup()
-		}
-	}
+	return testnet.Start(&scope, testnet.Config{Shards: 2, Bridges: 3}).Options, scope.end
 }
 
 type exampleScope struct{ cleanups []func() }
@@ -29,6 +25,12 @@ func (*exampleScope) Fatal(args ...any)        { log.Fatal(args...) }
 func (*exampleScope) Output() io.Writer        { return io.Discard }
 func (*exampleScope) Context() context.Context { return context.Background() }
 func (s *exampleScope) Cleanup(cleanup func()) { s.cleanups = append(s.cleanups, cleanup) }
+
+func (s *exampleScope) end() {
+	for _, cleanup := range slices.Backward(s.cleanups) {
+		cleanup()
+	}
+}
 
 func (s *exampleScope) TempDir() string {
 	dir, err := os.MkdirTemp("", "shardline-example")

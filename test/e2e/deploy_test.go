@@ -36,7 +36,7 @@ func TestFromBareHostsToAFirstMessage(t *testing.T) {
 	}
 	cluster.WriteFile(in("hosts.txt"), hosts)
 	create := []string{"network", "create", in("hosts.txt"), "--dir", in("net"), "--dial-range", "127.0.0.0/8", "--shards"}
-	wantFailure(t, cluster.Try(t, "", append(create, "16")...), "add bridges or lower --shard-peers")
+	wantFailure(t, cluster.Try(t, "", append(create, "16")...), "or lower --shard-peers, or spread its seats over more bridges")
 	networkKey := strings.Fields(cluster.Run(t, append(create, "3")...))[1]
 
 	wantFailure(t, cluster.Try(t, "", "network", "check", "--dir", in("net"), "--wait", "500ms"), "b1 does not answer")

@@ -3,6 +3,7 @@ package netcli
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -27,10 +28,11 @@ func grantCommand() *cobra.Command {
 	holder := flags.String("identity", "", "the public `key` of the device that may present the grant")
 	read := flags.StringArray("read", nil, "a `channel` to read; a final * makes it a prefix")
 	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
+	members := flags.StringArray("member", nil, "a `prefix` under which to read and post in each channel that has the user as a /-separated part")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
 	cli.Require(cmd, "identity")
-	cmd.MarkFlagsOneRequired("read", "post", "operator")
+	cmd.MarkFlagsOneRequired("read", "post", "member", "operator")
 	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
 		if *lifetime < time.Second {
 			return errors.New("--lifetime must be at least 1s")
@@ -40,6 +42,10 @@ func grantCommand() *cobra.Command {
 		}
 		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post)); err != nil {
 			return err
+		}
+		grant.Read.Members, grant.Post.Members = *members, *members
+		if len(*members) > 0 && strings.Contains(args[0], access.Separator) {
+			fmt.Fprintln(os.Stderr, "warning: --member covers no channel for a user whose name holds", access.Separator)
 		}
 		token, err := network.Grant(args[0], grant, *lifetime)
 		if err == nil {

@@ -169,7 +169,7 @@ func zoneClashes(seated [netmap.Seats]*netmap.Bridge) (pairs int) {
 func Weaknesses(m *netmap.Map) (notes []string) {
 	if roomy := m.RoomyShardPeers(); m.Limits.ShardPeers > roomy {
 		notes = append(notes, fmt.Sprintf("with over %d peers in each shard, some have no standby and fail over more slowly: "+
-			"add bridges, lower --shard-peers or raise --bridge-links", roomy))
+			"raise --bridge-links, lower --shard-peers, or give each bridge fewer seats", roomy))
 	}
 	for shard := range uint32(len(m.Shards)) {
 		if zoneClashes(m.Seated(shard)) > 0 {

@@ -93,8 +93,11 @@ func (m *Map) checkCapacity() error {
 		}
 		peers := m.Limits.ShardPeers * (2*len(shards) + mostShared) / 6
 		if peers > m.Limits.BridgeLinks {
-			return fmt.Errorf("with one bridge down, %q would hold %d peers, over its limit of %d links: "+
-				"add bridges or lower --shard-peers", bridge.Name, peers, m.Limits.BridgeLinks)
+			remedy := fmt.Sprintf("raise --bridge-links to %d or lower --shard-peers", peers)
+			if len(shards) > 1 {
+				remedy += ", or spread its seats over more bridges"
+			}
+			return fmt.Errorf("with one bridge down, %q would hold %d peers, over its limit of %d links: %s", bridge.Name, peers, m.Limits.BridgeLinks, remedy)
 		}
 	}
 	return nil
