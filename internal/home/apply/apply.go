@@ -20,11 +20,14 @@ type Mark struct {
 	Hash chain.Hash
 }
 
-// Name is what a send key is scoped to.
-type Name struct{ Channel, User, Key string }
+// Name is what a send key is scoped to, or else a channel and an ID.
+type Name struct {
+	Channel, User, Key string
+	ID                 chain.ID
+}
 
 // NameOf returns the name under which a send is saved.
-func NameOf(send *wire.Send) Name { return Name{send.Channel, send.User, send.Key} }
+func NameOf(send *wire.Send) Name { return Name{Channel: send.Channel, User: send.User, Key: send.Key} }
 
 // Ledger is the applied state of one shard.
 type Ledger interface {
@@ -55,6 +58,16 @@ type growth struct {
 	from    Mark
 	seq     uint64
 	records []byte
+}
+
+func (g *growth) find(id chain.ID) chain.Record {
+	for rest := g.records; len(rest) > 0; {
+		record, _ := chain.NextRecord(rest)
+		if rest = rest[len(record):]; record.ID() == id {
+			return record
+		}
+	}
+	return nil
 }
 
 // overlay is a Ledger with the entries so far on top.
@@ -128,6 +141,9 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		if err == nil && !outcome.Decided() {
 			outcome, err = judge.Obstacle(send, false)
 		}
+		if err == nil && !outcome.Decided() && send.Deletes {
+			outcome, err = judge.Deletion(send)
+		}
 		if err == nil && !outcome.Decided() {
 			outcome.ID, err = o.save(send)
 		}
@@ -144,6 +160,9 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 func (o *overlay) Find(name Name) (chain.Record, error) {
 	if record, ok := o.added[name]; ok {
 		return record, nil
+	}
+	if g := o.channels[name.Channel]; g != nil && name.ID.Seq() > g.from.ID.Seq() {
+		return g.find(name.ID), nil
 	}
 	return o.Ledger.Find(name)
 }
@@ -164,7 +183,7 @@ func (o *overlay) save(send *wire.Send) (chain.ID, error) {
 	id, start := chain.NewID(o.stamp, o.shard, o.epoch, g.seq), len(g.records)
 	g.records = chain.AppendRecord(g.records, chain.Fields{
 		ID: id, Sender: identity.Key(send.Sender), User: send.User, Key: send.Key,
-		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload,
+		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload, Deletion: send.Deletes,
 	})
 	o.added[NameOf(send)] = g.records[start:]
 	return id, nil

@@ -36,7 +36,8 @@ func (j Judge) Repeat(send *wire.Send) (Outcome, error) {
 	switch {
 	case record == nil:
 		return Outcome{}, err
-	case bytes.Equal(record.Payload(), send.Payload):
+	case record.Erased() && !send.Deletes, bytes.Equal(record.Payload(), send.Payload) && record.Deletes().IsZero() != send.Deletes:
+		// The key of a deleted message stays used, so a retry does not bring it back.
 		return Outcome{ID: record.ID()}, nil
 	}
 	return Outcome{Problem: wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")}, nil
@@ -58,16 +59,29 @@ func (j Judge) Obstacle(send *wire.Send, inLine bool) (Outcome, error) {
 	if behind == nil || inLine || behind.LapsesMs != 0 && nowMs > behind.LapsesMs {
 		return Outcome{}, nil
 	}
-	earlier, err := j.kept(Name{send.Channel, send.User, behind.Key})
+	earlier, err := j.kept(Name{Channel: send.Channel, User: send.User, Key: behind.Key})
 	if err != nil {
 		return Outcome{}, err
 	}
-	if earlier != nil {
-		if salt := earlier.Salt(); bytes.Equal(salt[:], behind.Salt) {
-			return Outcome{}, nil
-		}
+	if earlier != nil && earlier.HasSalt(behind.Salt) {
+		return Outcome{}, nil
 	}
 	return Outcome{Problem: wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "the send before this one has not been saved")}, nil
+}
+
+// Deletion decides an attempt to delete what it may not. One that repeats another is saved too, since a seat
+// that is being refilled may have erased the message already, and all must decide alike.
+func (j Judge) Deletion(send *wire.Send) (Outcome, error) {
+	target, err := j.kept(Name{Channel: send.Channel, ID: chain.IDFromBytes(send.Payload)})
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case target == nil || !target.Deletes().IsZero():
+		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the channel keeps no message with that ID")}, nil
+	case !send.Moderates && string(target.User()) != send.User:
+		return Outcome{Problem: wire.Problemf(wire.Code_CODE_DENIED, "only its author or a moderator may delete a message")}, nil
+	}
+	return Outcome{}, nil
 }
 
 // kept goes by the logged cutoff, not by what this seat has got round to deleting.
@@ -83,5 +97,5 @@ func (j Judge) kept(name Name) (chain.Record, error) {
 func wellFormed(send *wire.Send) bool {
 	return len(send.Salt) == chain.SaltBytes && len(send.Sender) == len(identity.Key{}) &&
 		max(len(send.Channel), len(send.User), len(send.Key)) <= chain.MaxNameBytes &&
-		len(send.Payload) <= chain.MaxPayloadBytes
+		len(send.Payload) <= chain.MaxPayloadBytes && (!send.Deletes || chain.IDFromBytes(send.Payload).Seq() > 0)
 }

@@ -34,7 +34,7 @@ func (r *Replica) Propose(sends []*wire.Send, keysUnused bool) (uint64, error) {
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(&wire.Send{
 			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
-			ExpiresMs: s.ExpiresMs, Behind: s.Behind,
+			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates,
 		})
 	}
 	r.clock.date(batch, r.layout.Retention)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -32,11 +33,14 @@ type Shard struct {
 	gaps     apply.Gaps
 	// grown are channels as Apply last wrote them. Any other change of a channel removes it.
 	grown map[string]channel
+	// revised are the channels in which the batch under way erases.
+	revised   []string
+	revisions *revisions
 }
 
 // Load opens a shard's part, and returns what its Replica starts from.
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
-	shard := &Shard{store: s, number: number, grown: map[string]channel{}}
+	shard := &Shard{store: s, number: number, grown: map[string]channel{}, revisions: &revisions{base: rand.Uint64()}}
 	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.holdsDamaged()}
 	gaps, err := shard.readGaps(s.db)
 	err = errors.Join(err, shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))

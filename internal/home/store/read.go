@@ -91,6 +91,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 			return nil, v.shard.store.events.check(f.err)
 		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
+		spans[i].Revision = v.shard.revisions.of(query.Channel)
 	}
 	return spans, nil
 }

@@ -168,13 +168,15 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 	}
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	s.putRun(batch, name, current, run)
+	if err := s.putRun(batch, name, current, run); err != nil {
+		return err
+	}
 	if run.After() != c.staged.ID.Seq() {
 		c.stagedAfter = run.After()
 	}
 	c.staged = lastOf(run)
 	s.putChannel(batch, name, c)
-	return batch.Commit(pebble.NoSync)
+	return s.commitState(batch, pebble.NoSync)
 }
 
 func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {

@@ -33,7 +33,10 @@ func (s *Shard) Head(name string) (apply.Mark, error) {
 // Find implements apply.Ledger. The index is only ever added to, and may name records that are
 // merely staged or that a later epoch has overwritten, so each hit is checked.
 func (s *Shard) Find(name apply.Name) (chain.Record, error) {
-	ids, err := s.store.get(s.store.db, s.nameKey(name))
+	ids, err := name.ID[:], error(nil)
+	if name.ID.IsZero() {
+		ids, err = s.store.get(s.store.db, s.nameKey(name))
+	}
 	if ids == nil {
 		return nil, err
 	}
@@ -47,18 +50,11 @@ func (s *Shard) Find(name apply.Name) (chain.Record, error) {
 		if id.Seq() > head.ID.Seq() || newest != nil && id.Seq() <= newest.ID().Seq() {
 			continue
 		}
-		value, err := s.store.get(s.store.db, s.keyOf(name.Channel, id))
+		record, _, err := s.record(name.Channel, id)
 		if err != nil {
 			return nil, err
 		}
-		if value == nil {
-			continue
-		}
-		record, _, err := decodeRecord(value)
-		if err != nil {
-			return nil, s.store.events.check(err)
-		}
-		if record.ID() == id && nameOf(name.Channel, record) == name {
+		if record != nil && (id == name.ID || nameOf(name.Channel, record) == name) {
 			newest = record
 		}
 	}
@@ -73,10 +69,11 @@ func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
 	defer batch.Close()
 	changes, err := s.putEntries(batch, job)
 	if err != nil {
+		clear(s.grown)
 		return nil, err
 	}
 	s.putProgress(batch, changes.Progress)
-	return changes, batch.Commit(pebble.NoSync)
+	return changes, s.commitState(batch, pebble.NoSync)
 }
 
 func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Changes, error) {
@@ -92,8 +89,13 @@ func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Chang
 		if err := s.checkRun(added.Channel, c, added.Run); err != nil {
 			return nil, err
 		}
-		s.putRun(batch, added.Channel, c.openPeriod(), added.Run)
-		c.moveHead(lastOf(added.Run))
+		if err := s.putRun(batch, added.Channel, c.openPeriod(), added.Run); err != nil {
+			return nil, err
+		}
+		if c.moveHead(lastOf(added.Run)); !c.staged.ID.IsZero() {
+			// This may have given a staged record its payload back, so a snapshot must bring the deletion again.
+			c.stagedAfter = pastLastSeq
+		}
 		s.grown[added.Channel] = c
 		_ = batch.Set(s.channelKey(added.Channel), c.encode(), nil)
 	}
@@ -133,7 +135,11 @@ func (s *Shard) checkRun(name string, c channel, run chain.Run) error {
 }
 
 // putRun stores records. It begins a stretch for each period but current, which has one.
-func (s *Shard) putRun(batch *pebble.Batch, name string, current period, run chain.Run) {
+func (s *Shard) putRun(batch *pebble.Batch, name string, current period, run chain.Run) error {
+	run, err := s.erase(batch, name, run)
+	if err != nil {
+		return err
+	}
 	for seq := run.After() + 1; seq <= run.Through(); seq++ {
 		record, hash := run.Record(seq), run.HashAt(seq)
 		id := record.ID()
@@ -145,6 +151,7 @@ func (s *Shard) putRun(batch *pebble.Batch, name string, current period, run cha
 		// Pebble's default merge appends. A plain set could hide an ID that the log has yet to need.
 		_ = batch.Merge(s.nameKey(nameOf(name, record)), id[:], nil)
 	}
+	return nil
 }
 
 func (s *Shard) putProgress(batch *pebble.Batch, progress *savepb.Progress) {
@@ -186,7 +193,8 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	progress.Index, progress.Term = w.Hard.BaseIndex, w.Hard.BaseTerm
 	s.putProgress(batch, progress)
 	s.clear(batch, kindLog)
+	s.noteResidue(batch, periodOf(chain.Stamp(progress.Stamp)))
 	s.base, s.last, s.epoch = w.Hard.BaseIndex, w.Hard.BaseIndex, w.Hard.Epoch
 	s.putWrite(batch, w)
-	return progress, batch.Commit(pebble.Sync)
+	return progress, s.commitState(batch, pebble.Sync)
 }

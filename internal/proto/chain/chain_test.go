@@ -89,8 +89,13 @@ func FuzzRun(f *testing.F) {
 		var again []byte
 		for seq := range uint64(run.Len()) {
 			r := run.Record(seq + 1)
+			if r.Erased() {
+				again = chain.AppendErased(again, r)
+				continue
+			}
 			again = chain.AppendRecord(again, chain.Fields{
-				ID: r.ID(), Sender: r.Sender(), User: string(r.User()), Key: string(r.Key()), Salt: r.Salt(), Payload: r.Payload(),
+				Deletion: r[4] == 2,
+				ID:       r.ID(), Sender: r.Sender(), User: string(r.User()), Key: string(r.Key()), Salt: r.Salt(), Payload: r.Payload(),
 			})
 		}
 		if !bytes.Equal(again, data) {

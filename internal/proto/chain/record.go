@@ -69,13 +69,19 @@ type Fields struct {
 	User, Key string
 	Salt      [SaltBytes]byte
 	Payload   []byte
+	// Deletion makes Payload the ID of a message that is deleted.
+	Deletion bool
 }
 
 // AppendRecord appends the encoded record to dst.
 func AppendRecord(dst []byte, f Fields) []byte {
 	size := userOffset + 1 + len(f.User) + 1 + len(f.Key) + SaltBytes + len(f.Payload)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(size-lengthBytes))
-	dst = append(append(append(dst, kindMessage), f.ID[:]...), f.Sender[:]...)
+	kind := byte(kindMessage)
+	if f.Deletion {
+		kind = kindDeletion
+	}
+	dst = append(append(append(dst, kind), f.ID[:]...), f.Sender[:]...)
 	dst = append(append(dst, byte(len(f.User))), f.User...)
 	dst = append(append(dst, byte(len(f.Key))), f.Key...)
 	return append(append(dst, f.Salt[:]...), f.Payload...)
@@ -91,10 +97,14 @@ func NextRecord(data []byte) (Record, error) {
 		return nil, errGarbled
 	}
 	r := Record(data[:size:size])
-	if r[lengthBytes] != kindMessage || r.keyOffset() >= len(r) || r.saltOffset()+SaltBytes > len(r) {
+	if r.keyOffset() >= len(r) {
 		return nil, errGarbled
 	}
-	return r, nil
+	switch kind, rest := r[lengthBytes], len(r)-r.saltOffset(); {
+	case kind == kindMessage && rest >= SaltBytes, kind == kindDeletion && rest == SaltBytes+len(ID{}), kind == kindErased && rest == erasedBytes:
+		return r, nil
+	}
+	return nil, errGarbled
 }
 
 func (r Record) keyOffset() int  { return userOffset + 1 + int(r[userOffset]) }
@@ -112,18 +122,27 @@ func (r Record) User() []byte { return r[userOffset+1 : r.keyOffset()] }
 // Key returns the send key.
 func (r Record) Key() []byte { return r[r.keyOffset()+1 : r.saltOffset()] }
 
-// Salt returns the salt of the payload's hash.
+// Salt returns the salt of the payload's hash, unless the record is Erased.
 func (r Record) Salt() [SaltBytes]byte { return [SaltBytes]byte(r[r.saltOffset():]) }
 
 // Payload returns the payload, which shares the record's memory.
-func (r Record) Payload() []byte { return r[r.saltOffset()+SaltBytes:] }
+func (r Record) Payload() []byte {
+	if r.Erased() {
+		return nil
+	}
+	return r[r.saltOffset()+SaltBytes:]
+}
 
 // Extend returns the chain hash after the record. It covers the payload only through its salted
 // hash, so that a payload can be erased without breaking the chain.
 func (r Record) Extend(previous Hash) Hash {
 	var scratch [len(Hash{})*2 + userOffset + 2*(1+255)]byte
-	salted := sha256.Sum256(r[r.saltOffset():])
 	input := append(scratch[:0], previous[:]...)
 	input = append(input, r[lengthBytes:r.saltOffset()]...)
+	if r.Erased() {
+		input[len(previous)] = kindMessage
+		return sha256.Sum256(append(input, r[r.saltOffset():][:sha256.Size]...))
+	}
+	salted := sha256.Sum256(r[r.saltOffset():])
 	return sha256.Sum256(append(input, salted[:]...))
 }

@@ -32,7 +32,11 @@ func TicketStatement(network identity.Key, channel string, shard uint32, holder 
 
 // SendStatement is what a sender signs. It is the same for every attempt of a send.
 func SendStatement(network identity.Key, send *wire.Send) []byte {
-	text := append(statement("shardline send", network, send.Channel), byte(len(send.Key)))
+	label := "shardline send"
+	if send.Deletes {
+		label = "shardline delete"
+	}
+	text := append(statement(label, network, send.Channel), byte(len(send.Key)))
 	salted := sha256.New()
 	salted.Write(send.Salt)
 	salted.Write(send.Payload)

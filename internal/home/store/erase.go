@@ -1,0 +1,98 @@
+package store
+
+import (
+	"hash/crc32"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// revisions count the erasures in each channel, so that a page that was cached before one is not served
+// after it. Channels share the counts, which only costs a page now and then.
+type revisions struct {
+	// base is random, so that no count repeats one of an earlier start.
+	base   uint64
+	counts [1024]atomic.Uint64
+}
+
+func (r *revisions) count(channel string) *atomic.Uint64 {
+	return &r.counts[crc32.ChecksumIEEE([]byte(channel))%uint32(len(r.counts))]
+}
+
+func (r *revisions) of(channel string) uint64 { return r.base + r.count(channel).Load() }
+
+// record returns nil unless a stored record has the ID.
+func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, error) {
+	value, err := s.store.get(s.store.db, s.keyOf(name, id))
+	if value == nil {
+		return nil, chain.Hash{}, err
+	}
+	record, mark, err := decodeRecord(value)
+	if err != nil || mark.ID != id {
+		return nil, chain.Hash{}, s.store.events.check(err)
+	}
+	return record, mark.Hash, nil
+}
+
+// erase carries a run's deletions out on the stored records, and returns the run as it is to be stored.
+func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Run, error) {
+	deleted := run.Deleted()
+	for _, id := range deleted {
+		s.noteResidue(batch, periodOf(id.Stamp()))
+		if id.Seq() > run.After() {
+			continue
+		}
+		record, hash, err := s.record(name, id)
+		if err != nil {
+			return run, err
+		}
+		if record != nil {
+			put(batch, s.keyOf(name, id), hash[:], chain.AppendErased(nil, record))
+		}
+	}
+	if len(deleted) > 0 {
+		s.revised = append(s.revised, name)
+	}
+	return run.Erase(deleted), nil
+}
+
+// commitState counts a batch's erasures once they show.
+func (s *Shard) commitState(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	err := batch.Commit(options)
+	for _, name := range s.revised {
+		s.revisions.count(name).Add(1)
+	}
+	s.revised = nil
+	return err
+}
+
+// Post names a message.
+type Post struct {
+	Channel string
+	ID      chain.ID
+}
+
+// PostsBy looks through some of the records for a user's messages that have their payloads. It starts at
+// from, and returns where to go on, or nil at the end. That place means the same at every seat.
+func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, err error) {
+	const maxPosts, maxBytes = 256, 64 << 20
+	lower, upper := s.bounds(kindRecord)
+	size := 0
+	err = s.store.scan(s.store.db, append(lower, from...), upper, func(key, value []byte) (bool, error) {
+		if size += len(value); len(posts) == maxPosts || size > maxBytes {
+			next = slices.Clone(key[prefixBytes:])
+			return false, nil
+		}
+		record, _, err := decodeRecord(value)
+		if err != nil || string(record.User()) != user || record.Erased() || !record.Deletes().IsZero() {
+			return true, err
+		}
+		_, name, _, err := parseRecordKey(key)
+		posts = append(posts, Post{name, record.ID()})
+		return true, err
+	})
+	return posts, next, err
+}
