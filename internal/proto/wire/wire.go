@@ -31,13 +31,6 @@ func (p *Problem) WithRetry(wait time.Duration) *Problem {
 	return p
 }
 
-// WithPause extends a refusal to all channels of the home, for half of the hint, and returns p.
-// The home still has a queue to work on until then.
-func (p *Problem) WithPause() *Problem {
-	p.PauseMs = p.RetryMs / 2
-	return p
-}
-
 // Retry returns the retry hint.
 func (p *Problem) Retry() time.Duration {
 	return time.Duration(p.GetRetryMs()) * time.Millisecond

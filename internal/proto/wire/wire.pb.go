@@ -1021,12 +1021,10 @@ func (*Frame_Progress) isFrame_Kind() {}
 func (*Frame_Handover) isFrame_Kind() {}
 
 type Problem struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
-	Detail  string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	RetryMs uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
-	// With a refused send: for this long, the user's sends to any channel of that home are in vain.
-	PauseMs       uint32 `protobuf:"varint,4,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
+	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryMs       uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,13 +1076,6 @@ func (x *Problem) GetDetail() string {
 func (x *Problem) GetRetryMs() uint32 {
 	if x != nil {
 		return x.RetryMs
-	}
-	return 0
-}
-
-func (x *Problem) GetPauseMs() uint32 {
-	if x != nil {
-		return x.PauseMs
 	}
 	return 0
 }
@@ -2188,7 +2179,9 @@ type Ping struct {
 	// With 0, a peer only shows that it is there, and gets no answer.
 	Stamp uint64 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The bridges have no room for the peer's standby, which would warn it of a silent primary. It asks for brisk beats.
-	Alone         bool `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`
+	// To a primary: the longest from a message's saving to its arrival since the last Ping, or 0 if none came.
+	LagMs         uint32 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2235,6 +2228,13 @@ func (x *Ping) GetAlone() bool {
 		return x.Alone
 	}
 	return false
+}
+
+func (x *Ping) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
 }
 
 // Where a peer stands in a channel's mesh. It decides whether the bridge pushes, and whom it introduces.
@@ -2771,18 +2771,18 @@ type Send struct {
 	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// 16 random bytes, the same in every attempt of one send.
-	Salt      []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
-	Payload   []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	Salt    []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
+	Payload []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Only over a WebSocket.
 	Signature []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	// In the home's group time. The attempt is not saved later than this. With 0 it only asks: the answer
-	// is the ID, a refusal with time_ms, or CODE_EXPIRED if the home cannot vouch for earlier attempts.
+	// In the home's group time. The attempt is not saved later than this.
 	ExpiresMs int64   `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Behind    *Behind `protobuf:"bytes,8,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The home's epoch in the sender's map. A home in any other answers CODE_UNAVAILABLE.
 	Epoch uint32 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The term of the last Ack from this home and epoch, or 0. A leader of an earlier term answers CODE_UNAVAILABLE.
 	Term uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
-	// An earlier attempt is lost and may be saved, so a refusal would settle nothing. Within bounds, overload lets this one pass.
+	// An earlier attempt may be saved, so a refusal would settle nothing. This one is not refused for waiting.
 	InDoubt bool `protobuf:"varint,15,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The payload is the ID of a message of the channel, which this deletes.
 	Deletes bool `protobuf:"varint,80,opt,name=deletes,proto3" json:"deletes,omitempty"`
@@ -3020,7 +3020,6 @@ type Ack struct {
 	SavedBy []string `protobuf:"bytes,4,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
 	// The home's group time, with CODE_EXPIRED. With a refusal, if set: this send's attempts that expired
 	// before then, and named this epoch and at least this term, were not saved and never will be.
-	// With a saved send, if set: when it left the log. Sending less would not have shortened the wait since its ID's time.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Set if a leader answers.
 	Term uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
@@ -4822,12 +4821,11 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
 	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
 	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
-	"\x04kind\"\x7f\n" +
+	"\x04kind\"d\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
-	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\x12\x19\n" +
-	"\bpause_ms\x18\x04 \x01(\rR\apauseMs\"9\n" +
+	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\"9\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
@@ -4903,10 +4901,11 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x15\n" +
 	"\x06due_ms\x18\x05 \x01(\rR\x05dueMs\x12\x16\n" +
 	"\x06silent\x18\x06 \x01(\aR\x06silent\x12\x14\n" +
-	"\x05brisk\x18\a \x01(\bR\x05brisk\"2\n" +
+	"\x05brisk\x18\a \x01(\bR\x05brisk\"I\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
-	"\x05alone\x18\x02 \x01(\bR\x05alone\"\x97\x01\n" +
+	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x15\n" +
+	"\x06lag_ms\x18\x03 \x01(\rR\x05lagMs\"\x97\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05eager\x18\x02 \x01(\bR\x05eager\x12\x14\n" +

@@ -1050,11 +1050,6 @@ func (m *Problem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PauseMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseMs))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.RetryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryMs))
 		i--
@@ -2072,6 +2067,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Alone {
 		i--
@@ -4886,9 +4886,6 @@ func (m *Problem) SizeVT() (n int) {
 	if m.RetryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryMs))
 	}
-	if m.PauseMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5277,6 +5274,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.Alone {
 		n += 2
+	}
+	if m.LagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8258,25 +8258,6 @@ func (m *Problem) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
-			}
-			m.PauseMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PauseMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10700,6 +10681,25 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Alone = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
