@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -101,7 +100,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 	var early *peer.Early
 	s.peer.node.Locked(func(*peer.Live) {
 		// One at a time, so that a reader that has stopped holds little.
-		if len(s.begun) == 0 && isScreenful(from) {
+		if len(s.begun) == 0 {
 			early = new(peer.Early)
 		}
 	})
@@ -139,18 +138,6 @@ func (s *Subscription) watchAgain(live *peer.Live, l *lane) {
 	if l.denied != nil && !l.removed.Load() && live.Watch(watcher{s}, []string{l.channel}) == nil {
 		l.denied = nil
 	}
-}
-
-// isScreenful reports whether the positions are known to lead to a few messages only. Those are asked
-// for with the positions. A longer download waits for the reader, and so goes behind any screenful.
-func isScreenful(from map[string]Position) bool {
-	var total uint64
-	for _, p := range from {
-		if total += p.last; !p.countsFromHead() || total > crowd.SmallRead {
-			return false
-		}
-	}
-	return total > 0
 }
 
 // open joins the meshes first, so that live delivery is ready by the time the positions are.

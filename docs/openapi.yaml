@@ -125,7 +125,7 @@ paths:
       responses:
         "200":
           description: The heads, in the request's order.
-          content:
+          content: &heads
             application/json:
               schema:
                 type: object
@@ -133,6 +133,7 @@ paths:
                 required: [heads]
                 properties:
                   heads: { type: array, items: { $ref: "#/components/schemas/Head" } }
+        "207": { description: "The same, but some heads have a problem in place of a seq.", content: *heads }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }

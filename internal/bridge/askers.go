@@ -140,7 +140,9 @@ func (a *asker) locate(request *wire.Locate, word *wire.Fresh, problem *wire.Pro
 	if problem != nil {
 		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 	} else {
-		a.link.Send(&wire.Spans{Id: request.Id, Spans: spans})
+		a.sources.with(request.Shard, func(_ time.Duration, s *feed.Source) {
+			s.Reply(a.follower(), &wire.Spans{Id: request.Id, Spans: spans})
+		})
 	}
 }
 

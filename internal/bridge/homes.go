@@ -71,6 +71,12 @@ func (b *Bridge) spanOf(m *netmap.Map, shard uint32, query *wire.Query, answer f
 	return history.Located{Span: span, Via: answer.Via}
 }
 
+func (h homes) Recall(view history.View, head chain.ID, after, through uint64) []chain.Run {
+	h.bridge.hub.LockBehind()
+	defer h.bridge.hub.Unlock()
+	return h.bridge.roster.Recall(view.Channel, view.Epoch, head, after, through)
+}
+
 func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
 	b := h.bridge
 	run, problem := b.fetchPage(view.Channel, view.Epoch, after, through)

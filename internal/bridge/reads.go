@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -20,6 +21,16 @@ type reading struct {
 	cancel context.CancelFunc
 }
 
+// reader is a link as history sees it.
+type reader struct{ *link.Link }
+
+func (r reader) Send(messages ...wire.Message) {
+	for _, message := range messages {
+		r.Queue(message)
+	}
+	r.Flush()
+}
+
 func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	r := reading{history.NewCredit(read.Window), cancel}
@@ -28,7 +39,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, To: s.link, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, To: reader{s.link}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}
@@ -41,12 +52,11 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.roster.Reading(id, channel)
 		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
 	}}
+	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
 	go func() {
 		defer s.running.Add(-1)
-		problem := s.history.Serve(ctx, request)
-		s.endRead(read.Id)
-		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
+		s.history.Serve(ctx, request)
 	}()
 }
 

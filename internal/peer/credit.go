@@ -22,6 +22,8 @@ type credit struct {
 	since time.Duration
 	// flowing is set by the first page. The wait for that says nothing about the link.
 	flowing bool
+	// topped is whether any credit has been sent. A short read needs none.
+	topped bool
 }
 
 func newCredit() credit { return credit{window: firstWindow, granted: firstWindow} }
@@ -42,10 +44,10 @@ func (c *credit) consumed(now time.Duration, bytes int, rtt time.Duration) int {
 		c.taken, c.since = 0, now
 	}
 	due := c.window - c.granted
-	if due < c.window/16 {
+	if due < c.window/16 || !c.topped && c.granted > firstWindow/2 {
 		return 0
 	}
-	c.granted += due
+	c.granted, c.topped = c.granted+due, true
 	return due
 }
 

@@ -17,6 +17,8 @@ import (
 const (
 	firstRetry = 50 * time.Millisecond
 	maxRetry   = time.Second
+	// earlyMessages is the most that come with their spans: a screenful of twenty channels, or a short absence.
+	earlyMessages = 1000
 )
 
 // ErrUnavailable ends a download that ran out of patience.
@@ -43,7 +45,7 @@ type Download struct {
 	// SetAside is optional, and takes back a query whose home did not answer while others have
 	// pages to fetch. Without it the query is tried again after those.
 	SetAside func(query int) error
-	// Early is optional. A download without Run asks for pages all the same, and may leave them here.
+	// Early is optional. A download without Run asks for pages all the same, if they are few, and may leave them here.
 	// A download with Run, of the same ranges, begins with those.
 	Early *Early
 }
@@ -179,7 +181,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	if err == nil && setback != nil && d.SetAside != nil {
 		err = d.setAside(spans)
 	}
-	if err == nil && d.Run == nil && early != nil && !slices.ContainsFunc(spans, func(s *wire.Span) bool { return s.Problem != nil }) {
+	if err == nil && d.Run == nil && early != nil && areFew(spans) {
 		early.read = r
 	}
 	for err == nil && d.Run != nil {
@@ -194,12 +196,28 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 	return err
 }
 
+// areFew reports whether all the spans have a range, and an early read has brought pages for them.
+func areFew(spans []*wire.Span) bool {
+	var messages uint64
+	for _, span := range spans {
+		if span.Problem != nil {
+			return false
+		}
+		messages += span.Through - min(span.After.GetSeq(), span.Through)
+	}
+	return messages > 0 && messages <= earlyMessages
+}
+
 func (d *download) start(ctx context.Context, early *Early, standby bool) (r *read, err error) {
 	if early.Begun() {
 		r, early.read = early.read, nil
 		return r, nil
 	}
 	request := &wire.Read{Descending: d.Descending}
+	if d.Run == nil {
+		// A longer download waits for its reader, and so goes behind any screenful.
+		request.Most = earlyMessages
+	}
 	for _, t := range d.parts {
 		request.Queries = append(request.Queries, t.query)
 	}

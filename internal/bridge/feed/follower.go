@@ -153,6 +153,15 @@ func (s *Source) vouch(now time.Duration, f *follower) {
 	}
 }
 
+// Reply sends a follower a frame behind the runs that wait. The channels' heads that the frame names
+// are then in the follower's memory.
+func (s *Source) Reply(to Follower, message wire.Message) {
+	if f := s.followers.Get(to); f != nil {
+		f.flush()
+	}
+	to.Send(message)
+}
+
 // hold keeps a run for the next half tick.
 func (s *Source) hold(now time.Duration, f *follower, run *wire.Run) {
 	if f.waiting = append(f.waiting, run); f.tick == 0 {

@@ -35,6 +35,8 @@ type Home interface {
 	// Fetch returns the records after a seq, up to through or to chain.RunBytes. It fails once the
 	// view's link has ended.
 	Fetch(view View, after, through uint64) (chain.Run, *wire.Problem)
+	// Recall returns those records at once if the bridge has them in memory, on the chain that ends in head.
+	Recall(view View, head chain.ID, after, through uint64) []chain.Run
 	Seal(channel string, epoch uint32, run chain.Run) *wire.Seal
 }
 
@@ -56,8 +58,8 @@ type View struct {
 type piece struct {
 	View
 	after, through uint64
-	// head is how far the channel is known to reach.
-	head uint64
+	// head is the channel's newest message.
+	head chain.ID
 }
 
 type pageKey struct {
@@ -105,7 +107,7 @@ func (c *cache) request(want piece, start uint64) *page {
 	}
 	c.pages.Remove(key)
 	key.Channel = strings.Clone(key.Channel)
-	p := &page{through: min(pageStart(start)+pageMessages, max(want.head, want.through)), loaded: make(chan struct{})}
+	p := &page{through: min(pageStart(start)+pageMessages, max(want.head.Seq(), want.through)), loaded: make(chan struct{})}
 	c.pages.Add(key, p)
 	c.fetched++
 	go c.load(key, p)
@@ -141,6 +143,21 @@ func (c *cache) load(key pageKey, p *page) {
 	for c.bytes > limit {
 		c.pages.RemoveOldest()
 	}
+}
+
+// recall returns the first records of a piece, sealed, if they need no load.
+func (c *cache) recall(want piece) (follow.Sealed, bool) {
+	runs := c.home.Recall(want.View, want.head, want.after, want.through)
+	for i, bytes := 0, 0; i < len(runs); i++ {
+		if bytes += runs[i].Bytes(); bytes >= chain.RunBytes {
+			runs = runs[:i+1]
+		}
+	}
+	if len(runs) == 0 {
+		return follow.Sealed{}, false
+	}
+	run := chain.Concat(runs).Cut()
+	return follow.Sealed{Run: run, Seal: c.home.Seal(want.Channel, want.Epoch, run)}, true
 }
 
 // get returns the first records of a piece, sealed.

@@ -18,6 +18,8 @@ func (evenHome) Locate(_ context.Context, queries []*wire.Query) (spans []Locate
 	return spans
 }
 
+func (evenHome) Recall(View, chain.ID, uint64, uint64) []chain.Run { return nil }
+
 func (evenHome) Seal(string, uint32, chain.Run) *wire.Seal { return nil }
 
 func (evenHome) Fetch(view View, after, through uint64) (chain.Run, *wire.Problem) {

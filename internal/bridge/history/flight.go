@@ -10,7 +10,7 @@ const (
 	flightBytes = 10 << 20
 	// flightTime is how long a page counts. Past that it waits for a slow reader, not for the bridge's link.
 	flightTime = 500 * time.Millisecond
-	flightPoll = time.Millisecond
+	flightPoll = 2 * time.Millisecond
 )
 
 // flight bounds the pages that are in the network, over all readers. Each reader's credit suits

@@ -19,17 +19,25 @@ type plan struct {
 type step struct {
 	piece
 	query int
+	// recent is whether the range was in the bridge's memory when the read began.
+	recent bool
 }
 
 func (s step) messages() uint64 { return s.through - s.after }
 
-func newPlan(read *wire.Read, spans []Located) plan {
+func newPlan(read *wire.Read, spans []Located, home Home) plan {
 	p := plan{descending: read.Descending}
 	for i, span := range spans {
 		if after := span.After.GetSeq(); span.Problem == nil && read.Window > 0 && after < span.Through {
 			view := View{read.Queries[i].Channel, span.Epoch, span.Via}
-			p.left = append(p.left, step{piece{view, after, span.Through, chain.IDFromBytes(span.HeadId).Seq()}, i})
+			p.left = append(p.left, step{piece: piece{view, after, span.Through, chain.IDFromBytes(span.HeadId)}, query: i})
 		}
+	}
+	if read.Most > 0 && p.messages() > uint64(read.Most) {
+		p.left = nil
+	}
+	for i, s := range p.left {
+		p.left[i].recent = home.Recall(s.View, s.head, s.after, s.after+1) != nil
 	}
 	slices.SortStableFunc(p.left, func(a, b step) int { return cmp.Compare(a.messages(), b.messages()) })
 	return p

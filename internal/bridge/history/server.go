@@ -1,12 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
-	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -15,13 +15,16 @@ const (
 	lookAhead = 48
 	// sharedLookAhead bounds that for all reads together, so that pages are sent before they are evicted.
 	sharedLookAhead = 1024
+	// writeBytes bounds the pages that share a write.
+	writeBytes = 256 << 10
 )
 
 var errCancelled = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the read was cancelled")
 
 // Reader is the link of the peer that asked.
 type Reader interface {
-	Send(message wire.Message)
+	// Send writes frames together.
+	Send(messages ...wire.Message)
 	Drained(ctx context.Context) error
 	Unacknowledged() int
 }
@@ -43,23 +46,28 @@ type Request struct {
 	Credit *Credit
 	// Allowed is asked before each page, since a grant can end during a download.
 	Allowed func(channel string) *wire.Problem
+	// Over is called once, before the ReadEnd is sent.
+	Over func()
 }
 
-// Serve sends the spans and pages, and returns the problem that ReadEnd is to carry, if any.
-func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
-	spans := s.locate(ctx, request)
-	sendSpans := func() *wire.Problem {
-		frame := &wire.Spans{Id: request.Id}
-		for _, span := range spans {
-			frame.Spans = append(frame.Spans, span.Span)
-		}
-		request.To.Send(frame)
-		return nil
+// Serve sends the spans, the pages and the end.
+func (s *Server) Serve(ctx context.Context, request Request) {
+	a := &answer{Server: s, Request: request}
+	problem := a.sendRanges(ctx)
+	if last := a.flush(ctx, &wire.ReadEnd{Id: a.Id, Problem: problem}); last != nil {
+		a.Over()
+		a.To.Send(&wire.ReadEnd{Id: a.Id, Problem: cmp.Or(problem, last)})
 	}
-	if problem := request.inTurn(ctx, crowd.Live, sendSpans); problem != nil {
-		return problem
+}
+
+func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
+	s := a.Server
+	spans, frame := s.locate(ctx, a.Request), &wire.Spans{Id: a.Id}
+	for _, span := range spans {
+		frame.Spans = append(frame.Spans, span.Span)
 	}
-	ranges := newPlan(request.Read, spans)
+	a.frames = append(a.frames, frame)
+	ranges := newPlan(a.Read, spans, s.cache.home)
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
 	s.cache.readers.Add(1)
 	defer s.cache.readers.Add(-1)
@@ -74,10 +82,11 @@ func (s *Server) Serve(ctx context.Context, request Request) *wire.Problem {
 			}
 		}
 		for depth := min(lookAhead, 2+sharedLookAhead/(s.places()+1)); loading < depth && len(ahead.left) > 0; loading++ {
-			next := ahead.next()
-			s.cache.request(next.piece, pageStart(next.after))
+			if next := ahead.next(); !next.recent {
+				s.cache.request(next.piece, pageStart(next.after))
+			}
 		}
-		if problem := s.sendPiece(ctx, request, ranges.next(), priority); problem != nil {
+		if problem := a.sendPiece(ctx, ranges.next(), priority); problem != nil {
 			return problem
 		}
 	}
@@ -109,43 +118,4 @@ func (s *Server) locate(ctx context.Context, request Request) []Located {
 		}
 	}
 	return spans
-}
-
-// sendPiece sends a piece as one page, or as several if its payloads are large.
-func (s *Server) sendPiece(ctx context.Context, request Request, next step, priority crowd.Priority) *wire.Problem {
-	if request.Allowed(next.Channel) != nil {
-		// The peer asks again, and then hears which of its channels it was.
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
-	}
-	var held []follow.Sealed
-	for rest := next.piece; rest.after < rest.through; {
-		if problem := request.Credit.await(ctx); problem != nil {
-			return problem
-		}
-		run, problem := s.cache.get(ctx, rest)
-		if rest.after = run.Through(); problem == nil && request.Descending {
-			held = append(held, run)
-		} else if problem == nil {
-			problem = s.sendPage(ctx, request, next, run, priority)
-		}
-		if problem != nil {
-			return problem
-		}
-	}
-	for _, run := range slices.Backward(held) {
-		if problem := s.sendPage(ctx, request, next, run, priority); problem != nil {
-			return problem
-		}
-	}
-	return nil
-}
-
-func (s *Server) sendPage(ctx context.Context, request Request, of step, run follow.Sealed, priority crowd.Priority) *wire.Problem {
-	if problem := request.Credit.await(ctx); problem != nil {
-		return problem
-	}
-	return request.inTurn(ctx, priority, func() *wire.Problem {
-		request.Credit.bytes.Add(-int64(run.Bytes()))
-		return s.send(ctx, request.To, &wire.Page{Id: request.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)}, priority)
-	})
 }

@@ -14,14 +14,22 @@ import (
 )
 
 // tape is a reader that notes which query each page is of.
-type tape struct{ queries []uint32 }
+type tape struct {
+	queries []uint32
+	problem *wire.Problem
+}
 
 func (*tape) Drained(ctx context.Context) error { return ctx.Err() }
 func (*tape) Unacknowledged() int               { return 0 }
 
-func (r *tape) Send(message wire.Message) {
-	if page, ok := message.(*wire.Page); ok {
-		r.queries = append(r.queries, page.Query)
+func (r *tape) Send(messages ...wire.Message) {
+	for _, message := range messages {
+		switch m := message.(type) {
+		case *wire.Page:
+			r.queries = append(r.queries, m.Query)
+		case *wire.ReadEnd:
+			r.problem = m.Problem
+		}
 	}
 }
 
@@ -31,8 +39,8 @@ func read(ctx context.Context, s *Server, lengths ...uint64) (queries []uint32, 
 	for _, length := range lengths {
 		request.Queries = append(request.Queries, &wire.Query{Channel: "square", Limit: &length})
 	}
-	problem = s.Serve(ctx, Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(request.Window), Allowed: func(string) *wire.Problem { return nil }})
-	return to.queries, problem
+	s.Serve(ctx, Request{Read: request, To: to, Share: NewShare(), Credit: NewCredit(request.Window), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
+	return to.queries, to.problem
 }
 
 func TestSmallReadsPassACrowdThatHasEveryPlace(t *testing.T) {
@@ -100,7 +108,7 @@ type stuck struct {
 	frames atomic.Int32
 }
 
-func (s *stuck) Send(wire.Message) { s.frames.Add(1) }
+func (s *stuck) Send(...wire.Message) { s.frames.Add(1) }
 
 func (s *stuck) Drained(ctx context.Context) error {
 	if s.frames.Load() > 0 {
@@ -117,7 +125,7 @@ func TestSpansDoNotOverflowALinkThatIsBehind(t *testing.T) {
 		for range wire.MaxReads {
 			request := &wire.Read{Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(0))}}}
 			go func() {
-				_ = s.Serve(ctx, Request{Read: request, To: to, Share: share, Credit: NewCredit(0), Allowed: func(string) *wire.Problem { return nil }})
+				s.Serve(ctx, Request{Read: request, To: to, Share: share, Credit: NewCredit(0), Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
 			}()
 		}
 		if synctest.Wait(); to.frames.Load() != 1 {
@@ -137,7 +145,7 @@ func TestAReadThatTakesNothingLosesItsPlace(t *testing.T) {
 			s, credit := NewServer(evenHome{}), NewCredit(c.window)
 			request := &wire.Read{Window: c.window, Queries: []*wire.Query{{Channel: "square", Limit: new(uint64(10_000))}}}
 			go func() {
-				_ = s.Serve(ctx, Request{Read: request, To: c.to, Share: NewShare(), Credit: credit, Allowed: func(string) *wire.Problem { return nil }})
+				s.Serve(ctx, Request{Read: request, To: c.to, Share: NewShare(), Credit: credit, Over: func() {}, Allowed: func(string) *wire.Problem { return nil }})
 			}()
 			for range 4 {
 				time.Sleep(creditTime / 2)

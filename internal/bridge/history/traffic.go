@@ -20,8 +20,9 @@ type traffic struct {
 	turns chan struct{}
 	// lines are where pages wait for the pace. Each lets only a few on to the turns, so no page has a
 	// crowd of another priority in front of it.
-	lines  map[crowd.Priority]chan struct{}
-	flight flight
+	lines map[crowd.Priority]chan struct{}
+	// live has a flight of its own, and takes no turn, so that it waits for no other page.
+	live, flight flight
 
 	mu          sync.Mutex
 	gate        crowd.Gate
@@ -33,8 +34,8 @@ func newTraffic() *traffic {
 	senders := max(runtime.GOMAXPROCS(0)/2, 1)
 	return &traffic{
 		start: time.Now(), turns: make(chan struct{}, senders),
-		lines:  map[crowd.Priority]chan struct{}{crowd.Small: make(chan struct{}, senders), crowd.Large: make(chan struct{}, senders)},
-		flight: flight{lastSent: map[Reader]time.Time{}},
+		lines: map[crowd.Priority]chan struct{}{crowd.Small: make(chan struct{}, senders), crowd.Large: make(chan struct{}, senders)},
+		live:  flight{lastSent: map[Reader]time.Time{}}, flight: flight{lastSent: map[Reader]time.Time{}},
 	}
 }
 
@@ -94,9 +95,16 @@ func (t *traffic) places() int {
 	return t.gate.Inside()
 }
 
-func (t *traffic) send(ctx context.Context, to Reader, page *wire.Page, priority crowd.Priority) *wire.Problem {
-	bytes := len(page.Run.Records)
-	if line := t.lines[priority]; line != nil && !t.chased() {
+// admit calls send once so many bytes of pages may go.
+func (t *traffic) admit(ctx context.Context, to Reader, bytes int, priority crowd.Priority, send func()) *wire.Problem {
+	if priority == crowd.Live {
+		if bytes > 0 {
+			t.live.enter(to, bytes)
+		}
+		send()
+		return nil
+	}
+	if line := t.lines[priority]; !t.chased() {
 		select {
 		case line <- struct{}{}:
 		case <-ctx.Done():
@@ -111,6 +119,6 @@ func (t *traffic) send(ctx context.Context, to Reader, page *wire.Page, priority
 	t.turns <- struct{}{}
 	defer func() { <-t.turns }()
 	t.flight.enter(to, bytes)
-	to.Send(page)
+	send()
 	return nil
 }

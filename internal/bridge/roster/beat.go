@@ -55,7 +55,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 		t.review()
 		if r.memory.Trim(now, &t.window); t.members > 0 {
 			t.usedAt = now
-		} else if now-t.usedAt > lingerTime {
+		} else if idle := now - t.usedAt; idle > keepTime || idle > lingerTime && r.topics.Len() > manyTopics {
 			r.release(t)
 		}
 	}

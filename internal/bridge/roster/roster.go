@@ -123,7 +123,7 @@ func (peer *member) answering(now time.Duration) bool { return now-peer.heard < 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
+		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 		lockouts: map[uint32]*lockouts{},
 	}

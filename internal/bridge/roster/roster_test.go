@@ -139,10 +139,10 @@ func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
 	r.admit(1, true, false)
 	r.join(1, "club")
 	r.LinkDown(1)
-	if r.wait(lingerTime / 2); !r.followed["club"] {
+	if r.wait(keepTime - lingerTime); !r.followed["club"] {
 		t.Error("the feed ended at once")
 	}
-	if r.wait(lingerTime); r.followed["club"] {
+	if r.wait(2 * lingerTime); r.followed["club"] {
 		t.Error("the feed was never ended")
 	}
 }

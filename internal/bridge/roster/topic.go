@@ -11,9 +11,13 @@ import (
 )
 
 const (
+	// windowAge is how far back a join or a repair is answered with pushes. The rest of keepTime is read
+	// as history, so that a crowd that returns soon costs the homes nothing and waits behind live traffic.
 	windowAge = 10 * time.Second
-	// lingerTime keeps a topic after its last member's link ends, since in a failover others follow.
+	keepTime  = 2 * time.Minute
+	// A topic outlives its last member's link by keepTime, or by lingerTime if there are over manyTopics.
 	lingerTime = 5 * time.Second
+	manyTopics = 20_000
 	// memoryBytes bounds all windows together.
 	memoryBytes = 512 << 20
 )

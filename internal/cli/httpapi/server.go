@@ -130,13 +130,13 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !some {
 		return err
 	}
-	answer := Heads{Heads: make([]Head, len(heads))}
+	answer, status := Heads{Heads: make([]Head, len(heads))}, http.StatusOK
 	for i, head := range heads {
 		answer.Heads[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID}
 		if some && partial.Failed[head.Channel] != nil {
-			answer.Heads[i].Problem = problemOf(partial.Failed[head.Channel])
+			answer.Heads[i].Problem, status = problemOf(partial.Failed[head.Channel]), http.StatusMultiStatus
 		}
 	}
-	writeJSON(w, http.StatusOK, "application/json", answer)
+	writeJSON(w, status, "application/json", answer)
 	return nil
 }

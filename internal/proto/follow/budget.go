@@ -10,6 +10,8 @@ type Budget struct {
 	// Age and Limit are how long a run is kept, and the bytes of all windows together.
 	Age   time.Duration
 	Limit int
+	// Keep, if it is longer, replaces Age while the windows fill less than half of the limit.
+	Keep time.Duration
 	used  int
 }
 
@@ -22,8 +24,11 @@ func (b *Budget) Append(now time.Duration, w *Window, run Sealed) {
 
 // Trim brings one of the windows within the budget.
 func (b *Budget) Trim(now time.Duration, w *Window) {
-	others := b.used - w.bytes
-	w.Trim(now-b.Age, min(WindowBytes, b.Limit-others))
+	others, age := b.used-w.bytes, b.Age
+	if b.used < b.Limit/2 {
+		age = max(age, b.Keep)
+	}
+	w.Trim(now-age, min(WindowBytes, b.Limit-others))
 	b.used = others + w.bytes
 }
 

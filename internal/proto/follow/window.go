@@ -63,6 +63,12 @@ func (w *Window) Holds(after uint64) bool {
 	return w.Head.Known && (after >= w.Head.Seq || len(w.entries) > 0 && after >= w.entries[0].After())
 }
 
+// HoldsRecent is Holds, for runs that all arrived since a time.
+func (w *Window) HoldsRecent(after uint64, since time.Duration) bool {
+	rest := w.from(after)
+	return w.Holds(after) && (len(rest) == 0 || rest[0].arrived >= since)
+}
+
 func (w *Window) from(after uint64) []entry {
 	if !w.Holds(after) {
 		return nil

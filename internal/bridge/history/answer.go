@@ -1,0 +1,110 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// answer gathers the frames that are ready into one write, since a crowd's cost is its packets.
+type answer struct {
+	*Server
+	Request
+	frames   []wire.Message
+	bytes    int
+	priority crowd.Priority
+}
+
+// flush sends the frames that have gathered, and the end if there is one.
+func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
+	frames, bytes := a.frames, a.bytes
+	send := func() {
+		if end != nil {
+			a.Over()
+			frames = append(frames, end)
+		}
+		if len(frames) > 0 {
+			a.To.Send(frames...)
+		}
+	}
+	if a.frames, a.bytes = nil, 0; len(frames) == 0 {
+		send()
+		return nil
+	}
+	return a.inTurn(ctx, a.priority, func() *wire.Problem { return a.admit(ctx, a.To, bytes, a.priority, send) })
+}
+
+// sendPiece sends a piece as one page, or as several if its payloads are large.
+func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priority) *wire.Problem {
+	if a.Allowed(next.Channel) != nil {
+		// The peer asks again, and then hears which of its channels it was.
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
+	}
+	var held []follow.Sealed
+	for rest := next; rest.after < rest.through; {
+		run, problem := a.take(ctx, rest)
+		if rest.after = run.Through(); problem == nil && a.Descending {
+			held = append(held, run)
+		} else if problem == nil {
+			problem = a.sendPage(ctx, next, run, priority)
+		}
+		if problem != nil {
+			return problem
+		}
+	}
+	for _, run := range slices.Backward(held) {
+		if problem := a.sendPage(ctx, next, run, priority); problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
+// take returns a piece's first records. What has gathered does not wait for a load.
+func (a *answer) take(ctx context.Context, want step) (run follow.Sealed, problem *wire.Problem) {
+	if problem = a.awaitCredit(ctx); problem != nil {
+		return run, problem
+	}
+	if want.recent {
+		if run, held := a.cache.recall(want.piece); held {
+			return run, nil
+		}
+	}
+	if problem = a.flush(ctx, nil); problem != nil {
+		return run, problem
+	}
+	return a.cache.get(ctx, want.piece)
+}
+
+func (a *answer) awaitCredit(ctx context.Context) *wire.Problem {
+	if a.Credit.bytes.Load() > 0 {
+		return nil
+	}
+	if problem := a.flush(ctx, nil); problem != nil {
+		return problem
+	}
+	return a.Credit.await(ctx)
+}
+
+func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, priority crowd.Priority) *wire.Problem {
+	problem := a.awaitCredit(ctx)
+	// A page waits only with pages of its own priority. A range's live end may go with the part before it.
+	if problem == nil && (priority > a.priority || a.bytes+run.Bytes() > writeBytes) {
+		problem = a.flush(ctx, nil)
+	}
+	if problem != nil {
+		return problem
+	}
+	if len(a.frames) == 0 {
+		a.priority = priority
+	}
+	a.Credit.bytes.Add(-int64(run.Bytes()))
+	a.frames = append(a.frames, &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)})
+	if a.bytes += run.Bytes(); !of.recent && priority != crowd.Live {
+		return a.flush(ctx, nil)
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package roster
+
+import "github.com/shardline/shardline/internal/proto/chain"
+
+// Recall returns a channel's records from after+1 to through, if they are in memory and on the chain
+// that ends in a head which the home has named. The chain hashes tie all that is held to that head.
+func (r *Roster) Recall(channel string, epoch uint32, head chain.ID, after, through uint64) (runs []chain.Run) {
+	t := r.topics.Get(channel)
+	if t == nil || t.epoch != epoch || head.Seq() == 0 || !t.window.Head.Known {
+		return nil
+	}
+	if last, held := t.next(head.Seq() - 1); !held || last.Record(head.Seq()).ID() != head {
+		return nil
+	}
+	for after < through {
+		run, held := t.next(after)
+		if !held {
+			return nil
+		}
+		runs, after = append(runs, run.Slice(after, through)), min(run.Through(), through)
+	}
+	return runs
+}
+
+// next returns some records that directly follow a seq, sealed or not.
+func (t *topic) next(after uint64) (chain.Run, bool) {
+	if run, held := t.window.Next(after); held {
+		return run, true
+	}
+	for _, run := range t.unsealed {
+		if t.unsealed[0].After() == t.window.Head.Seq && run.After() <= after && after < run.Through() {
+			return run.Since(after), true
+		}
+	}
+	return chain.Run{}, false
+}
