@@ -51,9 +51,12 @@ type ChannelRun = apply.ChannelRun
 // Confirmation says that this seat holds all that its group had saved when Confirm was called.
 type Confirmation struct {
 	Epoch uint32
-	// TimeMs is an estimate of the current group time.
+	// TimeMs is the wall time that the group trusts, by which grants are judged.
 	TimeMs int64
 	Leader string
+
+	// groupMs is an estimate of group time, which differs only after a step of the clocks.
+	groupMs int64
 }
 
 // Status describes one seat.

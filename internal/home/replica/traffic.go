@@ -11,7 +11,7 @@ import (
 
 func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
-	e.Wall, e.Stamp = uint64(r.clock.wall), uint64(r.clock.now)
+	e.Wall, e.Stamp, e.Trusted = uint64(r.clock.wall), uint64(r.clock.now), uint64(r.clock.trusted)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
 	e.Recovered, e.Budget = r.recovered(), uint32(r.Budget())
 	if r.Leads() {
@@ -140,7 +140,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {
 		r.renewLease()
 		r.SetBudget(int(e.Budget))
-		r.clock.now = chain.Stamp(e.Stamp)
+		r.clock.told(e)
 	}
 }
 

@@ -1,0 +1,54 @@
+package group
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// eraseLife is how long an attempt to delete one of a user's messages lives.
+const eraseLife = 10 * time.Second
+
+// Erase deletes a user's messages in a part of a shard that this bridge leads. Each deletion is saved as a
+// moderator's is, under the name of by. After a problem the same part can be asked for again.
+func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Erased {
+	s := h.seat(order.Shard)
+	if s == nil || !s.status().leads {
+		return &wire.Erased{Problem: unavailable("this bridge does not lead shard %d", order.Shard)}
+	}
+	now, problem := s.await(ctx, 0, confirmTime)
+	var posts []store.Post
+	var next []byte
+	if problem == nil {
+		problem = s.read(now.Epoch, func() (err error) {
+			posts, next, err = s.disk.PostsBy(order.User, order.From)
+			return err
+		})
+	}
+	acks := make(chan *wire.Ack, len(posts))
+	for _, post := range posts {
+		h.Save(order.Shard, &wire.Send{
+			Channel: post.Channel, Payload: post.ID[:], Deletes: true, Moderates: true, User: by, Sender: h.self[:],
+			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]),
+			Epoch: now.Epoch, ExpiresMs: now.groupMs + eraseLife.Milliseconds(),
+		}, func(ack *wire.Ack) {
+			if !ack.Held {
+				acks <- ack
+			}
+		})
+	}
+	answer := &wire.Erased{Problem: problem, Next: next}
+	for range posts {
+		switch ack := <-acks; {
+		case ack.Problem == nil:
+			answer.Deleted++
+		case ack.Problem.Code != wire.Code_CODE_INVALID: // Retention has taken it meanwhile.
+			answer.Problem = ack.Problem
+		}
+	}
+	return answer
+}
