@@ -100,8 +100,9 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		if r.clock == 0 {
 			r.clock = h.clock
 		}
-	case from == h.source || echo <= max(h.freshAt, h.since) && h.source != "":
-	case r.late(now, h) || from == h.chosen && r.mayGoHome(now, h):
+	case from == h.source || echo <= h.since && h.source != "":
+	// A follower's check takes a round trip more than the leader's, so the chosen seat need not be the fresher.
+	case h.source == "" || r.late(now, h) && echo > h.freshAt || from == h.chosen && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
 		if r.leaveSource(h); h.freshAt >= h.since {
 			h.trustedAt = checked
 		}
