@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/roster"
@@ -11,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/seat"
 )
 
 const (
@@ -19,16 +22,19 @@ const (
 	startingWait     = 200 * time.Millisecond
 )
 
-// bridge drives the real roster and feeds as package bridge does, over seats that are models.
+// bridge drives the real roster and feeds as package bridge does, and real seats.
 type bridge struct {
 	host
 	netmap *netmap.Map
-	// diskLag is how long after the others its seats apply an entry.
+	// diskLag is how much longer its seats take to apply an entry.
 	diskLag time.Duration
+	// disks are by shard, and snapshot is a copy of them.
+	disks    ordered.Map[uint32, *seat.Disk]
+	snapshot map[*seat.Disk]seat.Image
 
 	roster  *roster.Roster
 	feeds   *feed.Reader
-	seats   ordered.Map[uint32, *seat]
+	homes   ordered.Map[uint32, *home]
 	trunks  trunks
 	history library
 }
@@ -38,25 +44,24 @@ func (b *bridge) start() {
 		return
 	}
 	b.boot(b)
-	b.seats, b.trunks, b.history = ordered.Map[uint32, *seat]{}, trunks{}, library{}
+	b.trunks, b.history = trunks{}, library{}
 	b.feeds = feed.NewReader(b.name, b.netmap, b)
 	b.roster = roster.New(roster.Config{Name: b.name, Effects: b, Feeds: b.feeds, Notary: notary(b.key.Signer()), Rand: b.newRandom()}, b.netmap)
+	b.takeSeats()
 	b.arm()
 }
 
-func (b *bridge) seat(shard uint32) *seat {
-	s := b.seats.Get(shard)
-	if s == nil {
-		s = &seat{bridge: b, group: b.world.groups[shard]}
-		s.Source = feed.NewSource(s)
-		b.seats.Put(shard, s)
+func (b *bridge) kill() {
+	for h := range b.homes.All {
+		h.stop()
 	}
-	return s
+	b.homes = ordered.Map[uint32, *home]{}
+	b.host.kill()
 }
 
 func (b *bridge) settle() time.Duration {
 	due := min(b.roster.Deadline(), b.feeds.Deadline())
-	for s := range b.seats.All {
+	for s := range b.homes.All {
 		due = min(due, s.Deadline())
 	}
 	return due
@@ -66,7 +71,7 @@ func (b *bridge) tick() {
 	if b.feeds.Tick(b.clock()) {
 		b.watchTrunks()
 	}
-	for s := range b.seats.All {
+	for s := range b.homes.All {
 		if b.clock() >= s.Deadline() {
 			s.Tick(b.clock())
 		}
@@ -80,7 +85,7 @@ func (b *bridge) linkDown(e *end) {
 		b.endTrunk(b.trunks.byName.Get(e.far.host.name))
 	} else if e.role == wire.Role_ROLE_FEED {
 		b.roster.BridgeDown(e.far.host.name)
-		for s := range b.seats.All {
+		for s := range b.homes.All {
 			s.Unfollow(e, nil)
 		}
 	}
@@ -146,6 +151,7 @@ func (b *bridge) adopt(m *netmap.Map) {
 			}
 		}
 	}
+	b.takeSeats()
 	b.feeds.SetMap(m)
 	b.roster.SetMap(m)
 	if m.Named(b.name) == nil {
@@ -175,14 +181,14 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	g := b.world.channels[send.Channel].home
 	leader := b.leaderOf(g.shard)
-	seat := b.feeds.Route(g.shard, leader, from.role == wire.Role_ROLE_STANDBY, b.hears)
-	if b.trunkTo(seat) == nil {
+	via := b.feeds.Route(g.shard, leader, from.role == wire.Role_ROLE_STANDBY, b.hears)
+	if b.trunkTo(via) == nil {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 		return
 	}
-	b.passAttempt(seat, feed.Destination{Shard: g.shard, Leader: leader}, &wire.Send{
+	b.passAttempt(via, feed.Destination{Shard: g.shard, Leader: leader}, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: b.world.rights.User, Sender: from.far.host.key[:], Route: uint64(from.id),
+		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: from.far.host.name, Sender: from.far.host.key[:], Route: uint64(from.id),
 	})
 }
 
@@ -191,13 +197,13 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 	case *wire.Send:
 		b.save(from, m)
 	case *wire.Probe:
-		b.seat(m.Shard).Probe(b.clock(), from, m)
+		b.home(m.Shard).Probe(b.clock(), from, m)
 	case *wire.Follow:
 		for _, want := range m.Wants {
-			b.seat(m.Shard).Follow(from, m.Epoch, want)
+			b.home(m.Shard).Follow(from, m.Epoch, want)
 		}
 	case *wire.Unfollow:
-		b.seat(m.Shard).Unfollow(from, m.Channels)
+		b.home(m.Shard).Unfollow(from, m.Channels)
 	case *wire.Census:
 		b.roster.Census(b.clock(), from.far.host.name, m)
 	case *wire.Ping:
@@ -206,24 +212,18 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 }
 
 func (b *bridge) save(from *end, send *wire.Send) {
-	g := b.world.channels[send.Channel].home
-	answer := func(ack *wire.Ack) {
-		ack.Attempt, ack.Route, ack.Via, ack.Shard, ack.Leader = send.Attempt, send.Route, send.Via, g.shard, g.leaderKnownTo(b)
-		from.Send(ack)
-	}
-	switch leader := g.leaderKnownTo(b); {
-	case leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil:
+	h := b.home(b.world.channels[send.Channel].home.shard)
+	if leader := h.leader(); leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil {
 		send.Via = uint64(from.id)
-		b.passAttempt(leader, feed.Destination{Shard: g.shard, Leader: leader}, send)
-	case g.leader != b:
-		answer(&wire.Ack{Problem: errUnavailable})
-	case g.records[send.Key] == nil && b.region.random.Float64() < g.refusing:
-		answer(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "over budget").WithRetry(startingWait)})
-	default:
-		b.region.request(b.world.RoundTrip+fsyncTime, func() {
-			g.propose(b, proposal{send, func(ack *wire.Ack) { b.run(b.life, func() { answer(ack) }) }})
-		})
+		b.passAttempt(leader, feed.Destination{Shard: h.shard, Leader: leader}, send)
+		return
 	}
+	attempt, route, via := send.Attempt, send.Route, send.Via
+	h.save(send, func(ack *wire.Ack) {
+		answer := proto.CloneOf(ack)
+		answer.Attempt, answer.Route, answer.Via, answer.Shard = attempt, route, via, h.shard
+		from.Send(answer)
+	})
 }
 
 // Deliver, Undo, Members and Backlog complete feed.Effects.

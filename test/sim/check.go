@@ -3,12 +3,16 @@ package sim
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
+	// rollCallTime of a force is counted against the promise.
+	rollCallTime = 300 * time.Millisecond
+
 	maxCalmCopies     = 1.1
 	maxCalmFeedCopies = 1.01
 	// maxIdleFrames is a peer's frames a second in a quiet network: a beat, and now and then a ping.
@@ -34,7 +38,7 @@ func (w *world) checkSends(r *Report) {
 			if m.number < latest[by] {
 				r.violate("post %d of %s was saved in %s after its post %d", m.number, m.sender.name, name, latest[by]-1)
 			}
-			latest[by], savedAs[m.post] = m.number+1, m.run.Record(m.run.Through()).ID()
+			latest[by], savedAs[m.post] = m.number+1, m.ID()
 		}
 	}
 	for _, p := range w.posts {
@@ -81,7 +85,8 @@ func (w *world) checkWaits(r *Report) {
 		return
 	}
 	if w.RoundTrip > fastRoundTrip {
-		limit = promise
+		// No bridge serves a shard from a force until the survivor has refilled a second seat.
+		limit = promise + max(w.forcedOutage-rollCallTime, 0)
 	}
 	if slowest := micros(all.Live.Max); slowest > limit {
 		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
@@ -97,7 +102,8 @@ func (w *world) checkCosts(r *Report) {
 	idle := r.Between(w.now-wire.PingEvery, w.now)
 	payloads := idle.Copies + idle.FeedIntake + idle.FromHistory
 	frames, others := float64(idle.Frames)/float64(w.Peers), float64(idle.Frames-idle.Beats)/float64(w.Peers)
-	if payloads > 0 || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
+	// In a mix, seats may still be evening out their members, and a newcomer's channel starts a feed.
+	if payloads > 0 && !w.scenario.strict || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
 		r.violate("traffic does not die away: %d payloads and %d frames in the last %v", payloads, idle.Frames, wire.PingEvery)
 	}
 	before, after := r.Between(w.Warmup, w.Warmup+w.Duration/10), r.Between(end-w.Duration/10, end)

@@ -30,7 +30,7 @@ func Command() *cobra.Command {
 		Example: "  shardline-lab simulate --scenario bridge-frozen --peers 2000 --seed 7 --timeline",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if seeds > 1 {
+			if config.Frames = command.ErrOrStderr(); seeds > 1 {
 				return sweep(command.Context(), config, seeds, command.OutOrStdout())
 			}
 			report, err := Run(command.Context(), config)
@@ -58,6 +58,7 @@ func Command() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the posting lasts")
 	flags.IntVar(&config.Regions, "regions", 1, "goroutines that share the nodes; a replay needs the same number")
 	flags.BoolVar(&config.Full, "full", false, "lower the cap to the size of the largest shard as the posting begins")
+	flags.StringVar(&config.Watch, "watch", "", "print every frame of the node with this `NAME`, such as peer-17, on standard error")
 	flags.BoolVar(&timeline, "timeline", false, "also print a row for each second")
 	return command
 }

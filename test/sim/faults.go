@@ -43,12 +43,14 @@ func freezeBridge(w *world) func() {
 
 func drainBridge(w *world) func() {
 	b := w.victim()
-	b.run(b.life, b.roster.Drain)
-	for _, g := range w.groups {
-		if g.leader == b {
-			g.depose(w.RoundTrip)
+	b.run(b.life, func() {
+		b.roster.Drain()
+		for h := range b.homes.All {
+			if p := h.process; p != nil {
+				p.Turn(p.Core.Drain)
+			}
 		}
-	}
+	})
 	w.at(w.now+3*time.Second/2, b.kill)
 	return b.start
 }
@@ -86,9 +88,19 @@ func slowDisk(w *world) func() {
 	return func() { b.diskLag = 0 }
 }
 
+// elections has every leader's seat start again, or fall silent for just over its followers' patience.
 func elections(w *world) func() {
 	for _, g := range w.groups {
-		g.depose(w.between(2*w.RoundTrip, 2*w.RoundTrip+leaseTime))
+		switch b := g.leader; {
+		case b == nil:
+		case w.random.IntN(2) == 0:
+			g.isolate(b, time.Second)
+		default:
+			b.run(b.life, func() {
+				b.home(g.shard).stop()
+				b.takeSeats()
+			})
+		}
 	}
 	return nothing
 }
@@ -136,12 +148,15 @@ func (w *world) publish(edit func(*netmap.Map)) {
 }
 
 func replaceBridge(w *world) func() {
+	if slices.ContainsFunc(w.groups, func(g *group) bool { return !g.sound() }) {
+		return nothing
+	}
 	old, newcomer := w.victim().name, w.addBridge()
 	w.publish(func(m *netmap.Map) {
 		m.Bridges = append(slices.DeleteFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == old }), newcomer)
 		for shard := range m.Shards {
 			if seat := slices.Index(m.Shards[shard].Seats[:], old); seat >= 0 {
-				m.Shards[shard].Seats[seat] = newcomer.Name
+				m.Shards[shard].Seats[seat], m.Shards[shard].Since[seat] = newcomer.Name, m.Version+1
 			}
 		}
 	})
@@ -151,10 +166,25 @@ func replaceBridge(w *world) func() {
 	return nothing
 }
 
+// forceEpoch begins an epoch from a survivor that has missed the last moments.
 func forceEpoch(w *world) func() {
-	g := w.channel(trace.TownSquare).home
-	g.force(w.random.IntN(20))
-	w.publish(func(m *netmap.Map) { m.Shards[g.shard].Epoch++ })
+	g, missed := w.channel(trace.TownSquare).home, w.between(0, 400*time.Millisecond)
+	survivor := w.named[g.Seats[(slices.Index(g.Seats[:], w.victim().name)+1)%netmap.Seats]]
+	g.isolate(survivor, missed)
+	w.at(w.now+missed, func() {
+		if !g.sound() || !slices.Contains(g.Seats[:], survivor.name) || survivor.disk(g.shard).Now().Progress.Index == 0 {
+			return
+		}
+		for _, c := range w.channels {
+			if c.home == g {
+				c.epochs = append(c.epochs, nil)
+			}
+		}
+		w.publish(func(m *netmap.Map) {
+			forced := &m.Shards[g.shard]
+			forced.Epoch, forced.Survivor, forced.Forced = forced.Epoch+1, survivor.name, m.Version+1
+		})
+	})
 	return nothing
 }
 

@@ -44,7 +44,7 @@ type host struct {
 	ends            ordered.Map[wire.LinkID, *end]
 	lastLink        wire.LinkID
 	armedAt, wokeAt time.Duration
-	// dueAt is when a timer that has rung gets its turn at the processor.
+	// dueAt is when a timer that has rung gets its turn at the processor. It keeps that place.
 	dueAt time.Duration
 }
 
@@ -66,7 +66,7 @@ func (h *host) newRandom() *rand.Rand { return rand.New(rand.NewPCG(h.region.ran
 func (h *host) running() bool { return h.process != nil && !h.frozen }
 
 func (h *host) boot(p process) {
-	h.process, h.started, h.armedAt = p, h.region.now-time.Microsecond, wire.Never
+	h.process, h.started, h.armedAt, h.dueAt = p, h.region.now-time.Microsecond, wire.Never, -1
 	h.life++
 }
 
@@ -108,7 +108,7 @@ func (h *host) arm() {
 	if h.process == nil {
 		return
 	}
-	if due := h.process.settle(); due != wire.Never && h.started+due < h.armedAt {
+	if due := h.process.settle(); due != wire.Never && h.started+due < h.armedAt && h.armedAt != h.dueAt {
 		h.armedAt = max(h.started+due, h.region.now)
 		h.region.timers.add(event{at: h.armedAt, host: h})
 	}

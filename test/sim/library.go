@@ -47,7 +47,7 @@ func (l *library) cancel(from *end, id uint64) {
 func (b *bridge) locate(query *wire.Query) *wire.Span {
 	c := b.world.channels[query.Channel]
 	g := c.home
-	if g.served == nil || b.feeds.Source(g.shard) == "" || b.netmap.Shards[g.shard].Epoch != g.Epoch ||
+	if g.leader == nil || b.feeds.Source(g.shard) == "" || b.netmap.Shards[g.shard].Epoch != g.Epoch ||
 		b.feeds.Lag(b.clock(), g.shard) > locateLag {
 		return &wire.Span{Problem: errUnavailable}
 	}

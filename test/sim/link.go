@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -144,6 +145,7 @@ func (e *end) Send(message wire.Message) {
 		return
 	}
 	r := e.host.region
+	e.show("to", message)
 	if e.sentAt != r.now {
 		e.host.charge(writeWork)
 		e.sentAt, e.dueAt = r.now, max(e.dueAt, r.now+e.host.oneWay(e.far.host))
@@ -207,6 +209,7 @@ func (e *end) drain(waited time.Duration) {
 
 func (e *end) hand(message wire.Message) {
 	h := e.host
+	e.show("from", message)
 	if h.wake(); message == nil {
 		e.fail()
 	} else {
@@ -231,4 +234,23 @@ func (w *world) blocked(from, to *host) bool {
 func (e *end) reset() {
 	e.Send(nil)
 	e.fail()
+}
+
+// show prints a frame of the watched node.
+func (e *end) show(direction string, message wire.Message) {
+	const longest = 200
+	h := e.host
+	if h.name != h.world.Watch {
+		return
+	}
+	text := fmt.Sprintf("%T %v", message, message)
+	switch m := message.(type) {
+	case nil:
+		text = "hang-up"
+	case *wire.Run:
+		text = fmt.Sprintf("*wire.Run %s after %d, %d bytes", m.Channel, m.After, len(m.Records))
+	case *wire.Send:
+		text = fmt.Sprintf("*wire.Send %s key %s, attempt %d, behind %q", m.Channel, m.Key, m.Attempt, m.Behind.GetKey())
+	}
+	fmt.Fprintf(h.world.Frames, "%.3f %s %s: %s\n", h.region.now.Seconds(), direction, e.far.host.name, text[:min(len(text), longest)])
 }

@@ -6,8 +6,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/peer/mesh"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/sim/seat"
 )
 
 // script is what the trace's lines leave for later ones.
@@ -20,7 +23,9 @@ type script struct {
 // play starts a trace's peers within the second after the bridges, and plans its timed lines.
 func (w *world) play(traffic *trace.Trace) {
 	for _, backlog := range traffic.Backlog {
-		w.channel(backlog.Channel).backlog += uint64(backlog.Messages)
+		c := w.channel(backlog.Channel)
+		c.backlog += uint64(backlog.Messages)
+		w.backlog[c.name] = apply.Mark{ID: chain.NewID(0, c.home.shard, 0, c.backlog)}
 	}
 	for number, described := range traffic.Peers {
 		p := &peer{listens: described.Reachable}
@@ -74,7 +79,7 @@ func (w *world) perform(e trace.Event) {
 		p.leave(c)
 	case trace.OpHistory:
 		all := c.epochs[c.home.Epoch]
-		p.query(c, uint64(sort.Search(len(all), func(i int) bool { return e.FromMS == nil || all[i].at >= w.timeOf(*e.FromMS) })))
+		p.query(c, uint64(sort.Search(len(all), func(i int) bool { return e.FromMS == nil || all[i].savedAt >= w.timeOf(*e.FromMS) })))
 	case trace.OpPartition:
 		w.cutOff(e)
 	case trace.OpHeal:
@@ -137,7 +142,19 @@ func (b *bridge) hit(e trace.Event) {
 	switch e.Op {
 	case trace.OpKill:
 		b.kill()
+	case trace.OpSnapshot:
+		b.snapshot = map[*seat.Disk]seat.Image{}
+		for disk := range b.disks.All {
+			b.snapshot[disk] = disk.Now()
+		}
 	case trace.OpStart:
+		for disk := range b.disks.All {
+			if image, copied := b.snapshot[disk]; e.Disk == trace.DiskOld && copied {
+				disk.Images = []seat.Image{image}
+			} else if e.Disk != trace.DiskKept {
+				disk.Images = []seat.Image{disk.Now().Emptied()}
+			}
+		}
 		b.start()
 	case trace.OpPause:
 		b.frozen = b.process != nil
@@ -174,7 +191,8 @@ func (p *peer) join(c *channel) {
 
 func (p *peer) leave(c *channel) {
 	if at := slices.IndexFunc(p.lanes, func(l *lane) bool { return l.channel == c }); at >= 0 {
-		p.lanes[at].aside, p.lanes = true, slices.Delete(p.lanes, at, at+1)
+		p.lanes[at].aside = true
+		p.lanes = slices.Delete(p.lanes, at, at+1)
 		p.run(p.life, func() { p.core.Mesh.Leave(p.clock(), []string{c.name}) })
 	}
 }

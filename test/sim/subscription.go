@@ -69,7 +69,7 @@ func (p *peer) Advanced(name string) {
 func (p *peer) poll(l *lane) {
 	window, epoch := p.core.Mesh.Window(l.name)
 	for run, ok := window.Next(l.cursor); ok && epoch == l.epoch; run, ok = window.Next(l.cursor) {
-		if run.After() != l.cursor || run.Through() > l.head(epoch) || run.Hash() != l.message(epoch, run.Through()).run.Hash() {
+		if run.After() != l.cursor || run.Through() > l.head(epoch) || run.Hash() != l.message(epoch, run.Through()).Hash {
 			p.region.violate("%s got messages %d to %d of %s after %d, and they are not the saved ones", p.name, run.After()+1, run.Through(), l.name, l.cursor)
 			return
 		}

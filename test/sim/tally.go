@@ -95,7 +95,7 @@ func (d delivery) String() string {
 		return "none"
 	}
 	return fmt.Sprintf("%s posted to %s at %v; saved after %v, and at %s after %v",
-		m.sender.name, m.channel.name, m.from, m.at-m.from, d.reader.name, d.wait.Round(step))
+		m.sender.name, m.channel.name, m.from, m.savedAt-m.from, d.reader.name, d.wait.Round(step))
 }
 
 func (t *tally) second(at time.Duration) *Figures {

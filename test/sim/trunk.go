@@ -92,7 +92,7 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 }
 
 func (b *bridge) leaderOf(shard uint32) string {
-	return cmp.Or(b.world.groups[shard].leaderKnownTo(b), b.feeds.Leader(shard))
+	return cmp.Or(b.homes.Get(shard).leader(), b.feeds.Leader(shard))
 }
 
 // passAttempt needs a link to the seat.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -14,9 +15,9 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/lab/trace"
@@ -38,6 +39,9 @@ type Config struct {
 	Full bool
 	// LinkLimit, if set, replaces the map's default limit, so that a small network can run short of standbys.
 	LinkLimit int
+	// Watch names a node whose frames are written to Frames.
+	Watch  string
+	Frames io.Writer
 }
 
 // quietTime follows the last post, so that every delivery can end and the traffic die away.
@@ -56,10 +60,12 @@ type world struct {
 	// hosts are by address, and named by the bridge's name.
 	hosts    map[string]*host
 	named    map[string]*bridge
+	keyed    map[identity.Key]*bridge
 	bridges  []*bridge
 	peers    []*peer
 	groups   []*group
 	channels map[string]*channel
+	backlog  map[string]apply.Mark
 	posts    []*post
 	seeds    []string
 	rights   access.Rights
@@ -70,6 +76,8 @@ type world struct {
 	cuts []*cut
 	// loss is the share of writes that need a retransmission.
 	loss float64
+	// forcedOutage is how long forced shards have been without a leader.
+	forcedOutage time.Duration
 	// lied is whether a relay has lied, after which no peer can know its true depth.
 	lied  bool
 	shape shapeWatch
@@ -101,6 +109,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	config.Duration = time.Duration(traffic.Network.DurationMS) * time.Millisecond
 	w := &world{
 		Config: config, scenario: scenario, random: rand.New(rand.NewPCG(uint64(config.Seed), 1)),
+		keyed: map[identity.Key]*bridge{}, backlog: map[string]apply.Mark{},
 		hosts: map[string]*host{}, named: map[string]*bridge{}, channels: map[string]*channel{}, editions: make([]edition, 1),
 	}
 	if err := w.build(); err != nil {
@@ -147,9 +156,9 @@ func (w *world) build() error {
 		return err
 	}
 	for shard := range first.Shards {
-		g := &group{world: w, shard: uint32(shard), progress: &savepb.Progress{}, records: map[string]chain.Record{}}
+		g := &group{world: w, shard: uint32(shard)}
 		w.groups = append(w.groups, g)
-		w.every(tendEvery, g.tend)
+		w.every(watchEvery, g.watch)
 	}
 	w.sign(first)
 	for _, b := range w.bridges {
@@ -164,7 +173,7 @@ func (w *world) addBridge() netmap.Bridge {
 	w.place(&b.host, "bridge-"+strconv.Itoa(len(w.bridges)))
 	b.machine = &machine{hosts: 1}
 	b.isBridge, b.door = true, newDoor(bridgeHandshakes, bridgeHandshakes/8)
-	w.bridges, w.named[b.name] = append(w.bridges, b), b
+	w.bridges, w.named[b.name], w.keyed[b.key] = append(w.bridges, b), b, b
 	return netmap.Bridge{Name: b.name, Key: b.key, Address: b.address.String()}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/seat"
 )
 
 const attemptLife = 3 * time.Second
@@ -62,7 +63,7 @@ type checker struct {
 	// heard is the term of each epoch's last answer.
 	heard map[uint32]uint64
 	// copies are the disks after each write to a log, as a backup could hold them.
-	copies []image
+	copies []seat.Image
 }
 
 func newChecker() checker {
@@ -81,9 +82,9 @@ func (w *world) newSend(channel int, behind *send) *send {
 // ask makes an attempt that a leader refuses if it is new, to learn what became of the earlier ones.
 func (w *world) ask(b *bridge, s *send) {
 	if p := b.process; p != nil {
-		p.refusing = true
+		p.Refusing = true
 		w.attempt(b, s)
-		p.refusing = false
+		p.Refusing = false
 	}
 }
 
@@ -105,7 +106,7 @@ func (w *world) attempt(b *bridge, s *send) {
 	}
 	s.open = append(s.open, frame)
 	b.do(p, func() {
-		p.desk.Offer(w.now, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
+		p.Desk.Offer(w.now, admit.Request{Send: frame, Arrived: w.now, Done: func(ack *wire.Ack) {
 			if ack.Term != 0 {
 				w.heard[frame.Epoch] = ack.Term
 			}
@@ -132,9 +133,9 @@ func (w *world) checkAck(leader *bridge, s *send, ack *wire.Ack, began time.Dura
 	for _, name := range ack.SavedBy {
 		number, _ := strconv.Atoi(name)
 		b := w.bridges[number]
-		im := b.disk.images[b.disk.synced]
-		excused := b.damagedAt > 0 && (b.suspect || b.damagedAt >= began) || im.hard.Epoch != epoch || id.Epoch() != epoch
-		if !excused && !im.holds(w.entryOf[id]) {
+		im := b.disk.Images[b.disk.Synced]
+		excused := b.damagedAt > 0 && (b.suspect || b.damagedAt >= began) || im.Hard.Epoch != epoch || id.Epoch() != epoch
+		if !excused && !im.Holds(w.entryOf[id]) {
 			broken("the ack of send %s names %v, which has not synced it", s.key, b)
 		}
 	}
@@ -148,7 +149,7 @@ func (w *world) checkAck(leader *bridge, s *send, ack *wire.Ack, began time.Dura
 
 // checkLeader: a term has one leader.
 func (w *world) checkLeader(b *bridge) {
-	if status := b.status(); b.process.core.Leads() {
+	if status := b.status(); b.process.Core.Leads() {
 		key := inEpoch{status.Epoch, status.Term}
 		if other := w.leaders[key]; other != nil && other != b {
 			broken("%v and %v both led term %d", other, b, status.Term)
@@ -172,27 +173,28 @@ func (w *world) checkApplied(job replica.Apply, changes *apply.Changes) {
 		}
 	}
 	for _, added := range changes.Runs {
-		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
-			w.checkMessage(slices.Index(channels[:], added.Channel), message{added.Run.Record(seq), added.Run.HashAt(seq)})
+		for _, m := range seat.MessagesOf(added.Run) {
+			w.checkMessage(slices.Index(channels[:], added.Channel), m)
 		}
 	}
 }
 
-func (w *world) checkMessage(channel int, m message) {
+func (w *world) checkMessage(channel int, m seat.Message) {
 	key := place{channel, inEpoch{m.ID().Epoch(), m.ID().Seq()}}
-	if hash, ok := w.hashes[key]; ok && hash != m.hash {
+	if hash, ok := w.hashes[key]; ok && hash != m.Hash {
 		broken("cursor %+v names two messages", key)
 	}
-	w.hashes[key] = m.hash
+	w.hashes[key] = m.Hash
 	if ahead := m.ID().Time().Sub(dawn.Add(w.now)); ahead > 2*time.Second {
 		broken("a message is stamped %v ahead of true time", ahead)
 	}
 }
 
 // checkPrefix: a snapshot only adds to a seat's channels, which is what lets it be incremental.
-func (w *world) checkPrefix(before, after image) {
-	for channel, old := range before.messages {
-		if n := len(old); n > 0 && (n > len(after.messages[channel]) || after.messages[channel][n-1].hash != old[n-1].hash) {
+func (w *world) checkPrefix(before, after seat.Image) {
+	for channel, name := range channels {
+		old := before.Messages[name]
+		if n := len(old); n > 0 && (n > len(after.Messages[channels[channel]]) || after.Messages[channels[channel]][n-1].Hash != old[n-1].Hash) {
 			broken("a snapshot does not extend channel %d", channel)
 		}
 	}
@@ -201,7 +203,7 @@ func (w *world) checkPrefix(before, after image) {
 // checkRead: a confirmed read holds every message acknowledged before it began.
 func (w *world) checkRead(b *bridge, acked [len(channels)]*send) {
 	for channel, s := range acked {
-		if s != nil && s.epoch == b.status().Epoch && uint64(len(b.disk.now().messages[channel])) < s.id.Seq() {
+		if s != nil && s.epoch == b.status().Epoch && uint64(len(b.disk.Now().Messages[channels[channel]])) < s.id.Seq() {
 			broken("%v confirmed a read without send %s", b, s.key)
 		}
 	}
@@ -210,9 +212,9 @@ func (w *world) checkRead(b *bridge, acked [len(channels)]*send) {
 // carryOver makes the acknowledged messages that the survivor holds binding on the next epoch.
 // Their IDs may change, if it did not know them to be committed.
 func (w *world) carryOver(survivor *bridge) {
-	im := survivor.disk.images[survivor.disk.synced]
+	im := survivor.disk.Images[survivor.disk.Synced]
 	for _, s := range w.sends {
-		if s.acked && s.epoch == w.layout.Epoch && (s.id.Epoch() != s.epoch || im.holds(w.entryOf[s.id])) {
+		if s.acked && s.epoch == w.layout.Epoch && (s.id.Epoch() != s.epoch || im.Holds(w.entryOf[s.id])) {
 			s.epoch, s.acked = s.epoch+1, false
 			w.owed = append(w.owed, s)
 		}
@@ -222,7 +224,8 @@ func (w *world) carryOver(survivor *bridge) {
 // checkHistory: every saved message once, in its sender's order and by rising ID, and none that was refused.
 func (w *world) checkHistory(b *bridge) {
 	found := map[*send]chain.ID{}
-	for channel, messages := range b.disk.now().messages {
+	for channel, name := range channels {
+		messages := b.disk.Now().Messages[name]
 		for i, m := range messages {
 			w.checkMessage(channel, m)
 			s := w.sendOf(m.Record)
@@ -235,7 +238,7 @@ func (w *world) checkHistory(b *bridge) {
 				broken("send %s was saved before the one that it was behind", s.key)
 			case m.ID().Seq() != uint64(i+1) || i > 0 && m.ID().Stamp() <= messages[i-1].ID().Stamp():
 				broken("message %d of channel %d has the ID %v", i+1, channel, m.ID())
-			case b.disk.now().gaps.Cover(m.ID().Stamp(), m.ID().Stamp()):
+			case b.disk.Now().Gaps.Cover(m.ID().Stamp(), m.ID().Stamp()):
 				broken("%v takes send %s for lost, since it was stamped in a gap", b, s.key)
 			}
 			found[s] = m.ID()
@@ -256,11 +259,11 @@ func (w *world) checkHistory(b *bridge) {
 // checkCopies: whatever copy of a disk an epoch were forced from, it would save no send that was refused.
 func (w *world) checkCopies() {
 	for _, im := range w.copies {
-		last := im.entries[len(im.entries)-1]
-		if last.GetIndex() <= im.progress.Index || w.terms[inEpoch{im.hard.Epoch, last.GetIndex()}] == last.GetTerm() {
+		last := im.Entries[len(im.Entries)-1]
+		if last.GetIndex() <= im.Progress.Index || w.terms[inEpoch{im.Hard.Epoch, last.GetIndex()}] == last.GetTerm() {
 			continue
 		}
-		changes, err := apply.Entries(im, 0, im.hard.Epoch+1, im.progress, im.entries[im.progress.Index-im.hard.BaseIndex:])
+		changes, err := apply.Entries(im, 0, im.Hard.Epoch+1, im.Progress, im.Entries[im.Progress.Index-im.Hard.BaseIndex:])
 		check(err)
 		for _, added := range changes.Runs {
 			for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {

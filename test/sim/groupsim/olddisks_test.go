@@ -11,14 +11,14 @@ import (
 
 // keepFolder copies a bridge's data folder, and returns the function that puts it back.
 func (b *bridge) keepFolder() (putBack func()) {
-	image := b.disk.synced
+	image := b.disk.Synced
 	return func() { b.rollBack(image) }
 }
 
 // keepMachine is keepFolder for the whole disk, with the witness.
 func (b *bridge) keepMachine() (putBack func()) {
-	folder, witnessed := b.keepFolder(), b.witnessed
-	return func() { folder(); b.witnessed = witnessed }
+	folder, witnessed := b.keepFolder(), b.disk.Witnessed
+	return func() { folder(); b.disk.Witnessed = witnessed }
 }
 
 // wantOperator starts the seats, demands that they stall and say why, and then forces the shard.
@@ -38,7 +38,7 @@ func TestThreeEmptiedFoldersDoNotBeginTheEpochAgain(t *testing.T) {
 			lost.rollBack(0)
 		}
 		// One witness is enough.
-		a.witnessed, b.witnessed = replica.Witnessed{}, replica.Witnessed{}
+		a.disk.Witnessed, b.disk.Witnessed = replica.Witnessed{}, replica.Witnessed{}
 		w.wantOperator("has begun before", 0)
 	})
 }
@@ -48,7 +48,7 @@ func TestThreeRebuiltHostsLearnFromTheMapThatTheEpochHasBegun(t *testing.T) {
 		w.publish(func(l *replica.Layout) { l.Begun = true })
 		for _, lost := range w.seated() {
 			lost.rollBack(0)
-			lost.witnessed = replica.Witnessed{}
+			lost.disk.Witnessed = replica.Witnessed{}
 		}
 		w.wantOperator("has begun before", 0)
 	})
@@ -120,7 +120,7 @@ func TestAnOldCopyOfTheSurvivorDoesNotFoundTheEpochAgain(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		w.publish(func(l *replica.Layout) { l.Epoch, l.Survivor = 1, 0 })
 		w.spreadMap()
-		w.must(time.Second, "a to begin the epoch", func() bool { return a.disk.images[a.disk.synced].hard.Founding })
+		w.must(time.Second, "a to begin the epoch", func() bool { return a.disk.Images[a.disk.Synced].Hard.Founding })
 		aBack := a.keepMachine()
 		w.save()
 		w.run(2 * time.Second)

@@ -29,12 +29,12 @@ func (w *world) burst(leader *bridge, size int) (saved int) {
 func TestAnElectionDoesNotLetAFloodInAfresh(t *testing.T) {
 	for _, budget := range []int{0, 300 << 10} {
 		script(t, fair, func(w *world, a, _, _ *bridge) {
-			a.process.budget = budget
+			a.process.Budget = budget
 			w.run(300 * ms)
 			a.kill()
 			w.must(time.Second, "a new leader", func() bool { return w.leader() != nil && w.leader().status().Open })
-			if w.burst(w.leader(), 1); (w.leader().process.core.Budget() > 0) != (budget > 0) {
-				broken("after a budget of %d, the next leader has %d", budget, w.leader().process.core.Budget())
+			if w.burst(w.leader(), 1); (w.leader().process.Core.Budget() > 0) != (budget > 0) {
+				broken("after a budget of %d, the next leader has %d", budget, w.leader().process.Core.Budget())
 			}
 		})
 	}
@@ -46,7 +46,7 @@ func TestAFollowerTrailsOnlyWhileItMayCatchUp(t *testing.T) {
 			for end := w.now + after; w.now < end; w.run(200 * ms) {
 				w.save()
 			}
-			if a.process.core.Trailing() != trailing {
+			if a.process.Core.Trailing() != trailing {
 				broken("trailing is not %v with a follower that %s", trailing, of)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/test/sim/seat"
 )
 
 var (
@@ -48,7 +49,7 @@ func TestRandomFaults(t *testing.T) {
 					t.Errorf("-seed %d: %s", seed, failure)
 				}
 				entries.Add(uint64(len(w.terms)))
-				snapshots.Add(uint64(len(w.snapshots)))
+				snapshots.Add(uint64(w.snapshots))
 			}
 		})
 	}
@@ -140,7 +141,7 @@ func (s *storm) post() {
 		next.resalted = len(s.sends)%4 == 0
 	}
 	for _, b := range s.bridges {
-		if b.process != nil && b.process.core.Leads() || s.chance(0.05) {
+		if b.process != nil && b.process.Core.Leads() || s.chance(0.05) {
 			s.attempt(b, next)
 		}
 	}
@@ -192,7 +193,7 @@ func (s *storm) freeze() {
 func (s *storm) drain() {
 	if b := s.victim(); b.process != nil {
 		s.tell("%v drains", b)
-		b.do(b.process, b.process.core.Drain)
+		b.do(b.process, b.process.Core.Drain)
 	}
 }
 
@@ -209,17 +210,17 @@ func (s *storm) mayDamage(b *bridge) bool {
 
 func (s *storm) rollBack() {
 	if b := s.victim(); s.mayDamage(b) {
-		last := len(b.disk.images) - 1
+		last := len(b.disk.Images) - 1
 		b.rollBack(pick(s.world, 0, s.rand.IntN(last+1), max(last-s.rand.IntN(8), 0)))
 		s.after(s.outage(), b.start)
 	}
 }
 
 // forgetWrite strikes at the worst moment: a bridge loses the vote or entry that it has just promised.
-func (s *storm) forgetWrite(b *bridge, before, after image) {
-	voted := before.hard.Term != after.hard.Term || before.hard.Vote != after.hard.Vote
+func (s *storm) forgetWrite(b *bridge, before, after seat.Image) {
+	voted := before.Hard.Term != after.Hard.Term || before.Hard.Vote != after.Hard.Vote
 	if !b.suspect && s.mayDamage(b) && (voted && s.chance(0.3) || s.chance(0.01)) {
-		b.rollBack(max(len(b.disk.images)-2-s.rand.IntN(4), 0))
+		b.rollBack(max(len(b.disk.Images)-2-s.rand.IntN(4), 0))
 		s.after(s.upTo(20*ms), b.start)
 	}
 }

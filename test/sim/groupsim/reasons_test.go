@@ -25,9 +25,9 @@ func TestEachSeatSaysOnceWhyItLostTheLeader(t *testing.T) {
 			w.block(b, a, true)
 			w.block(c, a, true)
 		}, replica.NoQuorum, replica.Resigned},
-		"drained": {func(_ *world, a, _, _ *bridge) { a.do(a.process, a.process.core.Drain) }, replica.Draining, replica.LaterTerm},
+		"drained": {func(_ *world, a, _, _ *bridge) { a.do(a.process, a.process.Core.Drain) }, replica.Draining, replica.LaterTerm},
 		"low on disk": {func(_ *world, a, _, _ *bridge) {
-			a.do(a.process, func() { a.process.core.SetSpace(savepb.Space_SPACE_LOW) })
+			a.do(a.process, func() { a.process.Core.SetSpace(savepb.Space_SPACE_LOW) })
 		}, replica.LowDisk, replica.LaterTerm},
 		"slow write": {func(w *world, a, _, _ *bridge) {
 			a.slowness = time.Second

@@ -42,7 +42,7 @@ func (w *world) never(d time.Duration, what string, happens func() bool) {
 // forgetLastSave has a and b save a message without c, and b then lose it.
 func forgetLastSave(w *world, a, b, c *bridge) {
 	w.isolate(c)
-	before := len(b.disk.images) - 1
+	before := len(b.disk.Images) - 1
 	w.save()
 	b.rollBack(before)
 	w.reconnect()
@@ -71,7 +71,7 @@ func TestAFloorThatHasVanishedIsAskedForAgain(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		// b's floor is a tail that only a has, and a then loses it. Nothing was promised of that tail.
 		w.intercept = func(_, _ *bridge, e *savepb.Envelope) bool { return e.GetRaft() != nil }
-		before := len(a.disk.images) - 1
+		before := len(a.disk.Images) - 1
 		w.attempt(a, w.newSend(0, nil))
 		w.run(50 * ms)
 		for _, restarted := range []*bridge{b, c} {
@@ -89,13 +89,13 @@ func TestAFloorThatHasVanishedIsAskedForAgain(t *testing.T) {
 func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		// b wins a term unknown to a, tells nobody, and forgets that it voted for itself.
-		before := len(b.disk.images) - 1
+		before := len(b.disk.Images) - 1
 		w.intercept = func(from, to *bridge, e *savepb.Envelope) bool {
-			return e.GetRaft() != nil && (from == a || to == a || from.process.core.Leads())
+			return e.GetRaft() != nil && (from == a || to == a || from.process.Core.Leads())
 		}
 		a.crash()
 		a.start()
-		w.must(5*time.Second, "b to win", b.process.core.Leads)
+		w.must(5*time.Second, "b to win", b.process.Core.Leads)
 		b.rollBack(before)
 		w.intercept = func(from, to *bridge, e *savepb.Envelope) bool { return e.GetRaft() != nil && (from == c || to == c) }
 		b.start()
@@ -122,7 +122,7 @@ func TestLateWordFromADeadProcessDoesNotCount(t *testing.T) {
 			}
 			return from == b || to == c
 		}
-		before := len(b.disk.images) - 1
+		before := len(b.disk.Images) - 1
 		s := w.newSend(0, nil)
 		w.attempt(a, s)
 		w.run(20 * ms)
@@ -143,7 +143,7 @@ func TestAnAnswerWaitsForTheDisk(t *testing.T) {
 		w.attempt(a, w.newSend(0, nil))
 		w.intercept = func(from, _ *bridge, e *savepb.Envelope) bool {
 			answer := e.GetAnswer()
-			if answer != nil && !from.disk.images[from.disk.synced].holds(replica.Position{Term: answer.LastTerm, Index: answer.LastIndex}) {
+			if answer != nil && !from.disk.Images[from.disk.Synced].Holds(replica.Position{Term: answer.LastTerm, Index: answer.LastIndex}) {
 				broken("%v answered with a position that it had not synced", from)
 			}
 			return false
@@ -284,7 +284,7 @@ func TestBelowItsFloorASeatRefusesTheLead(t *testing.T) {
 			return false
 		}
 		b.start()
-		w.never(10*time.Second, "b leads without a saved message", b.process.core.Leads)
+		w.never(10*time.Second, "b leads without a saved message", b.process.Core.Leads)
 	})
 }
 
@@ -325,7 +325,7 @@ func refuseWhatIsInDoubt(w *world, a, b, c *bridge, meanwhile func()) *send {
 	}
 	// With a out of reach, one low disk has sends refused. The leader's would have it hand over.
 	setSpace := func(space savepb.Space) {
-		follower.do(follower.process, func() { follower.process.core.SetSpace(space) })
+		follower.do(follower.process, func() { follower.process.Core.SetSpace(space) })
 		w.run(300 * ms)
 	}
 	setSpace(savepb.Space_SPACE_LOW)

@@ -17,7 +17,7 @@ const starving = 200 * ms
 func setLag(lag time.Duration, bridges ...*bridge) {
 	for _, b := range bridges {
 		if b.process != nil {
-			b.process.core.SetLag(lag)
+			b.process.Core.SetLag(lag)
 		}
 	}
 }
@@ -27,7 +27,7 @@ func (w *world) keepsTheLead(b *bridge, d time.Duration) {
 	term := b.status().Term
 	w.never(d, b.String()+" lost the lead", func() bool {
 		return w.leader() != b || slices.ContainsFunc(w.seated(), func(each *bridge) bool {
-			return each.status().Term != term || each.status().Leader != b.process.seat
+			return each.status().Term != term || each.status().Leader != b.process.Seat
 		})
 	})
 }
@@ -164,7 +164,7 @@ func TestTheFirstLeaderOfASlowStartStays(t *testing.T) {
 		failure := w.play(func() {
 			var term uint64
 			w.must(time.Minute, "a leader", func() bool {
-				return slices.ContainsFunc(w.seated(), func(b *bridge) bool { term = b.status().Term; return b.process.core.Leads() })
+				return slices.ContainsFunc(w.seated(), func(b *bridge) bool { term = b.status().Term; return b.process.Core.Leads() })
 			})
 			w.never(4*time.Second, "a later term began", func() bool {
 				return slices.ContainsFunc(w.seated(), func(b *bridge) bool { return b.status().Term > term })

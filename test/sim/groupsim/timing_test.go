@@ -24,7 +24,7 @@ func TestFailoverTimes(t *testing.T) {
 				w.block(other, leader, true)
 			}
 		}, 1300 * ms, 2800 * ms},
-		{"drained", func(_ *world, leader *bridge) { leader.do(leader.process, leader.process.core.Drain) }, 50 * ms, 1200 * ms},
+		{"drained", func(_ *world, leader *bridge) { leader.do(leader.process, leader.process.Core.Drain) }, 50 * ms, 1200 * ms},
 		{"stuck on its disk", func(w *world, leader *bridge) {
 			leader.slowness = 5 * time.Second
 			w.attempt(leader, w.newSend(0, nil))

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/sim/seat"
 )
 
 const (
@@ -63,8 +64,8 @@ type world struct {
 	// intercept, if set, sees each message as it is sent, and returns true to take it off the link.
 	intercept func(from, to *bridge, e *savepb.Envelope) bool
 	// afterWrite, if set, runs when a bridge has acted on a finished write.
-	afterWrite func(b *bridge, before, after image)
-	snapshots  []image
+	afterWrite func(b *bridge, before, after seat.Image)
+	snapshots  int
 	story      []string
 	checker
 }
@@ -73,7 +74,7 @@ func newWorld(seed uint64, conditions weather) *world {
 	w := &world{weather: conditions, rand: rand.New(rand.NewPCG(seed, 0)), checker: newChecker()}
 	w.layout = replica.Layout{Version: 1, Survivor: replica.Nobody}
 	for i := range w.bridges {
-		w.bridges[i] = &bridge{world: w, number: i, key: identity.Key{byte(i + 1)}, disk: &disk{images: []image{emptyImage()}}}
+		w.bridges[i] = &bridge{world: w, number: i, key: identity.Key{byte(i + 1)}, disk: &seat.Disk{Images: []seat.Image{seat.Image{}.Emptied()}}}
 	}
 	for seat := range w.layout.Keys {
 		w.layout.Keys[seat], w.bridges[seat].suspect = w.bridges[seat].key, true

@@ -1,0 +1,214 @@
+// Package seat runs a seat's real cores, Raft with its roll call, admission and apply, on a disk in
+// memory. It does for them what package group does, in every simulation.
+package seat
+
+import (
+	"io"
+	"log"
+	"strconv"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// Job is a kind of disk work.
+type Job int
+
+// Writes gather for a while, and then share one sync.
+const (
+	Applying Job = iota
+	Gathering
+	Syncing
+)
+
+// Machine is where a process runs.
+type Machine interface {
+	// Clocks returns a monotonic time and the wall's.
+	Clocks() (time.Duration, time.Time)
+	// Soon passes an event to Turn after a delay, if the process lasts.
+	Soon(delay time.Duration, event func())
+	TimeFor(Job) time.Duration
+	Audience(channel string) (peers int, known bool)
+	// Transmit sends an envelope. Offer sends a snapshot, for Install, and must see to SnapshotEnded.
+	Transmit(replica.Message)
+	Offer(replica.Message, Image)
+	// The rest tell what has been done to the disk. Written follows a sync.
+	Applied(replica.Apply, *apply.Changes)
+	Rebuilt(rebuild *replica.Rebuild, before, after Image)
+	Logged(Image)
+	Written(before, after Image)
+}
+
+// Process is one life of a seat.
+type Process struct {
+	Core *replica.Replica
+	Desk *admit.Desk
+	Seat int
+	// Refusing makes it short of disk, and Budget overloaded.
+	Refusing bool
+	Budget   int
+
+	machine Machine
+	shard   uint32
+	disk    *Disk
+	started time.Duration
+	writes  []*replica.Write
+	applies []replica.Apply
+	reads   []read
+	// staged are the snapshots that have arrived.
+	staged            []Image
+	writing, applying bool
+}
+
+type read struct {
+	request uint64
+	done    func()
+}
+
+type deskLog struct {
+	*replica.Replica
+	process *Process
+}
+
+func (l deskLog) Full() bool          { return l.process.Refusing || l.Replica.Full() }
+func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process.Budget)) }
+
+// New returns a process, whose desk needs its map. The machine then calls StartTicking.
+func New(machine Machine, shard uint32, disk *Disk, config replica.Config, layout replica.Layout) *Process {
+	config.Logger = silent
+	p := &Process{Core: replica.New(config, layout, disk.saved()), Seat: config.Seat, machine: machine, shard: shard, disk: disk}
+	p.started, _ = machine.Clocks()
+	p.Desk = admit.NewDesk(deskLog{p.Core, p}, disk, machine.Audience)
+	return p
+}
+
+// StartTicking ticks the core from a delay on.
+func (p *Process) StartTicking(delay time.Duration) {
+	p.machine.Soon(delay, func() {
+		p.Core.Tick()
+		p.StartTicking(replica.TickInterval)
+	})
+}
+
+// Turn is one turn of the seat's loop. It returns why leaders were lost.
+func (p *Process) Turn(event func()) []replica.Loss {
+	now, wall := p.machine.Clocks()
+	p.Core.SetTime(now-p.started, wall)
+	event()
+	if must(p.Desk.Serve(now)) {
+		p.machine.Soon(0, func() {})
+	}
+	out := p.Core.Take()
+	for _, m := range out.Messages {
+		p.machine.Transmit(m)
+	}
+	for _, offer := range out.Snapshots {
+		p.machine.Offer(offer, p.disk.Now())
+	}
+	for _, reply := range p.Desk.Replies() {
+		reply.Done(reply.Ack)
+	}
+	for confirmed := p.Core.Confirmed(); len(p.reads) > 0 && p.reads[0].request <= confirmed && p.Core.Status().Cleared; {
+		done := p.reads[0].done
+		p.reads = p.reads[1:]
+		done()
+	}
+	p.writes, p.applies = append(p.writes, out.Writes...), append(p.applies, out.Applies...)
+	p.work()
+	return out.Losses
+}
+
+// Read calls done once a quorum has confirmed that the seat is current. It is for an event.
+func (p *Process) Read(done func()) { p.reads = append(p.reads, read{p.Core.Confirm(), done}) }
+
+// Install takes a whole snapshot. The manifest's one mark says which it is. It is for an event.
+func (p *Process) Install(from int, offer *savepb.Envelope, im Image) {
+	manifest := &savepb.Manifest{Progress: im.Progress, Marks: []*savepb.Mark{{Channel: strconv.Itoa(len(p.staged))}}}
+	p.staged = append(p.staged, im)
+	p.Core.InstallSnapshot(from, offer, manifest, func() {})
+}
+
+func (p *Process) work() {
+	if !p.applying && len(p.applies) > 0 {
+		p.applying = true
+		p.machine.Soon(p.machine.TimeFor(Applying), p.apply)
+	}
+	if !p.writing && len(p.writes) > 0 && (p.writes[0].Rebuild == nil || !p.applying) {
+		p.writing = true
+		p.machine.Soon(p.machine.TimeFor(Gathering), p.write)
+	}
+}
+
+func (p *Process) apply() {
+	job, im := p.applies[0], p.disk.Now()
+	if entry := job.Witness(); entry.After(p.disk.Witnessed) {
+		p.disk.Witnessed = entry
+	}
+	changes := must(apply.Entries(im, p.shard, job.Epoch, im.Progress, job.Entries))
+	p.disk.put(im.withChanges(changes))
+	p.machine.Applied(job, changes)
+	p.applies, p.applying = p.applies[1:], false
+	now, _ := p.machine.Clocks()
+	p.Core.Applied(changes.Progress)
+	p.Desk.Applied(now, changes)
+}
+
+// write performs the writes that wait, and reports them after one sync.
+func (p *Process) write() {
+	before, count, sync := p.disk.Now(), 0, false
+	var progress *savepb.Progress
+	if w := p.writes[0]; w.Rebuild != nil {
+		p.disk.put(p.rebuilt(w).withWrite(w))
+		p.machine.Rebuilt(w.Rebuild, before, p.disk.Now())
+		progress, count, sync = p.disk.Now().Progress, 1, w.Sync
+	}
+	for ; progress == nil && count < len(p.writes) && p.writes[count].Rebuild == nil; count++ {
+		p.disk.put(p.disk.Now().withWrite(p.writes[count]))
+		if sync = sync || p.writes[count].Sync; len(p.writes[count].Entries) > 0 {
+			p.machine.Logged(p.disk.Now())
+		}
+	}
+	written := len(p.disk.Images) - 1
+	p.machine.Soon(p.machine.TimeFor(Syncing), func() {
+		if sync {
+			p.disk.sync(written)
+		}
+		p.writes, p.writing = p.writes[count:], false
+		for range count {
+			p.Core.Written(progress)
+		}
+		p.machine.Written(before, p.disk.Now())
+	})
+}
+
+func (p *Process) rebuilt(w *replica.Write) Image {
+	im := p.disk.Now()
+	switch {
+	case w.Rebuild.Found:
+		im = im.withChanges(must(apply.Entries(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
+	case w.Rebuild.Manifest != nil:
+		var manifest savepb.Manifest
+		must(0, manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest))
+		im = p.staged[must(strconv.Atoi(manifest.Marks[0].Channel))]
+	default:
+		im = im.Emptied()
+	}
+	im.Entries = nil
+	im.Progress = &savepb.Progress{Index: w.Hard.BaseIndex, Term: w.Hard.BaseTerm, Stamp: im.Progress.Stamp}
+	return im
+}
+
+// must is for errors that only a mistake in a core or in the simulator can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/seat"
+)
+
+const (
+	fsyncTime = 1500 * time.Microsecond
+	applyTime = 100 * time.Microsecond
+	// keepBytes is far less than the product keeps, so that short faults need snapshots too.
+	keepBytes = 256 << 10
+	// confirmTime is how long a check waits for its quorum.
+	confirmTime = time.Second
+)
+
+var errUnavailable = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the home cannot answer").WithRetry(replica.TickInterval)
+
+// home is a bridge's part in one shard's saving: the source of its feeds and, while the map seats the
+// bridge there, a seat's process. Envelopes between seats travel in order, and are lost in a cut.
+type home struct {
+	*feed.Source
+	bridge  *bridge
+	shard   uint32
+	process *seat.Process
+	layout  replica.Layout
+	// dueAt is when the last envelope for each seat arrives.
+	dueAt [netmap.Seats]time.Duration
+}
+
+func (b *bridge) home(shard uint32) *home {
+	h := b.homes.Get(shard)
+	if h == nil {
+		h = &home{bridge: b, shard: shard}
+		h.Source = feed.NewSource(h)
+		b.homes.Put(shard, h)
+	}
+	return h
+}
+
+func (b *bridge) disk(shard uint32) *seat.Disk {
+	if b.disks.Get(shard) == nil {
+		b.disks.Put(shard, &seat.Disk{Images: []seat.Image{seat.Image{Backlog: b.world.backlog}.Emptied()}, Forgetful: true})
+	}
+	return b.disks.Get(shard)
+}
+
+// takeSeats starts, stops and informs the seats, as the bridge's map has them.
+func (b *bridge) takeSeats() {
+	for shard, described := range b.netmap.Shards {
+		if index := slices.Index(described.Seats[:], b.name); index >= 0 || b.homes.Get(uint32(shard)) != nil {
+			b.home(uint32(shard)).follow(index)
+		}
+	}
+}
+
+func (h *home) follow(index int) {
+	b := h.bridge
+	if h.process != nil && h.process.Seat != index {
+		h.stop()
+	}
+	if h.layout = replica.LayoutOf(b.netmap, h.shard); index < 0 {
+		return
+	}
+	if h.process == nil {
+		h.process = seat.New(h, h.shard, b.disk(h.shard), replica.Config{Seat: index, KeepBytes: keepBytes, Rand: b.newRandom()}, h.layout)
+		h.process.StartTicking(time.Duration(b.region.random.Int64N(int64(replica.TickInterval))))
+	}
+	h.process.Desk.SetMap(b.netmap.Shards[h.shard].Seats, b.netmap.Limits)
+	h.process.Turn(func() { h.process.Core.SetLayout(h.layout) })
+}
+
+// stop ends the seat's process as a crash does. The other seats see its links close.
+func (h *home) stop() {
+	if h.process == nil {
+		return
+	}
+	for index := range h.layout.Keys {
+		h.tell(index, func(other *seat.Process, from int) { other.Core.Disconnected(from) })
+	}
+	h.process = nil
+	h.bridge.disk(h.shard).Crash(h.bridge.region.random.IntN)
+}
+
+// tell has another seat take an event, once that has crossed the network.
+func (h *home) tell(index int, take func(other *seat.Process, from int)) {
+	b, w := h.bridge, h.bridge.world
+	to := w.keyed[h.layout.Keys[index]]
+	if to == b || w.blocked(&b.host, &to.host) || w.groups[h.shard].apart(b, to) {
+		return
+	}
+	b.charge(writeWork)
+	h.dueAt[index] = max(h.dueAt[index], b.region.now+b.oneWay(&to.host))
+	b.region.post(event{at: h.dueAt[index], host: &to.host, task: func() {
+		to.charge(wakeWork)
+		to.after(max(to.machine.packets.busyUntil-to.region.now, 0), func() {
+			other := to.home(h.shard)
+			if from := slices.Index(other.layout.Keys[:], b.key); from >= 0 && other.process != nil {
+				other.process.Turn(func() { take(other.process, from) })
+			}
+		})
+	}})
+}
+
+func (h *home) status() replica.Status {
+	if h == nil || h.process == nil {
+		return replica.Status{Leader: replica.Nobody}
+	}
+	return h.process.Core.Status()
+}
+
+// leader returns the name of the leader, if this seat knows one.
+func (h *home) leader() string {
+	if index := h.status().Leader; index != replica.Nobody {
+		return h.bridge.netmap.Shards[h.shard].Seats[index]
+	}
+	return ""
+}
+
+func (h *home) save(send *wire.Send, done func(*wire.Ack)) {
+	b, p := h.bridge, h.process
+	if p == nil {
+		done(&wire.Ack{Problem: errUnavailable})
+		return
+	}
+	p.Refusing = b.region.random.Float64() < b.world.groups[h.shard].refusing
+	p.Turn(func() { p.Desk.Offer(b.clock(), admit.Request{Send: send, Arrived: b.clock(), Done: done}) })
+	p.Refusing = false
+}
+
+// Clocks and the methods down to Written make a home a seat.Machine.
+func (h *home) Clocks() (time.Duration, time.Time) {
+	return h.bridge.clock(), time.UnixMilli(zeroMs).Add(h.bridge.region.now)
+}
+
+func (h *home) Soon(delay time.Duration, event func()) {
+	p := h.process
+	h.bridge.after(delay, func() {
+		if p == h.process {
+			p.Turn(event)
+		}
+	})
+}
+
+func (h *home) TimeFor(job seat.Job) time.Duration {
+	return [...]time.Duration{seat.Applying: applyTime + h.bridge.diskLag, seat.Gathering: 0, seat.Syncing: fsyncTime}[job]
+}
+
+func (h *home) Audience(channel string) (int, bool) { return h.Source.Audience(channel), true }
+
+func (h *home) Transmit(m replica.Message) {
+	// Seats in other regions must share no memory that Raft changes.
+	envelope := must(m.Envelope.MarshalVT())
+	h.tell(m.To, func(other *seat.Process, from int) {
+		var received savepb.Envelope
+		must(0, received.UnmarshalVTUnsafe(envelope))
+		other.Core.Receive(from, &received)
+	})
+}
+
+func (h *home) Offer(offer replica.Message, im seat.Image) {
+	// A snapshot has a link of its own, and the seats first compare what they hold.
+	p, roundTrip := h.process, h.bridge.world.RoundTrip
+	h.Soon(3*roundTrip, func() {
+		h.tell(offer.To, func(other *seat.Process, from int) { other.Install(from, offer.Envelope, im) })
+		h.Soon(2*roundTrip+2*fsyncTime, func() { p.Core.SnapshotEnded(offer.To) })
+	})
+}
+
+func (h *home) Applied(job replica.Apply, changes *apply.Changes) {
+	b := h.bridge
+	for _, added := range changes.Runs {
+		b.region.request(0, func() { b.world.channels[added.Channel].note(job.Epoch, seat.MessagesOf(added.Run)) })
+		h.Source.Applied(b.clock(), added.Channel, job.Epoch, added.Run)
+	}
+}
+
+func (h *home) Rebuilt(_ *replica.Rebuild, _, after seat.Image) {
+	h.bridge.region.request(0, func() {
+		for name, messages := range after.Messages {
+			h.bridge.world.channels[name].note(after.Hard.Epoch, messages)
+		}
+	})
+	h.Source.Rebuilt()
+}
+
+func (h *home) Logged(seat.Image)       {}
+func (h *home) Written(_, _ seat.Image) {}
+
+// Confirm, Head and Page make a home a feed.Seat.
+func (h *home) Confirm(check *feed.Check) {
+	b, p, ended := h.bridge, h.process, false
+	end := func(word *wire.Fresh, problem *wire.Problem) {
+		if !ended {
+			ended = true
+			h.Confirmed(b.clock(), check, word, problem)
+		}
+	}
+	limit := time.Duration(0)
+	if h.status().Cleared {
+		limit = confirmTime
+		h.Soon(0, func() {
+			p.Read(func() {
+				end(&wire.Fresh{Shard: h.shard, TimeMs: p.Core.Now().UnixMilli(), Leader: h.leader(), Epoch: h.status().Epoch}, nil)
+			})
+		})
+	}
+	b.after(limit, func() { end(nil, errUnavailable) })
+}
+
+func (h *home) Head(name string) (chain.Run, uint32, *wire.Problem) {
+	epoch := h.bridge.netmap.Shards[h.shard].Epoch
+	if status := h.status(); !status.Cleared || status.Epoch != epoch {
+		return chain.Run{}, epoch, errUnavailable
+	}
+	head := must(h.bridge.disk(h.shard).Head(name))
+	return chain.At(head.ID.Seq(), head.Hash), epoch, nil
+}
+
+func (h *home) Page(name string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
+	if status := h.status(); !status.Cleared || status.Epoch != epoch {
+		return chain.Run{}, errUnavailable
+	}
+	im := h.bridge.disk(h.shard).Now()
+	first, messages := im.Backlog[name].ID.Seq(), im.Messages[name]
+	var previous chain.Hash
+	if after > first {
+		previous = messages[after-first-1].Hash
+	}
+	var records []byte
+	for _, m := range messages[after-first : through-first] {
+		records = append(records, m.Record...)
+	}
+	return must(chain.NewRun(after, previous, records)).Cut(), nil
+}
