@@ -33,6 +33,8 @@ The TypeScript client was first measured with the bridges already mended. It ski
 | An error for a query after a lost ID | The interface fixes that answer's statuses, and the range is right. The end line has the reset, as it has `expired_through`. |
 | Refusing a relay's run from before the peer's last join | After every failover, the messages in flight would all be fetched from the bridges. |
 | Joining again 5 s later, if the head is still a relay's from before the join | Chosen. It costs one frame, for quiet channels only. A replay is still delivered, but its `reset` no longer waits for the next message. |
+| Telling a kept ID from one that a force undid by the gaps alone | A gap may have been dropped, or the clocks may have gone back, and then a lost ID would pass. |
+| The stamp at which each force cut its epoch off, in `Progress` | Chosen. An ID up to it is kept, so another channel's gives no needless `reset`. It is 12 bytes a force, and only four are kept. |
 | Telling senders | An acknowledged send has returned, so there is no call left to answer. Not built. |
 
 ## What failed

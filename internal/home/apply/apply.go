@@ -89,7 +89,7 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff), aged: from.Aged, slowSince: from.SlowSince,
 		channels: map[string]*growth{}, added: map[Name]chain.Record{},
 	}
-	progress := &savepb.Progress{Index: from.Index, Term: from.Term}
+	progress := &savepb.Progress{Index: from.Index, Term: from.Term, Ends: from.Ends}
 	changes := &Changes{Progress: progress, Outcomes: map[uint64][]Outcome{}}
 	for _, entry := range entries {
 		if entry.GetIndex() != progress.Index+1 {

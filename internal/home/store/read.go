@@ -194,7 +194,7 @@ func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
 		return 0, false
 	}
 	// With its time, every ID of another channel would be off the chain.
-	if untimed := (&wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}); id.Epoch() < f.epoch && !f.onChain(untimed) {
+	if untimed := (&wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}); id.Epoch() < f.epoch && !f.view.outlastedForce(id) && !f.onChain(untimed) {
 		// A fork after the ID's time shows that no force undid it.
 		if fork = f.fork(untimed); fork <= before {
 			return fork, true

@@ -186,6 +186,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 			return nil, err
 		}
 		progress = changes.Progress
+		progress.Ends = withEnd(s.progress, s.epoch)
 	default:
 		s.clearMessages(batch)
 		s.putGaps(batch, nil)

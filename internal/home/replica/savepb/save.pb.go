@@ -225,7 +225,9 @@ type Progress struct {
 	// The time by which messages age, which never leaps. It is zero while retention is off.
 	Aged uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
 	// The stamp since which group time has been ahead of the wall clocks and run at half speed, or zero.
-	SlowSince     uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
+	SlowSince uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
+	// Where the latest forces cut their epochs off, oldest first.
+	Ends          []*End `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,66 @@ func (x *Progress) GetSlowSince() uint64 {
 	return 0
 }
 
+func (x *Progress) GetEnds() []*End {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// The shard has every message of an epoch that was stamped up to here.
+type End struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stamp         uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *End) Reset() {
+	*x = End{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *End) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*End) ProtoMessage() {}
+
+func (x *End) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use End.ProtoReflect.Descriptor instead.
+func (*End) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *End) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *End) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // What a seat remembers beside its log.
 type Hard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -326,7 +388,7 @@ type Hard struct {
 
 func (x *Hard) Reset() {
 	*x = Hard{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +400,7 @@ func (x *Hard) String() string {
 func (*Hard) ProtoMessage() {}
 
 func (x *Hard) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[2]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +413,7 @@ func (x *Hard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hard.ProtoReflect.Descriptor instead.
 func (*Hard) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{2}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hard) GetEpoch() uint32 {
@@ -441,7 +503,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +515,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[3]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +528,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{3}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tenure) GetHolder() []byte {
@@ -524,7 +586,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +598,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +611,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -707,7 +769,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +781,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +794,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -767,7 +829,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +841,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +854,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -846,7 +908,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +920,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +933,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1083,7 +1145,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1157,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1170,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1162,7 +1224,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1236,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1249,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1281,7 +1343,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1355,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1368,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1346,7 +1408,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1420,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1433,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1392,7 +1454,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1466,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1479,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1447,7 +1509,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"keysUnused\x12\x12\n" +
 	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
 	"\n" +
-	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\x95\x01\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\xc1\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1455,7 +1517,11 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\x12\x12\n" +
 	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
 	"\n" +
-	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\xa6\x02\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12*\n" +
+	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\"1\n" +
+	"\x03End\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xa6\x02\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1579,45 +1645,47 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),     // 0: shardline.save.v1.Fitness
 	(Space)(0),       // 1: shardline.save.v1.Space
 	(*Batch)(nil),    // 2: shardline.save.v1.Batch
 	(*Progress)(nil), // 3: shardline.save.v1.Progress
-	(*Hard)(nil),     // 4: shardline.save.v1.Hard
-	(*Tenure)(nil),   // 5: shardline.save.v1.Tenure
-	(*Packet)(nil),   // 6: shardline.save.v1.Packet
-	(*Mend)(nil),     // 7: shardline.save.v1.Mend
-	(*Pairs)(nil),    // 8: shardline.save.v1.Pairs
-	(*Envelope)(nil), // 9: shardline.save.v1.Envelope
-	(*Call)(nil),     // 10: shardline.save.v1.Call
-	(*Answer)(nil),   // 11: shardline.save.v1.Answer
-	(*Mark)(nil),     // 12: shardline.save.v1.Mark
-	(*Marks)(nil),    // 13: shardline.save.v1.Marks
-	(*Manifest)(nil), // 14: shardline.save.v1.Manifest
+	(*End)(nil),      // 4: shardline.save.v1.End
+	(*Hard)(nil),     // 5: shardline.save.v1.Hard
+	(*Tenure)(nil),   // 6: shardline.save.v1.Tenure
+	(*Packet)(nil),   // 7: shardline.save.v1.Packet
+	(*Mend)(nil),     // 8: shardline.save.v1.Mend
+	(*Pairs)(nil),    // 9: shardline.save.v1.Pairs
+	(*Envelope)(nil), // 10: shardline.save.v1.Envelope
+	(*Call)(nil),     // 11: shardline.save.v1.Call
+	(*Answer)(nil),   // 12: shardline.save.v1.Answer
+	(*Mark)(nil),     // 13: shardline.save.v1.Mark
+	(*Marks)(nil),    // 14: shardline.save.v1.Marks
+	(*Manifest)(nil), // 15: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
-	5,  // 0: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	9,  // 1: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	9,  // 2: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	13, // 3: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	3,  // 4: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	7,  // 5: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	8,  // 6: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	0,  // 7: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 8: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	10, // 9: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	11, // 10: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	5,  // 11: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	12, // 12: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 13: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	12, // 14: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
+	6,  // 1: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
+	10, // 2: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	10, // 3: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	14, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	3,  // 5: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	8,  // 6: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	9,  // 7: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	0,  // 8: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 9: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	11, // 10: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	12, // 11: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	6,  // 12: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	13, // 13: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 14: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	13, // 15: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -1625,7 +1693,7 @@ func file_home_replica_savepb_save_proto_init() {
 	if File_home_replica_savepb_save_proto != nil {
 		return
 	}
-	file_home_replica_savepb_save_proto_msgTypes[4].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[5].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
@@ -1635,7 +1703,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Mend)(nil),
 		(*Packet_Pairs)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[7].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[8].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -1649,7 +1717,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
