@@ -12,7 +12,7 @@ type Budget struct {
 	Limit int
 	// Keep, if it is longer, replaces Age while the windows fill less than half of the limit.
 	Keep time.Duration
-	used  int
+	used int
 }
 
 // Append adds a run to one of the windows. The caller trims it once the run has been passed on.
