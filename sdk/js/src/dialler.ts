@@ -72,6 +72,12 @@ export class Dialler {
     this.join(next ?? this.shards[0]);
   }
 
+  /** The channel for whose sake the client tries its shard, if it has other shards to try. */
+  get drawnBy(): string | undefined {
+    const last = this.shards.at(-1) === this.shard;
+    return last ? undefined : this.channels.find((channel) => this.map?.home(channel) === this.shard);
+  }
+
   isSeated(target: Target): boolean {
     return this.seats.some((seat) => seat.key?.text === target.key?.text && seat.url === target.url);
   }

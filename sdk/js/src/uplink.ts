@@ -15,6 +15,7 @@ import { Watchdog } from "./watchdog.js";
 const PING_GAP_MS = 5000;
 /** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
 const YIELD_MS = 1500;
+const HANDOVER_MS = 5000;
 
 /** How long a warning is shown. */
 const WARNING_MS = 60_000;
@@ -50,6 +51,8 @@ export class Uplink implements LinkOwner {
   /** A map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses. */
   private displaced?: NetworkMap;
   private warned?: { text: string; at: number };
+  /** The primary's request that the client move to a lighter seat. */
+  private handover?: { to: string; until: number };
   private enabled = true;
   private clockOffsetMs = 0;
 
@@ -131,11 +134,11 @@ export class Uplink implements LinkOwner {
       return link.close(new ShardlineError("unavailable", "another dial was answered first"));
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
-    const { shard } = this.dialler;
+    const { shard, drawnBy } = this.dialler;
     const urgent = role === Role.STANDBY && this.state(performance.now()) !== "connected";
     link.urgent = urgent;
     const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
-    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary } });
+    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
     link.ping();
     if (this.primary) this.standby = link;
     else this.attach(link, false);
@@ -151,6 +154,7 @@ export class Uplink implements LinkOwner {
     else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
     else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
     else if (frame.case === "rejected") this.takeRejection(frame.value);
+    else if (frame.case === "handover") this.takeHandover(link, frame.value.bridge);
     else if (frame.case === "beat") this.takeBeat(link, frame.value);
     else if (link === this.primary || link === this.standby) await this.client.received(frame);
     this.client.wake();
@@ -283,12 +287,34 @@ export class Uplink implements LinkOwner {
     const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
-      watchdog.staleHomes = stale;
+      watchdog.primaryReported(stale, now);
     } else if (primary && beat.silent === signerOf(primary)) {
       watchdog.hintedAt = now;
       primary.ping();
-    } else if (primary && beat.echo > 0n && watchdog.shouldSwitch(primary, stale, now)) {
-      this.giveUp(primary, now);
+    } else if (primary && beat.echo > 0n) {
+      watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs);
+      this.compare(primary, link, stale, now);
     }
+  }
+
+  private compare(primary: Link, standby: Link, stale: number[], now: number): void {
+    const followed = stale.filter((home) => this.client.followsHome(home));
+    const askedTo = this.handover?.to === standby.target.name && now < this.handover.until;
+    if (this.watchdog.shouldSwitch(primary, stale, now)) {
+      this.giveUp(primary, now);
+    } else if (askedTo && stale.length === 0) {
+      this.handover = undefined;
+      primary.close(new ShardlineError("unavailable", `${primary.target.name} has handed the client over`));
+    } else if (this.watchdog.shouldTryThirdSeat(followed, now)) {
+      this.giveUp(standby, now);
+    }
+  }
+
+  /** The seat that replaces a standby is the one that was not tried last, so it is the one asked for. */
+  private takeHandover(link: Link, to: string): void {
+    if (link !== this.primary || !this.standby?.welcomed) return;
+    this.handover = { to, until: performance.now() + HANDOVER_MS };
+    if (this.standby.target.name === to) this.standby.ping();
+    else this.standby.close(new ShardlineError("unavailable", `the client is moving to ${to}`));
   }
 }

@@ -13,6 +13,12 @@ const ANSWER_MS = 1000;
  * the one that has failed and not have noticed yet, so the way back opens soon.
  */
 const STALE_SWITCH_GAP_MS = 1500;
+/** How long a home may be stale on both bridges before they, and not it, are suspected. */
+const ELECTION_MS = 1000;
+/** The rest after a try of the third seat, in case it is no better. */
+const THIRD_SEAT_REST_MS = 8000;
+/** The longest queue that a bridge in good health has, even in a failover. */
+const PROMPT_MS = 500;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -23,6 +29,10 @@ export class Watchdog {
   /** When the standby last said that the primary's seat has fallen silent. */
   hintedAt = -Infinity;
   private switchedAt = -Infinity;
+  private staleSince = 0;
+  private thirdSeatAt = -Infinity;
+  /** How much longer the primary is given because the standby is slow too. Where all are slow, a move only adds to their work. */
+  private slownessMs = 0;
 
   silent(primary: Timings, now: number): boolean {
     const answerDue = Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + primary.rttMs;
@@ -48,12 +58,32 @@ export class Watchdog {
     return this.suspect(primary, now) && now - (standby.askedAt ?? now) > ANSWER_MS + 2 * standby.rttMs;
   }
 
+  /** Takes how much longer than a round trip the standby's answer took. */
+  standbyAnswered(queuedMs: number): void {
+    this.slownessMs = 2 * Math.max(queuedMs - PROMPT_MS, 0);
+  }
+
+  /** Whether to give the standby up for the third seat, since a joined channel's home stays stale on both bridges. */
+  shouldTryThirdSeat(standbyStale: number[], now: number): boolean {
+    const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
+    if (!bothStale || now - this.staleSince < ELECTION_MS || this.slownessMs > 0 || now < this.thirdSeatAt)
+      return false;
+    this.thirdSeatAt = now + THIRD_SEAT_REST_MS * (1 + Math.random());
+    return true;
+  }
+
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
-    if (this.silent(primary, now)) return true;
+    if (this.silent(primary, now - this.slownessMs)) return true;
     const fresher =
       standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
+  }
+
+  /** The primary has said which of this client's homes are stale there. */
+  primaryReported(stale: number[], now: number): void {
+    if (this.staleHomes.length === 0) this.staleSince = now;
+    this.staleHomes = stale;
   }
 
   gaveUp(now: number): void {

@@ -31,10 +31,12 @@ export class Model implements Stage {
   clockErrorMs = 0;
   private readonly logs = new Map<string, Log>();
   private readonly sockets: ModelSocket[] = [];
+  private readonly bridgeOf = new Map<ModelSocket, string>();
   private readonly sessions: Session[] = [];
   private readonly clients: Client[] = [];
   private failure?: { victim: string; fault: Fault; at: number };
   private stalled = false;
+  private apart?: { bridges: (string | undefined)[]; at: number };
   private tunnel = { up: false, down: false };
 
   private constructor(
@@ -78,6 +80,17 @@ export class Model implements Stage {
     this.stalled = true;
   }
 
+  /** From now on these bridges reach no home. */
+  cutOff(...bridges: (string | undefined)[]): void {
+    this.apart = { bridges, at: performance.now() };
+  }
+
+  /** Has a bridge ask its clients to move. */
+  handOver(from: string | undefined, bridge: string): void {
+    for (const socket of this.sockets)
+      if (this.bridgeOf.get(socket) === from) socket.give({ case: "handover", value: { bridge } });
+  }
+
   /** Holds up what all clients send and what they are sent, or lets it pass again. */
   hold({ up = false, down = false }): void {
     this.tunnel = { up, down };
@@ -86,6 +99,7 @@ export class Model implements Stage {
 
   outage(bridge: string, home: number): { sinceMs: number; leftMs: number } {
     if (this.stalled) return { sinceMs: Infinity, leftMs: Infinity };
+    if (this.apart?.bridges.includes(bridge)) return { sinceMs: performance.now() - this.apart.at, leftMs: Infinity };
     if (!this.failure) return { sinceMs: 0, leftMs: 0 };
     const { victim, fault, at } = this.failure;
     const sinceMs = performance.now() - at;
@@ -128,6 +142,7 @@ export class Model implements Stage {
     const down = new Way(this.rttMs / 2, () => this.tunnel.down || loses("mute"));
     const socket = new ModelSocket(up, down);
     this.sockets.push(socket);
+    this.bridgeOf.set(socket, bridge);
     const accept = () => {
       this.sessions.push(new Session(this, bridge, socket));
       socket.give({ case: "challenge", value: { bridge: key.bytes } });
