@@ -77,6 +77,9 @@ func (c *caller) wait(ctx context.Context, lane Lane, notice func()) error {
 	for {
 		select {
 		case <-timer.C:
+			if hungUp(c.Conn) {
+				c.door.turnAway(c, &c.door.counts.GaveUp)
+			}
 			notice()
 			timer.Reset(wire.NoticeEvery)
 		case <-ctx.Done():

@@ -18,6 +18,8 @@ import (
 const (
 	// postponeBy is how much later a deadline must move before the timer follows it.
 	postponeBy = 500 * time.Millisecond
+	// longDelay of the timer shows that the process has not been running.
+	longDelay = 100 * time.Millisecond
 	// flushShare is how many links one goroutine writes before others help.
 	flushShare = 64
 )
@@ -39,6 +41,7 @@ type Hub struct {
 	cancel     context.CancelFunc
 	tasks      sync.WaitGroup
 	timerFirst atomic.Bool
+	firesAt    atomic.Int64
 
 	// crowd lines up the callers of LockBehind.
 	crowd   sync.Mutex
@@ -64,9 +67,7 @@ func New(driver Driver) *Hub {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.timer = time.AfterFunc(wire.Never, func() {
 		if !h.timerFirst.Load() {
-			// Go runs a timer before the readers that the network has woken, so a busy node would
-			// take its own delay for the silence of others.
-			runtime.Gosched()
+			h.awaitReaders()
 		}
 		now := h.Lock()
 		defer h.Unlock()
@@ -75,6 +76,16 @@ func New(driver Driver) *Hub {
 		}
 	})
 	return h
+}
+
+// awaitReaders lets frames that have arrived go before the timer. Go runs timers first, so a busy node
+// would take its own delay for the silence of others. After a long delay the runtime may not even have
+// looked at the network yet.
+func (h *Hub) awaitReaders() {
+	if late := time.Since(h.start) - time.Duration(h.firesAt.Load()); late > longDelay {
+		time.Sleep(min(late/8, longDelay))
+	}
+	runtime.Gosched()
 }
 
 // PutTimerFirst is for a node whose timer others wait for. It then does not wait behind the readers.
@@ -108,7 +119,9 @@ func (h *Hub) LockBehind() time.Duration {
 func (h *Hub) Unlock() {
 	if due := h.driver.Deadline(); (due < h.armedAt || due-h.armedAt > postponeBy) && h.ctx.Err() == nil {
 		h.armedAt = due
-		h.timer.Reset(due - time.Since(h.start))
+		now := time.Since(h.start)
+		h.firesAt.Store(int64(max(due, now)))
+		h.timer.Reset(due - now)
 	}
 	unsent := h.unsent
 	h.unsent = nil

@@ -50,8 +50,7 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		// The primary is well again.
 		return 0
 	case c.link != 0 && c.inLineUntil != 0 && c == &u.standby && !c.urgent:
-		// Its line is the slowest.
-		return min(c.inLineUntil, u.urgentAt())
+		return min(c.inLineUntil, u.neededAt())
 	case c.link != 0 && c.inLineUntil != 0:
 		return max(c.inLineUntil, c.opened+welcomeTime)
 	case c.link != 0 && c == &u.guest && c.failures < len(u.Seeds)-1:
@@ -88,6 +87,19 @@ func (u *Uplink) hedgeAt() time.Duration {
 		wait = max(wait, min(2*u.mapTook, wire.NoticeEvery))
 	}
 	return max(u.primary.opened+wait, min(u.primary.inLineUntil, u.primary.opened+longestLine))
+}
+
+// neededAt returns when a spare standby leaves its line, the slowest, to be dialled as urgent. That
+// line shows a crowd, in which a primary is often just late.
+func (u *Uplink) neededAt() time.Duration {
+	if !u.primary.welcomed {
+		return 0
+	}
+	needed := u.doubtAt() + promptTime
+	if u.primary.staleForChannels {
+		needed = min(needed, u.primary.staleSince+wire.BeatEvery+promptTime)
+	}
+	return needed
 }
 
 // keptInLine takes a bridge's word that it is there, and that the dial waits its turn.
@@ -202,10 +214,9 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		u.takeThird(now)
 		c = &u.standby
 	}
-	standbyWait := u.standbyWait(c)
+	standbyWait, waited := u.standbyWait(c), c.inLineUntil != 0
 	if !c.welcomed {
 		// TCP, TLS and Hello took a round trip each. A wait in line says nothing of that.
-		waited := c.inLineUntil != 0
 		c.welcomed, c.pinged, c.failures, c.inLineUntil = true, now, 0, 0
 		if !waited {
 			u.measure(c, (now-c.opened)/3)
@@ -223,7 +234,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 			u.hangUp(&u.standby)
 		}
 		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
-	case !u.primary.welcomed || now >= u.doubtAt():
+	case !u.primary.welcomed || now >= u.doubtAt() && !waited:
 		u.drop(now, &u.primary, 0)
 	case c.urgent || u.primary.stale > 0:
 		u.ping(now, &u.primary)
