@@ -22,6 +22,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} gets no news from shard {{ $labels.shard }}, so deliveries may be late." }
+      - alert: ShardlineDeliveriesAreLate
+        expr: 1 - sum by (instance) (rate(shardline_delivery_lag_seconds_bucket{le=~"5(\\.0)?"}[2m])) / sum by (instance) (rate(shardline_delivery_lag_seconds_count[2m])) > 0.05
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Over 5% of the peers of {{ $labels.instance }} get messages more than 5 s late. shardline status names the busiest channels." }
       - alert: ShardlineShardRolledBack
         expr: increase(shardline_rollback_signs_total{by="feed"}[1h]) > 0
         labels: { severity: page }

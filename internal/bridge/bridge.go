@@ -74,6 +74,7 @@ type Bridge struct {
 	peerLinks int
 	// checkers leaves a quarter of the processors free of signature checks.
 	checkers  chan struct{}
+	budgets   userBudgets
 	errands   errands
 	failed    context.Context
 	fail      context.CancelCauseFunc
@@ -105,7 +106,7 @@ func Start(config Config) (*Bridge, error) {
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
 		checker: access.NewChecker(), callBacks: make(chan struct{}, shares.callBacks),
-		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), stays: map[uint32]*stay{},
+		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), budgets: newUserBudgets(), stays: map[uint32]*stay{},
 		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)

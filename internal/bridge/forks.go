@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,9 @@ type Inspection struct {
 func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
 	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
+	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
+	defer cancel()
+	answer.Busiest = b.host.Busiest(ctx)
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
 	b.rivals = slices.DeleteFunc(b.rivals, b.netmap.Load().Includes)

@@ -16,12 +16,23 @@ type metrics struct {
 	registry *prometheus.Registry
 	// answers counts the answers to attempts, by code. The hub's lock guards it.
 	answers map[wire.Code]uint64
+	lag     prometheus.Histogram
 }
 
 func newMetrics(b *Bridge) *metrics {
 	m := &metrics{bridge: b, registry: prometheus.NewRegistry(), answers: map[wire.Code]uint64{}}
-	m.registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.lag = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "shardline_delivery_lag_seconds", Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 3, 5, 10, 30},
+		Help: "The longest that a message took from its saving to a peer, in each of that peer's reports.",
+	})
+	m.registry.MustRegister(m, m.lag, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
+}
+
+func (m *metrics) noteLag(ms uint32) {
+	if ms > 0 {
+		m.lag.Observe(float64(ms) / 1000)
+	}
 }
 
 func (m *metrics) countSend(problem *wire.Problem) { m.answers[problem.GetCode()]++ }

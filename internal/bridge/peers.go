@@ -8,22 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/roster"
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	startingWait = 200 * time.Millisecond
-	// Each channel that a link joins can start a feed, whose first run goes ahead of everyone's messages.
-	joinsPerSecond = wire.MaxChannels
-	joinBurst      = 2 * wire.MaxChannels
-)
+const startingWait = 200 * time.Millisecond
 
 // session is a peer's link.
 type session struct {
@@ -35,17 +29,17 @@ type session struct {
 	strange strangeGrants
 	// running counts the reads that have not stopped.
 	running atomic.Int32
-	joins   *rate.Limiter
+	budget  userBudget
 
 	mu    sync.Mutex
 	reads map[uint64]reading
 	share history.Share
-	sends sendQueue
+	sends admit.Intake
 }
 
 // servePeer needs the map that the link was greeted by.
 func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map) {
-	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY, joins: rate.NewLimiter(joinsPerSecond, joinBurst)}
+	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY}
 	arrival, rejected, problem := s.checkArrival(hello)
 	if problem != nil {
 		if problem.Code == wire.Code_CODE_DENIED {
@@ -58,7 +52,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 	}
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
-	s.ctx = ctx
+	s.ctx, s.budget = ctx, b.budgets.of(arrival.Rights.User)
 	now := b.hub.LockBehind()
 	id := b.hub.Add(l)
 	if m := b.netmap.Load(); m != greeted {
@@ -77,7 +71,7 @@ func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, rejec
 	if !known {
 		return arrival, nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
-	arrival.Primary = hello.Primary
+	arrival.Primary, arrival.UserPlaces = hello.Primary, int(s.netmap.Load().Limits.Filled().UserPlaces)
 	arrival.Key, arrival.Shard, arrival.Urgent, arrival.MaxLinks = s.link.Remote, hello.Shard, hello.Urgent, s.peerLinks
 	if arrival.Rights, rejected = s.rightsOf(arrival.Key, hello.Grants, now, &s.strange); arrival.Rights.User == "" {
 		return arrival, rejected, s.shutOut(hello, rejected)
@@ -98,7 +92,11 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Send:
 		s.queueSend(id, kind.Send)
 	case *wire.Frame_Read:
-		s.startRead(id, kind.Read)
+		if problem := s.payForReads(len(kind.Read.Queries)); problem != nil {
+			s.link.Send(&wire.ReadEnd{Id: kind.Read.Id, Problem: problem})
+		} else {
+			s.startRead(id, kind.Read)
+		}
 	case *wire.Frame_Credit:
 		s.withRead(kind.Credit.Id, func(r reading) { r.credit.Add(kind.Credit.Bytes) })
 	case *wire.Frame_ReadEnd:
@@ -108,13 +106,15 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 	case *wire.Frame_Grant:
 		s.takeGrant(id, kind.Grant)
 	case *wire.Frame_Ping, *wire.Frame_Promote:
+		s.metrics.noteLag(frame.GetPing().GetLagMs())
 		// The link's sends wait behind these, so they must not wait behind a crowd.
 		s.standby = s.standby && frame.GetPromote() == nil
 		s.await(func(now time.Duration) { s.roster.Receive(now, id, frame) })
 	default:
 		if join := frame.GetJoin(); join != nil {
-			if err := s.joins.WaitN(s.ctx, len(join.Wants)); err != nil {
-				return err
+			if problem := s.payForJoins(len(join.Wants)); problem != nil {
+				s.link.Goodbye(problem)
+				return nil
 			}
 		}
 		now := s.hub.LockBehind()

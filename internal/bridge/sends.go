@@ -8,8 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-type sendQueue = admit.Intake
-
 // queueSend never waits, so that the link's pings are not held up behind its sends.
 func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	s.mu.Lock()

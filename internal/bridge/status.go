@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
 )
 
@@ -25,6 +26,8 @@ type Status struct {
 	CatchUps int            `json:"catch_ups"`
 	Counters Counters       `json:"counters"`
 	Channel  *ChannelStatus `json:"channel,omitempty"`
+	// Busiest is of the shards that it leads. Only an operator's Inspect has it.
+	Busiest admit.Busiest `json:"busiest,omitzero"`
 }
 
 // ShardStatus is one of the bridge's seats.

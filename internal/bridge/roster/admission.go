@@ -32,6 +32,11 @@ type Arrival struct {
 	DrawnBy string
 	// MaxLinks, if set, is all that the bridge's open files allow, where the map would allow more.
 	MaxLinks int
+	// UserPlaces, if set, is how many places its user may hold in the shard.
+	UserPlaces int
+
+	// user outlasts the rights that named it.
+	user string
 }
 
 func (r *Roster) checkSeat(shard uint32) *wire.Problem {
@@ -57,6 +62,7 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 		r.Effects.Close(link, problem)
 		return
 	}
+	arrival.user = arrival.Rights.User
 	peer := &member{link: link, Arrival: arrival, heard: now, slot: r.Rand.IntN(len(r.slots))}
 	r.members[link], r.byKey[peer.Key] = peer, peer
 	r.standbys.Put(peer, peer)

@@ -33,6 +33,8 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 	_, total := r.Members(now, peer.Shard)
 	count.forget(now)
 	switch {
+	case peer.UserPlaces > 0 && count.byUser[peer.user] >= userShare(peer):
+		return wire.Problemf(wire.Code_CODE_SHARD_FULL, "the user has all the places in shard %d that one user may have", peer.Shard).WithRetry(fullWait)
 	case peer.Returning && failedOver:
 		count.failovers = append(count.failovers, now)
 	case peer.Returning:
@@ -56,6 +58,15 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 		return r.checkShare(now, peer.Shard)
 	}
 	return nil
+}
+
+// userShare is a seat's part of a user's places. Members get more, so that two seats can carry the third's.
+func userShare(peer *member) int {
+	newcomers := max(peer.UserPlaces/netmap.Seats, 1)
+	if peer.Returning {
+		return newcomers + (newcomers+1)/2
+	}
+	return newcomers
 }
 
 // checkShare holds a seat to its own share of the cap. The cap then holds however late the others'
@@ -105,6 +116,12 @@ func (c *headcount) heardAll(now time.Duration) bool {
 func (c *headcount) draw(channel string, members int) {
 	if c.drawn[channel] += members; channel == "" || c.drawn[channel] == 0 {
 		delete(c.drawn, channel)
+	}
+}
+
+func (c *headcount) countUser(user string, members int) {
+	if c.byUser[user] += members; c.byUser[user] == 0 {
+		delete(c.byUser, user)
 	}
 }
 

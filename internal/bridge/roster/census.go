@@ -33,6 +33,8 @@ type headcount struct {
 	// drawn counts the newcomers that each channel has brought here.
 	drawn  map[string]int
 	booked turns
+	// byUser counts each user's members here.
+	byUser map[string]int
 }
 
 type report struct {
@@ -48,7 +50,7 @@ type report struct {
 
 func (r *Roster) count(shard uint32) *headcount {
 	if r.counts[shard] == nil {
-		r.counts[shard] = &headcount{drawn: map[string]int{}}
+		r.counts[shard] = &headcount{drawn: map[string]int{}, byUser: map[string]int{}}
 	}
 	return r.counts[shard]
 }
@@ -58,6 +60,7 @@ func (c *headcount) present() int { return c.own - c.silent }
 func (r *Roster) countIn(now time.Duration, peer *member) {
 	count := r.count(peer.Shard)
 	count.draw(peer.DrawnBy, 1)
+	count.countUser(peer.user, 1)
 	if count.own++; peer.Returning && count.present()-count.told.members > r.netmap.Limits.ShardPeers/censusSteps {
 		r.tellCount(now, peer.Shard)
 	}
@@ -67,6 +70,7 @@ func (r *Roster) countOut(peer *member) {
 	r.countSilent(peer, false)
 	r.count(peer.Shard).own--
 	r.count(peer.Shard).draw(peer.DrawnBy, -1)
+	r.count(peer.Shard).countUser(peer.user, -1)
 }
 
 func (r *Roster) countSilent(peer *member, silent bool) {

@@ -31,7 +31,7 @@ func networkCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(),
+	cmd.AddCommand(createCommand(), showCommand(), checkCommand(), publishCommand(), setCommand(), limitCommand(),
 		addCommand(), removeCommand(), replaceCommand(), moveCommand(), rebalanceCommand(), forceCommand(), reconcileCommand())
 	return cmd
 }
@@ -122,7 +122,11 @@ func showMap(m *netmap.Map) {
 	for _, limit := range limitsOf(new(m.Limits)) {
 		t.Row(limit.flag, *limit.value)
 	}
+	for _, budget := range budgetsOf(new(m.Limits.Filled().Budgets)) {
+		t.Row(budget.flag, *budget.value)
+	}
 	t.Row("retention", describeRetention(m.Limits))
+	showChannelLimits(t, m.OwnLimits)
 	t.Row()
 	t.Row("BRIDGE", "ADDRESS", "ZONE", "KEY", "SHARDS", "WEB")
 	for _, bridge := range m.Bridges {

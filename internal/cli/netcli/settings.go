@@ -33,6 +33,22 @@ func limitsOf(l *netmap.Limits) []limit {
 	}
 }
 
+type budget struct {
+	flag, usage string
+	value       *int64
+}
+
+func budgetsOf(b *netmap.Budgets) []budget {
+	return []budget{
+		{"user-byte-rate", "payload bytes a second from one user (0: twice a channel's)", &b.UserByteRate},
+		{"user-byte-burst", "payload bytes at once from one user (0: four times a channel's)", &b.UserByteBurst},
+		{"user-join-rate", "channels that one user joins a second at a bridge (0: the default)", &b.UserJoinRate},
+		{"user-read-rate", "channels that one user reads a second at a bridge (0: the default)", &b.UserReadRate},
+		{"user-places", "one user's devices in a shard (0: 64, or a tenth of a small shard)", &b.UserPlaces},
+		{"channel-delivery-rate", "a channel's bytes a second times its audience (0: the default)", &b.ChannelDeliveryRate},
+	}
+}
+
 func describeRetention(l netmap.Limits) string {
 	if l.RetentionSeconds == 0 {
 		return "off"
@@ -51,12 +67,20 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 	for _, limit := range limitsOf(&given) {
 		flags.IntVar(limit.value, limit.flag, *limit.value, "the limit on "+limit.usage)
 	}
+	for _, budget := range budgetsOf(&given.Budgets) {
+		flags.Int64Var(budget.value, budget.flag, 0, "the limit on "+budget.usage)
+	}
 	retention := flags.Duration("retention", 0, "delete messages older than this, such as 720h; 0 keeps them for ever")
 	ranges := flags.StringSlice("dial-range", nil, "every `CIDR` range in which nodes may dial peers")
 	return func(m *netmap.Map) (err error) {
 		for i, limit := range limitsOf(&m.Limits) {
 			if flags.Changed(limit.flag) {
 				*limit.value = *limitsOf(&given)[i].value
+			}
+		}
+		for i, budget := range budgetsOf(&m.Limits.Budgets) {
+			if flags.Changed(budget.flag) {
+				*budget.value = *budgetsOf(&given.Budgets)[i].value
 			}
 		}
 		if flags.Changed("retention") {

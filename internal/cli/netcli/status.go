@@ -56,6 +56,7 @@ func showSurvey(ctx context.Context, dir, channel string, asJSON bool) error {
 		showChannel(t, m, survey, channel)
 	default:
 		showNetwork(t, m, survey)
+		showBusiest(t, survey)
 	}
 	if faults := survey.Faults(m); len(faults) > 0 && !asJSON {
 		t.Row()

@@ -96,14 +96,17 @@ type Desk struct {
 func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
 	return &Desk{
 		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
-		rates: rates{audience: audience}, flights: map[apply.Name][]*flight{},
+		rates: rates{audience: audience, posters: newAccounts[time.Duration]()}, flights: map[apply.Name][]*flight{},
 	}
 }
 
 // SetMap gives the seats' names and the limits.
 func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
-	d.names, d.rates.Limits = names, limits
+	d.names, d.rates.Limits = names, limits.Filled()
 }
+
+// SetOwnLimits gives the limits of single channels and prefixes.
+func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
 
 // Offer queues a request.
 func (d *Desk) Offer(now time.Duration, request Request) {

@@ -170,16 +170,22 @@ func TestAFullLogRefusesOnlyWhatHasWaitedTooLongAndIsNotInDoubt(t *testing.T) {
 	}
 }
 
-func TestAFollowerLearnsWhoFloods(t *testing.T) {
-	r := newRig(unlimited)
-	r.follows = true
-	for seq := range uint64(20) {
-		run, err := chain.NewRun(seq, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(0, 0, 0, seq+1), User: "mallory", Key: "k", Payload: zeros}))
+// learn applies some of the largest posts that another leader has saved.
+func (r *rig) learn(t *testing.T, user, channel string, posts uint64) {
+	t.Helper()
+	for seq := range posts {
+		run, err := chain.NewRun(seq, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(0, 0, 0, seq+1), User: user, Key: "k", Payload: zeros}))
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.Applied(0, &apply.Changes{Runs: []apply.ChannelRun{{Run: run}}})
+		r.Applied(r.clock, &apply.Changes{Runs: []apply.ChannelRun{{Channel: channel, Run: run}}})
 	}
+}
+
+func TestAFollowerLearnsWhoFloods(t *testing.T) {
+	r := newRig(unlimited)
+	r.follows = true
+	r.learn(t, "mallory", "square", 20)
 	r.follows, r.lastBudget = false, leastBudget
 	r.burst("mallory", 1000)
 	r.burst("ada", 100)

@@ -172,9 +172,12 @@ func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 // learnUse keeps a follower's accounts, so that it knows the floods if it comes to lead.
 func (d *Desk) learnUse(runs []apply.ChannelRun) {
 	for _, saved := range runs {
+		c := d.channels.open(saved.Channel)
 		for seq := saved.Run.After() + 1; seq <= saved.Run.Through(); seq++ {
 			record := saved.Run.Record(seq)
-			d.queue.charge(d.now, d.users.open(string(record.User())), (&wire.Send{Payload: record.Payload()}).HeldBytes())
+			user := string(record.User())
+			d.queue.charge(d.now, d.users.open(user), (&wire.Send{Payload: record.Payload()}).HeldBytes())
+			d.rates.learnPost(d.now, user, saved.Channel, c)
 		}
 	}
 }

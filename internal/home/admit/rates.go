@@ -1,7 +1,10 @@
 package admit
 
 import (
+	"cmp"
+	"fmt"
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -49,7 +52,24 @@ func (c charge) wait(now time.Duration) time.Duration {
 // rates holds one shard's users and channels to the map's limits.
 type rates struct {
 	netmap.Limits
+	own      netmap.OwnLimits
 	audience Audience
+	// maps counts the maps, so that a channel's account can keep its own limits until the next.
+	maps int
+	// posters has when each user may post again in a channel that is in slow mode.
+	posters accounts[time.Duration]
+}
+
+func (r *rates) limitsOf(name string, c *channel) netmap.ChannelLimits {
+	if c.limitsFrom != r.maps {
+		c.limits, c.limitsFrom = r.own.For(name), r.maps
+	}
+	return c.limits
+}
+
+// poster returns when a user may next post in a slow channel.
+func (r *rates) poster(user, channel string) *time.Duration {
+	return r.posters.open(strconv.Itoa(len(user)) + " " + user + channel)
 }
 
 // Audience returns about how many peers get a channel's messages, unless that would take a wait.
@@ -57,22 +77,16 @@ type Audience func(channel string) (peers int, known bool)
 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
-	size, share, bursts := float64(len(send.Payload)), 1-channelReserve*(1-favour), 1.0
-	if send.InDoubt {
-		// It may borrow from the user's next posts.
-		bursts = 2
+	own, mayPostAt := r.limitsOf(send.Channel, c), new(time.Duration)
+	slow := time.Duration(own.SlowSeconds) * time.Second
+	if slow > 0 && !send.Deletes {
+		mayPostAt = r.poster(send.User, send.Channel)
 	}
-	if peers, known := r.audience(send.Channel); known {
-		c.audience = peers
+	// The mode may have been eased since the last post.
+	if *mayPostAt = min(*mayPostAt, now+slow); now < *mayPostAt {
+		return overloaded(fmt.Sprintf("the channel is in slow mode: each user may post once in %v", slow), *mayPostAt-now)
 	}
-	deliveryRate := max(float64(r.DeliveryRate())/float64(max(c.audience, 1)), leastChannelRate)
-	charges := [...]charge{
-		{&u.messages, 1, bursts * float64(r.UserMessageBurst), float64(r.UserMessageRate), "the user is over the limit of messages a second"},
-		{&c.messages, 1, math.Ceil(share * float64(r.ChannelMessageBurst)), float64(r.ChannelMessageRate), "the channel is over its limit of messages a second"},
-		{&c.bytes, size, share * float64(r.ChannelByteBurst), float64(r.ChannelByteRate), "the channel is over its limit of bytes a second"},
-		// This one counts in seconds, so that a crowd's arrival does not turn the last posts into a debt.
-		{&c.deliveries, float64(send.HeldBytes()) / deliveryRate, share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"},
-	}
+	charges := r.charges(send, u, c, 1-channelReserve*(1-favour))
 	for _, charge := range charges {
 		if wait := charge.wait(now); wait > 0 {
 			return overloaded(charge.over, wait)
@@ -81,7 +95,41 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	for _, charge := range charges {
 		charge.spent += charge.cost
 	}
+	*mayPostAt = now + slow
 	return nil
+}
+
+// charges lists what a send costs, for a user who may have a share of its channel's bursts.
+func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [5]charge {
+	size, bursts, own := float64(len(send.Payload)), 1.0, c.limits
+	if send.InDoubt {
+		// It may borrow from the user's next posts.
+		bursts = 2
+	}
+	if peers, known := r.audience(send.Channel); known {
+		c.audience = peers
+	}
+	// This is counted in seconds, so that a crowd's arrival does not turn the last posts into a debt.
+	delivery := float64(send.HeldBytes()) / max(float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1)), leastChannelRate)
+	if own.ByteRate > 0 {
+		delivery = 0
+	}
+	either := func(own, network int) float64 { return float64(cmp.Or(own, network)) }
+	messageBurst := math.Ceil(share * either(own.MessageBurst, r.ChannelMessageBurst))
+	return [...]charge{
+		{&u.messages, 1, bursts * float64(r.UserMessageBurst), float64(r.UserMessageRate), "the user is over the limit of messages a second"},
+		{&u.bytes, size, bursts * float64(r.UserByteBurst), float64(r.UserByteRate), "the user is over the limit of bytes a second"},
+		{&c.messages, 1, messageBurst, either(own.MessageRate, r.ChannelMessageRate), "the channel is over its limit of messages a second"},
+		{&c.bytes, size, share * either(own.ByteBurst, r.ChannelByteBurst), either(own.ByteRate, r.ChannelByteRate), "the channel is over its limit of bytes a second"},
+		{&c.deliveries, delivery, share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"},
+	}
+}
+
+// learnPost keeps a follower's note of a saved post, so that an election does not end a slow mode's waits.
+func (r *rates) learnPost(now time.Duration, user, channel string, c *channel) {
+	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 {
+		*r.poster(user, channel) = now + time.Duration(slow)*time.Second
+	}
 }
 
 func overloaded(reason string, wait time.Duration) *wire.Problem {

@@ -83,3 +83,75 @@ func TestWhoeverFollowsAHintGetsIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserHasOneBudgetOfBytesForAllChannels(t *testing.T) {
+	r, saved := newRig(nil), 0
+	for ; r.clock < 6*time.Second; r.clock += time.Millisecond {
+		if r.post("mallory", fmt.Sprint(r.keys), 100_000, false).saved() {
+			saved += 100_000
+		}
+	}
+	if saved < 40<<20 || saved > 45<<20 || !r.post("ada", "club", 100_000, false).saved() {
+		t.Errorf("one user saved %d MiB in 6 s, or another was refused", saved>>20)
+	}
+}
+
+func TestAChannelsOwnLimitsGoBeforeItsLongestPrefixes(t *testing.T) {
+	r := newRig(nil)
+	r.SetOwnLimits(netmap.OwnLimits{
+		{Name: "a/", Prefix: true, MessageBurst: 1},
+		{Name: "a/b/c", MessageBurst: 3},
+		{Name: "a/b/", Prefix: true, MessageBurst: 2},
+		{Name: "news", ByteRate: 1 << 20},
+	})
+	r.audience = 150_000
+	for channel, want := range map[string]int{"a/x": 1, "a/b/x": 2, "a/b/c": 3, "a/b/cd": 2, "a": 533, "news": 1000} {
+		saved := 0
+		for range 1000 {
+			if r.post(fmt.Sprint(r.keys), channel, 1024, false).saved() {
+				saved++
+			}
+		}
+		if saved != want {
+			t.Errorf("%s took %d at once, want %d", channel, saved, want)
+		}
+	}
+}
+
+func TestSlowModeHoldsEachUserAlsoAcrossAnElection(t *testing.T) {
+	const slow = 30 * time.Second
+	r := newRig(nil)
+	r.SetOwnLimits(netmap.OwnLimits{{Name: "club", SlowSeconds: int(slow.Seconds())}})
+	r.follows = true
+	r.learn(t, "ada", "club", 1)
+	r.follows, r.clock = false, time.Second
+	refusal := r.post("ada", "club", 10, true)
+	if !refusal.refused() || refusal.Problem.Retry() != slow-time.Second {
+		t.Fatalf("a second post got %v", refusal)
+	}
+	if !r.post("bob", "club", 10, false).saved() || r.post("bob", "club", 10, false).saved() || !r.post("ada", "other", 10, false).saved() {
+		t.Error("it is not one post for each user in that channel")
+	}
+	if r.clock = slow; !r.post("ada", "club", 10, false).saved() {
+		t.Error("the hint was not enough")
+	}
+	r.SetOwnLimits(nil)
+	if !r.post("ada", "club", 10, false).saved() {
+		t.Error("the mode outlasts its map")
+	}
+}
+
+func TestTheBusiestAndTheMostRefusedAreNamed(t *testing.T) {
+	r := newRig(nil)
+	r.SetOwnLimits(netmap.OwnLimits{{Name: "slow", SlowSeconds: 60}})
+	for i := range 20 {
+		r.post(fmt.Sprint("user", i), fmt.Sprint("channel", i), 1000*i, false)
+		r.post("eager", "slow", 0, false)
+	}
+	busiest := r.Busiest(0)
+	for names, loads := range map[[2]string][]Load{{"user19", "eager"}: busiest.Users, {"channel19", "slow"}: busiest.Channels} {
+		if len(loads) != mostNamed+1 || loads[0].Name != names[0] || loads[mostNamed].Name != names[1] || loads[mostNamed].RefusalsPerSecond != 1.9 {
+			t.Errorf("got %+v, want %v at its ends", loads, names)
+		}
+	}
+}

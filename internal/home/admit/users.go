@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 const (
@@ -47,6 +49,8 @@ type channel struct {
 	account
 	deliveries bucket
 	audience   int
+	limits     netmap.ChannelLimits
+	limitsFrom int
 }
 
 // accounts holds those that were last seen.

@@ -143,6 +143,7 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.netmap, s.layout = m, replica.LayoutOf(m, s.shard)
 	s.core.SetLayout(s.layout)
 	s.desk.SetMap(m.Shards[s.shard].Seats, m.Limits)
+	s.desk.SetOwnLimits(m.OwnLimits)
 	s.retention.Store(int64(s.layout.Retention))
 }
 

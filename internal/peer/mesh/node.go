@@ -110,6 +110,7 @@ type Node struct {
 	dialAt time.Duration
 	// starts counts the windows that have been begun.
 	starts uint64
+	lag    deliveryLag
 }
 
 type channel struct {
@@ -177,7 +178,9 @@ func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
 			n.disconnect(now, other)
 		}
 	}
-	n.bridge, n.shard = link, shard
+	if n.bridge, n.shard = link, shard; now-n.heardAt > offlineTime {
+		n.lag.onlineSince = now
+	}
 	n.announce(now, n.channels.Values())
 	if link != 0 && now-n.beatAt > awayTime {
 		n.pullAll()

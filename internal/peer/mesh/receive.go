@@ -42,6 +42,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	ch.doubted = from != nil && n.predates(run, ch.joinedAt)
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
+	n.noteLag(now, ch, news)
 	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
 	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature(), Proof: frame.Seal.GetProof()}
 	if news.Len() < run.Len() {

@@ -30,6 +30,16 @@ func (e uplinkEffects) PrimaryChanged(now time.Duration, link wire.LinkID, shard
 	e.core.Mesh.SetBridge(now, link, shard)
 }
 
+// Send has each ping to the primary report the mesh's lag.
+func (e uplinkEffects) Send(link wire.LinkID, message wire.Message) {
+	if ping, ok := message.(*wire.Ping); ok {
+		if primary, _ := e.core.Uplink.Links(); link == primary {
+			ping.LagMs = uint32(e.core.Mesh.TakeLag().Milliseconds())
+		}
+	}
+	e.Effects.Send(link, message)
+}
+
 func (e uplinkEffects) Follows(home uint32) bool { return e.core.Mesh.Follows(home) }
 
 func (e uplinkEffects) Sending() bool { return e.core.Outbox.Sending() }

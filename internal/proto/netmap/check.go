@@ -20,7 +20,7 @@ func (m *Map) check() error {
 	case len(m.Issuers) == 0:
 		return errors.New("it names no grant issuer")
 	}
-	if err := errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check()); err != nil {
+	if err := errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check()); err != nil {
 		return err
 	}
 	return m.checkCapacity()

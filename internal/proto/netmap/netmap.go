@@ -34,6 +34,7 @@ type Map struct {
 	// DialRanges hold every address at which a node may dial a peer.
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`
+	OwnLimits  OwnLimits      `json:"own_limits,omitempty"`
 
 	// Network is the key that signed the map, and Signed the document. Sign and Parse set them.
 	Network identity.Key `json:"-"`

@@ -81,6 +81,11 @@ export class Records {
     return this.after + this.offsets.length;
   }
 
+  /** When its first message was saved. */
+  get firstTime(): number | undefined {
+    return this.offsets.length > 0 ? timeAt(this.data, ID) : undefined;
+  }
+
   /** The encoded records that follow `seq`, cut into pieces of at most `maxBytes`, or of one record. */
   *piecesSince(seq: number, maxBytes: number): Generator<{ after: number; through: number; bytes: Uint8Array }> {
     const offsets = this.offsets.slice(seq - this.after);

@@ -54,6 +54,7 @@ export class Link {
   /** The bridge has answered the dial with its challenge. */
   proved = false;
   welcomed = false;
+  private lagMs = 0;
   /** Whether its Hello asked a bridge that is short of links to make room. */
   urgent = false;
   closed = false;
@@ -89,7 +90,13 @@ export class Link {
   ping(): void {
     this.pingedAt = performance.now();
     this.askedAt ??= this.pingedAt;
-    this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)) } });
+    this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)), lagMs: this.lagMs } });
+    this.lagMs = 0;
+  }
+
+  /** Keeps a live message's age for the next ping. One from before the link was missed, and is not late. */
+  noteLag(ageMs: number): void {
+    if (ageMs <= performance.now() - this.dialledAt) this.lagMs = Math.max(this.lagMs, Math.ceil(ageMs), 1);
   }
 
   /** A grant gets no answer, so a ping follows it. */

@@ -51,7 +51,7 @@ export class Subscriptions {
   private promoted = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "networkMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
     private readonly client: { wake(): void; progress(progress: Progress): void },
@@ -141,7 +141,9 @@ export class Subscriptions {
     const channel = this.channels.get(frame.channel);
     if (!channel?.joined) return;
     const run = await map.check(frame);
-    if (channel.joined && frame.seal?.epoch === channel.epoch) channel.follower.takeLive(run);
+    if (!channel.joined || frame.seal?.epoch !== channel.epoch) return;
+    if (run.firstTime !== undefined) this.uplink.primary?.noteLag(this.uplink.networkMs() - run.firstTime);
+    channel.follower.takeLive(run);
   }
 
   takeJoined({ channel: name, problem }: Joined): void {

@@ -1,0 +1,70 @@
+package bridge
+
+import (
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// A user's bursts are those of two devices that join all that they may, and read it twice.
+	joinBurst = 2 * wire.MaxChannels
+	readBurst = 4 * wire.MaxChannels
+	// Joins hold up their link while they wait for the budget. Past longestJoinWait the link is closed.
+	longestJoinWait = 5 * time.Second
+	maxBudgets      = 1 << 16
+)
+
+// userBudget is what all of a user's devices may ask of this bridge. Each channel that is joined can
+// start a feed, and each that is read costs a lookup at its home.
+type userBudget struct{ joins, reads *rate.Limiter }
+
+// userBudgets outlast links, so that dialling again gains nothing.
+type userBudgets struct {
+	*lru.Cache[string, userBudget]
+}
+
+func newUserBudgets() userBudgets {
+	// New fails only for a size below 1.
+	cache, _ := lru.New[string, userBudget](maxBudgets)
+	return userBudgets{cache}
+}
+
+func (b userBudgets) of(user string) userBudget {
+	budget, known := b.Get(user)
+	if !known {
+		budget = userBudget{rate.NewLimiter(1, joinBurst), rate.NewLimiter(1, readBurst)}
+		if earlier, raced, _ := b.PeekOrAdd(user, budget); raced {
+			return earlier
+		}
+	}
+	return budget
+}
+
+func (s *session) payForJoins(channels int) *wire.Problem {
+	return s.pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")
+}
+
+func (s *session) payForReads(channels int) *wire.Problem {
+	return s.pay(s.budget.reads, s.netmap.Load().Limits.Filled().UserReadRate, channels, 0, "reads")
+}
+
+func (s *session) pay(budget *rate.Limiter, perSecond int64, channels int, longest time.Duration, what string) *wire.Problem {
+	budget.SetLimit(rate.Limit(perSecond))
+	turn := budget.ReserveN(time.Now(), min(channels, budget.Burst()))
+	wait := turn.Delay()
+	if wait > longest {
+		turn.Cancel()
+		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the user's devices are over the limit of %s a second", what).WithRetry(wait)
+	}
+	if wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-s.ctx.Done():
+		}
+	}
+	return nil
+}

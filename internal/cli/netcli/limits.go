@@ -1,0 +1,98 @@
+package netcli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/cli"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+func limitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "limit CHANNEL", Short: "Give one channel, or each under a prefix, limits of its own", Args: cli.Arguments(1, 1),
+		Long: "Give one channel, or each under a prefix, limits of its own, in place of any that it had.\n" +
+			"What is left out is as for the network. A channel's own limits go before its longest prefix's.",
+	}
+	var given netmap.ChannelLimits
+	flags := cmd.Flags()
+	flags.BoolVar(&given.Prefix, "prefix", false, "apply them to each channel whose name begins so")
+	flags.IntVar(&given.MessageRate, "message-rate", 0, "the limit on messages a second")
+	flags.IntVar(&given.MessageBurst, "message-burst", 0, "the limit on messages at once")
+	flags.IntVar(&given.ByteRate, "byte-rate", 0, "the limit on payload bytes a second, whatever the audience")
+	flags.IntVar(&given.ByteBurst, "byte-burst", 0, "the limit on payload bytes at once")
+	slow := flags.Duration("slow", 0, "slow mode: how long each user must wait between posts, such as 30s")
+	remove := flags.Bool("remove", false, "take its limits away")
+	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		if *slow%time.Second != 0 || *slow > 24*time.Hour {
+			return errors.New("--slow must be whole seconds, and 24h at most")
+		}
+		given.Name, given.SlowSeconds = args[0], int(slow.Seconds())
+		if empty := given == (netmap.ChannelLimits{Name: given.Name, Prefix: given.Prefix}); empty != *remove {
+			return errors.New("give either some limits or --remove (see `shardline network limit --help`)")
+		}
+		return network.Change(cmd.Context(), func(m *netmap.Map) error {
+			others := slices.DeleteFunc(slices.Clone(m.OwnLimits), func(c netmap.ChannelLimits) bool {
+				return c.Name == given.Name && c.Prefix == given.Prefix
+			})
+			if !*remove {
+				others = append(others, given)
+			} else if len(others) == len(m.OwnLimits) {
+				return fmt.Errorf("%q has no limits to remove (`shardline network show` lists them)", given.Name)
+			}
+			m.OwnLimits = others
+			return nil
+		}, say)
+	})
+}
+
+func showChannelLimits(t cli.Table, all []netmap.ChannelLimits) {
+	if len(all) > 0 {
+		t.Row()
+		t.Row("LIMITS FOR", "NAME", "MESSAGE RATE", "MESSAGE BURST", "BYTE RATE", "BYTE BURST", "SLOW SECONDS")
+	}
+	for _, c := range all {
+		row := []any{map[bool]string{true: "prefix", false: "channel"}[c.Prefix], c.Name}
+		for _, limit := range []int{c.MessageRate, c.MessageBurst, c.ByteRate, c.ByteBurst, c.SlowSeconds} {
+			row = append(row, map[bool]any{true: limit, false: "-"}[limit > 0])
+		}
+		t.Row(row...)
+	}
+}
+
+// showBusiest adds up what the shards' leaders report of each user and channel.
+func showBusiest(t cli.Table, survey operate.Survey) {
+	var users, channels []admit.Load
+	for _, report := range survey {
+		if report.Status != nil {
+			users, channels = append(users, report.Status.Busiest.Users...), append(channels, report.Status.Busiest.Channels...)
+		}
+	}
+	showLoads(t, "USER", users)
+	showLoads(t, "CHANNEL", channels)
+}
+
+func showLoads(t cli.Table, kind string, loads []admit.Load) {
+	var sums []admit.Load
+	for _, load := range slices.SortedFunc(slices.Values(loads), func(a, b admit.Load) int { return cmp.Compare(a.Name, b.Name) }) {
+		if len(sums) == 0 || sums[len(sums)-1].Name != load.Name {
+			sums = append(sums, admit.Load{Name: load.Name})
+		}
+		sum := &sums[len(sums)-1]
+		sum.BytesPerSecond, sum.RefusalsPerSecond = sum.BytesPerSecond+load.BytesPerSecond, sum.RefusalsPerSecond+load.RefusalsPerSecond
+	}
+	if len(sums) > 0 {
+		t.Row()
+		t.Row("BUSIEST OR MOST REFUSED "+kind, "KB A SECOND", "REFUSALS A SECOND")
+	}
+	for _, load := range admit.Heaviest(sums) {
+		t.Row(load.Name, fmt.Sprintf("%.1f", load.BytesPerSecond/1000), fmt.Sprintf("%.1f", load.RefusalsPerSecond))
+	}
+}
