@@ -13,22 +13,11 @@ const (
 	meshMembers = 2
 	// rootShare is how many members one root is for. It keeps trees about four deep.
 	rootShare = 160
-	// sampleSize bounds the relays that one introduction looks at.
-	sampleSize = 96
-
-	// Each offer costs two peers a handshake, which is worth some twenty pushes. Unpaced, the orphans of
-	// a crowd that has left would fill their machines with those.
-	offersPerSecond = 300
-	offerBurst      = 400
-	// halfBurstMembers is the size of a mesh that has to leave half of the burst to larger ones.
-	halfBurstMembers = 8
 
 	firstOfferWait = 1500 * time.Millisecond
 	maxOfferShift  = 2
 	// rootTime is how long a root that is not needed stays one.
 	rootTime = 5 * time.Second
-	// promiseTime is how long a place is kept for a member that has been sent to it.
-	promiseTime = 3 * time.Second
 	// doubtTime is how long a relay that has lost or refused a child comes after all others.
 	doubtTime = 10 * time.Second
 )
@@ -52,6 +41,8 @@ type place struct {
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
 	offers  int
 	offerAt time.Duration
+	// pushed counts the pushes to it since then.
+	pushed  int
 	ticket  *wire.Ticket
 	renewMs int64
 }
@@ -88,7 +79,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	}
 	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
 	if !m.eager || orphaned {
-		m.depth, m.offers = int(standing.Depth), 0
+		m.depth, m.offers, m.pushed = int(standing.Depth), 0, 0
 	}
 	r.enlist(m)
 	if orphaned {
@@ -122,15 +113,9 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 		c.setRoot(m, true)
 		m.offerAt = now + rootTime
 	}
-	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && r.mayOffer(now, c) {
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && r.mayOffer(now, m) {
 		r.offer(now, m, relay)
 	}
-}
-
-// mayOffer reports whether the pace allows a mesh another offer. While offers are scarce, they go to the
-// large meshes, which have the most messages.
-func (r *Roster) mayOffer(now time.Duration, c *circle) bool {
-	return r.offerPace.TokensAt(time.Time{}.Add(now)) > offerBurst*halfBurstMembers/float64(halfBurstMembers+c.members)
 }
 
 // renew issues a ticket, unless it would end no later than the present one, or the bridge may have missed a ban.
@@ -147,7 +132,7 @@ func (r *Roster) renew(now time.Duration, m *membership) bool {
 	return true
 }
 
-// offer names the shallowest relay with room.
+// offer names a parent, if there is one with room.
 func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	m.offerAt = now + firstOfferWait<<min(m.offers, maxOfferShift)
 	m.offers++
@@ -155,20 +140,15 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 		return
 	}
 	m.doubtParent(now)
-	relays := m.circle.relays.Values()
-	var parent *membership
-	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
-		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
-		if other != m && other.vouched() && other.canAdopt(now, relay) && (parent == nil || other.rank(now) < parent.rank(now)) {
-			parent = other
-		}
-	}
+	parent := m.linkedParent(now, relay)
 	if parent == nil {
-		return
+		if parent = r.newParent(now, m, relay); parent == nil {
+			return
+		}
+		r.payForOffer(now, m)
 	}
 	parent.promise(now, relay)
 	m.depth, m.given = parent.depth+1, parent
-	r.offerPace.ReserveN(time.Time{}.Add(now), 1)
 	if m.ticket == nil {
 		r.renew(now, m)
 	}
@@ -181,26 +161,4 @@ func (m *membership) doubtParent(now time.Duration) {
 	if m.given != nil {
 		m.given.doubtedUntil, m.given = now+doubtTime, nil
 	}
-}
-
-func (m *membership) canAdopt(now time.Duration, relay bool) bool {
-	if now-m.promisedAt > promiseTime {
-		m.promised, m.promisedLeaves = 0, 0
-	}
-	return m.peer.answering(now) && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
-}
-
-func (m *membership) promise(now time.Duration, relay bool) {
-	if m.promised, m.promisedAt = m.promised+1, now; !relay {
-		m.promisedLeaves++
-	}
-}
-
-// rank orders would-be parents. Without the doubt, a root that withholds would stay the first
-// choice for ever, since its children leave it room.
-func (m *membership) rank(now time.Duration) int {
-	if now < m.doubtedUntil {
-		return m.depth + wire.MaxDepth
-	}
-	return m.depth
 }

@@ -86,7 +86,7 @@ func (r *Roster) push(now time.Duration, t *topic, run follow.Sealed, written []
 			if m.peer.train.Add(r.Effects, m.peer.link, frame) {
 				written = append(written, m.peer)
 			}
-			m.has = run.Through()
+			m.has, m.pushed = run.Through(), m.pushed+1
 			r.Counters.Pushed += uint64(run.Len())
 		default:
 			r.Counters.Pushed += r.serve(m, new(answerBytes))

@@ -1,0 +1,84 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Handshakes are most of what a mesh costs to form. So a peer is given one parent for as many of its
+// channels as can be, over one link.
+
+const (
+	// sampleSize bounds the relays that one offer looks at, and comparedChannels a peer's channels.
+	sampleSize       = 96
+	comparedChannels = 12
+	// linkedDepth is the deepest that a parent may stand and still be worth the saved handshake.
+	linkedDepth = 3
+	// promiseTime is how long a place is kept for a member that has been sent to it.
+	promiseTime = 3 * time.Second
+)
+
+func (peer *member) someChannels() []*membership {
+	return peer.joined.Values()[:min(peer.joined.Len(), comparedChannels)]
+}
+
+// linkedParent returns a relay that was given to the peer for another channel, and can take it in this one too.
+func (m *membership) linkedParent(now time.Duration, relay bool) *membership {
+	for _, own := range m.peer.someChannels() {
+		if own.given == nil {
+			continue
+		}
+		other := own.given.peer.joined.Get(m.topic.name)
+		if m.circle.relays.Get(other) != nil && other.canAdopt(now, relay) && other.rank(now) <= linkedDepth {
+			return other
+		}
+	}
+	return nil
+}
+
+// newParent returns the shallowest relay with room, and among those the one that shares the most channels.
+func (r *Roster) newParent(now time.Duration, m *membership, relay bool) (parent *membership) {
+	relays, mostShared := m.circle.relays.Values(), 0
+	for i, start := 0, r.Rand.IntN(len(relays)); i < min(len(relays), sampleSize); i++ {
+		other := relays[(start+i*max(len(relays)/sampleSize, 1))%len(relays)]
+		if other == m || !other.canAdopt(now, relay) || parent != nil && other.rank(now) > parent.rank(now) {
+			continue
+		}
+		if shared := m.peer.shares(other.peer); parent == nil || other.rank(now) < parent.rank(now) || shared > mostShared {
+			parent, mostShared = other, shared
+		}
+	}
+	return parent
+}
+
+func (peer *member) shares(other *member) (channels int) {
+	for _, own := range peer.someChannels() {
+		if other.joined.Get(own.topic.name) != nil {
+			channels++
+		}
+	}
+	return channels
+}
+
+func (m *membership) canAdopt(now time.Duration, relay bool) bool {
+	if now-m.promisedAt > promiseTime {
+		m.promised, m.promisedLeaves = 0, 0
+	}
+	return m.vouched() && m.peer.answering(now) && m.depth > 0 && m.depth < wire.MaxDepth && m.room > m.promised && (relay || m.leafRoom > m.promisedLeaves)
+}
+
+func (m *membership) promise(now time.Duration, relay bool) {
+	if m.promised, m.promisedAt = m.promised+1, now; !relay {
+		m.promisedLeaves++
+	}
+}
+
+// rank orders would-be parents. Without the doubt, a root that withholds would stay the first
+// choice for ever, since its children leave it room.
+func (m *membership) rank(now time.Duration) int {
+	if now < m.doubtedUntil {
+		return m.depth + wire.MaxDepth
+	}
+	return m.depth
+}
