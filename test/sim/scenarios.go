@@ -37,7 +37,8 @@ type Scenario struct {
 
 var (
 	// busyMachines leaves bridges the slack that they are sized for, since two seats must carry the third's members.
-	busyMachines = Load{PeersPerMachine: 100, Peers: 0.7, WeakEvery: 8, Weak: 0.8, Bridges: 0.35}
+	busyMachines  = Load{PeersPerMachine: 100, Peers: 0.7, WeakEvery: 8, Weak: 0.8, Bridges: 0.35}
+	smallMachines = Load{PeersPerMachine: 40, Peers: 0.5, Bridges: 0.35}
 	// sharedLink puts all of a region's peers behind a link that passes about a third more than they need.
 	sharedLink = Load{Peers: 13.0 / 17, PacketsOnly: true}
 )
@@ -50,6 +51,7 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "overload-stutter", script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
 	{Name: "places-taken", target: relaysTarget, script: takePlaces},
 	{Name: "mixed", target: promise, strict: true, trace: "mixed", churn: true, wholePayloads: true, load: busyMachines, script: func(*world) {}},
+	{Name: "starved-peers", target: relaysTarget, load: smallMachines, script: starveMachine},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 
@@ -124,4 +126,20 @@ func heavyChurn(w *world) {
 		w.inflict(upon(0.00125, false, killPeer), at, w.between(time.Second, 5*time.Second))
 		w.inflict(upon(0.00125, false, freezePeer), at, w.between(time.Second, 5*time.Second))
 	}
+}
+
+// starveMachine holds one machine of peers to 60% of what it needs, for half the run. Only the
+// others' waits are checked, since its own peers have no other way.
+func starveMachine(w *world) {
+	const enough = 0.6
+	w.inflict(func(*world) func() {
+		m, slower := w.peers[0].machine, 1/enough/w.scenario.load.Peers
+		m.packets.perUnit, m.cpu.perUnit = m.packets.perUnit*slower, m.cpu.perUnit*slower
+		for _, p := range w.peers {
+			if p.machine == m {
+				p.disturb()
+			}
+		}
+		return func() { m.packets.perUnit, m.cpu.perUnit = m.packets.perUnit/slower, m.cpu.perUnit/slower }
+	}, w.Warmup+w.Duration/8, w.Duration/2)
 }

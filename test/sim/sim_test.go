@@ -71,7 +71,7 @@ func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
 }
 
 // A queue outlasts its cause in only some runs, so one seed does not show that peers hold still.
-// About one in three fails if they do not.
+// About one in four fails if they do not.
 func TestASharedLinkRecoversFromAFailover(t *testing.T) {
 	for seed := int64(1); seed <= 8; seed++ {
 		runSeed(t, "congested-bridge-frozen", seed, 300, 2*time.Millisecond)

@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -31,6 +33,10 @@ var binaryDir string
 func Main(m *testing.M) {
 	// The tests mostly wait, so four at once suit two cores. Each has about a dozen processes.
 	Must(0, flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()*3/2, 4), 16))))
+	if signal.Ignored(syscall.SIGHUP) {
+		// Nodes would inherit that from nohup, but they inherit no handler.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	m.Run()
 	_ = os.RemoveAll(binaryDir)
 }
