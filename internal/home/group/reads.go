@@ -75,6 +75,7 @@ func (s *seat) release(now time.Duration) {
 	}
 	status, committedMs := s.status(), chain.Stamp(s.core.Progress().Stamp).UnixMilli()
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
+	s.confirmedMs.Store(confirmation.groupMs)
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		var problem *wire.Problem
 		switch {
@@ -130,7 +131,7 @@ func (h *Host) Resolve(ctx context.Context, shard uint32, confirmation Confirmat
 	if s == nil {
 		return nil, notSeated(shard)
 	}
-	needMs, wantMs := timeWanted(queries, confirmation.groupMs, chain.Stamp(s.committed.Load()))
+	needMs, wantMs := timeWanted(queries, s.confirmedMs.Load(), chain.Stamp(s.committed.Load()))
 	if wantMs != 0 {
 		// An open-ended answer is right with any committed time, so only a bounded one can fail here.
 		// The other leaves its caller time to take the answer.

@@ -56,6 +56,8 @@ type seat struct {
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
 	committed atomic.Uint64
+	// confirmedMs is group time at the last confirmation.
+	confirmedMs atomic.Int64
 	// stuck is set while an entry cannot be applied until a table is mended.
 	stuck atomic.Bool
 	// receiving lets in one snapshot at a time.
