@@ -94,3 +94,15 @@ func TestTheLargestMessageComesDownASlowLink(t *testing.T) {
 		expectSoon("as history", subscribe(t, slow, "past", shardline.Start()))
 	})
 }
+
+func TestTheLargestMessageGoesUpASlowLink(t *testing.T) {
+	overSlowLink(t, func(t *testing.T, slow, _ *shardline.Peer, largest []byte) {
+		// The first shows how slow the link is, and may have to go twice.
+		for _, limit := range []time.Duration{10 * time.Second, 5 * time.Second} {
+			began := time.Now()
+			if _, err := slow.Send(testnet.Context(t), "room", largest); err != nil || time.Since(began) > limit {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+	})
+}
