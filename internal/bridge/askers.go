@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
@@ -108,13 +109,17 @@ func (a *asker) take(from wire.LinkID, send *wire.Send) {
 }
 
 func (a *asker) save(shard uint32, send *wire.Send) {
-	attempt, route, via := send.Attempt, send.Route, send.Via
+	attempt, route, via, channel := send.Attempt, send.Route, send.Via, strings.Clone(send.Channel)
 	a.host.Save(shard, send, func(ack *wire.Ack) {
-		a.Send(&wire.Ack{
+		answer := &wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,
 			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Term: ack.Term, Leader: ack.Leader,
 			Window: ack.Window, Held: ack.Held,
-		})
+		}
+		if ack.Problem != nil {
+			answer.Channel = channel
+		}
+		a.Send(answer)
 	})
 }
 

@@ -1,8 +1,10 @@
 package bridge
 
 import (
+	"errors"
 	"time"
 
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -23,6 +25,9 @@ func (d driver) Tick(now time.Duration) {
 }
 
 func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
+	if errors.Is(err, link.ErrTooSlow) {
+		d.roster.Note(id, "stay", "", wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the device has stopped reading"))
+	}
 	d.roster.LinkDown(id)
 	if key, asks := d.askers[id]; asks {
 		if from := d.netmap.Load().WithKey(key); from != nil {

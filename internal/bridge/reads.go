@@ -50,7 +50,9 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
 		}
 		s.roster.Reading(id, channel)
-		return rights.CheckRead(channel, s.feeds.NetworkMs(now))
+		problem := rights.CheckRead(channel, s.feeds.NetworkMs(now))
+		s.roster.Note(id, "read", channel, problem)
+		return problem
 	}}
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)

@@ -80,3 +80,9 @@ func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
 	}
 	return nil
 }
+
+func (p *Peer) denialOfReads() *wire.Problem {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.lockedOut(now)
+}

@@ -96,6 +96,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	deadline := time.Now().Add(patience)
 	d.progress = func() { deadline, failures, d.wait = time.Now().Add(patience), 0, uplink.ReadWait{} }
 	for standby := false; len(d.parts) > 0; {
+		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
+			return denial
+		}
 		err := d.attempt(ctx, deadline, standby)
 		if stop, ok := errors.AsType[stopped](err); ok {
 			return stop.error

@@ -76,6 +76,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 		if m == nil {
 			if problem := r.checkJoin(now, peer, want.Channel); problem != nil {
 				r.Effects.Send(peer.link, &wire.Joined{Channel: want.Channel, Problem: problem})
+				r.note(peer.Arrival, "subscribe", want.Channel, problem)
 				continue
 			}
 			m = r.enter(now, peer, want.Channel, want.After != nil)

@@ -116,8 +116,11 @@ func (r *Renewal) ReadDenied(now time.Duration, channel string) (final bool) {
 	return r.RequestDenied(now, r.peer.MayRead(now, channel))
 }
 
-// Hopeless reports whether the latest grant is turned down, and the backend has had its say on that.
-func (r *Renewal) Hopeless(now time.Duration) bool { return r.rejected && r.backendHasSpoken(now) }
+// Hopeless reports whether the latest grant is turned down, and the backend has answered an appeal
+// against that, or has had its time to.
+func (r *Renewal) Hopeless(now time.Duration) bool {
+	return r.rejected && (r.answered(now) || r.heardAt-r.appealedAt >= appealTime)
+}
 
 func (r *Renewal) answered(now time.Duration) bool { return r.appealed && now < r.saidUntil }
 
