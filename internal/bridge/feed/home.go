@@ -22,8 +22,8 @@ const (
 	maxRTT     = 1200 * time.Millisecond
 	// margin is how long before the bridge's round a source's write is meant to arrive.
 	margin = 20 * time.Millisecond
-	// turnTime for each home of the network is the mean time between a bridge's requests to any one. So
-	// a crowd makes them larger, and never more than about 300 a second. A few in a row go at once.
+	// turnTime for each home in which a bridge has no seat is the mean time between its requests to any such.
+	// So a crowd makes them larger, and never more than about 300 a second. A few in a row go at once.
 	turnTime  = 3 * time.Millisecond
 	turnBurst = 3
 	// tellBacklog is the backlog that a source hears of without waiting for the next renewal.
@@ -211,7 +211,10 @@ func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
 	if r.waiting.Delete(h); h.source == "" {
 		return
 	}
-	turn := min(time.Duration(len(r.homes))*turnTime, r.netmap.Limits.Tick())
+	turn := min(time.Duration(r.farHomes)*turnTime, r.netmap.Limits.Tick())
+	if h.source == r.name {
+		turn = 0
+	}
 	h.turnAt = max(h.turnAt, now-(turnBurst-1)*turn) + turn
 	r.askQuestions(h)
 	r.tellLeft(h)

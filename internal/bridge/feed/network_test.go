@@ -176,7 +176,9 @@ func (b *node) receive(from string, message wire.Message) {
 	case *wire.Unfollow:
 		b.sources[m.Shard].Unfollow(back, m.Channels)
 	case *wire.Locate:
-		b.locates++
+		if from != b.name {
+			b.locates++
+		}
 		b.sources[m.Shard].Await(b.time(), func(*wire.Fresh, *wire.Problem) {
 			answer := &wire.Spans{Id: m.Id}
 			for _, query := range m.Queries {

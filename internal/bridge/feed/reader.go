@@ -50,7 +50,9 @@ type Reader struct {
 	waiting ordered.Map[*home, *home]
 	// wokeAt is when the bridge last came back from a pause of its own.
 	dueAt, watchAt, renewAt, wokeAt time.Duration
-	lastLocate                      uint64
+	// farHomes counts those in which the bridge has no seat.
+	farHomes   int
+	lastLocate uint64
 	// clock is network time less the driver's.
 	clock time.Duration
 }
@@ -76,7 +78,7 @@ func NewReader(name string, m *netmap.Map, effects Effects) *Reader {
 // SetMap takes a newer map.
 func (r *Reader) SetMap(m *netmap.Map) {
 	old := r.netmap
-	r.netmap = m
+	r.netmap, r.farHomes = m, len(m.Shards)-len(m.ShardsOf(r.name))
 	for shard, chosen := range chooseSeats(r.name, m) {
 		h := &r.homes[shard]
 		if h.shard, h.chosen = uint32(shard), chosen; m.Shards[shard].Epoch != old.Shards[shard].Epoch {
