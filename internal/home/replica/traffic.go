@@ -41,6 +41,14 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		}
 		p.appended = this
 	}
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		// An append that only tells of a commit gets the same answer as the last, which tells the leader nothing.
+		this := appended{m.GetTerm(), m.GetIndex(), r.ticks}
+		if this == p.answered {
+			return
+		}
+		p.answered = this
+	}
 	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
 	data, err := proto.Marshal(m)
 	if err != nil {
