@@ -83,6 +83,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	emit(counter, "feed_received_total", "Payloads received over feeds.", float64(c.FeedReceived), nil)
 	emit(counter, "feed_duplicates_total", "Payloads received over feeds that were not new.", float64(c.FeedDuplicates), nil)
+	emit(counter, "feed_moves_total", "Feeds that left a seat which was late.", float64(c.FeedMoves), nil)
+	emit(counter, "feed_alarms_total", "Times that all seats of a late home were probed.", float64(c.FeedAlarms), nil)
+	emit(counter, "questions_total", "Requests that carried reads to homes.", float64(c.Questions), nil)
 	emit(counter, "pushed_total", "Payloads pushed to peers.", float64(c.Pushed), nil)
 	emit(counter, "pulled_total", "Payloads sent to peers as repairs.", float64(c.Pulled), nil)
 	emit(counter, "pages_fetched_total", "Pages loaded into the history cache.", float64(c.PagesFetched), nil)

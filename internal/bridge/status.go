@@ -65,6 +65,11 @@ type Counters struct {
 	Refused uint64 `json:"refused"`
 	// Problems counts every answer but saved, by code.
 	Problems map[string]uint64 `json:"problems"`
+	// FeedMoves counts the feeds that left a late seat, FeedAlarms the times that all a home's seats were
+	// probed, and Questions the requests that carried reads to homes.
+	FeedMoves  uint64 `json:"feed_moves"`
+	FeedAlarms uint64 `json:"feed_alarms"`
+	Questions  uint64 `json:"questions"`
 	// The rest count payloads, apart from PagesFetched.
 	FeedReceived   uint64 `json:"feed_received"`
 	FeedDuplicates uint64 `json:"feed_duplicates"`
@@ -103,6 +108,7 @@ func (b *Bridge) Status(channel string) Status {
 	c := &status.Counters
 	c.Saved, c.Refused, c.Problems = b.metrics.sendCounts()
 	c.FeedReceived, c.FeedDuplicates = b.feeds.Counters.Received, b.feeds.Counters.Duplicates
+	c.FeedMoves, c.FeedAlarms, c.Questions = b.feeds.Counters.Moves, b.feeds.Counters.Alarms, b.feeds.Counters.Questions
 	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
 	return status
 }

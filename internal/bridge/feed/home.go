@@ -103,6 +103,9 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source || echo <= h.since && h.source != "":
 	// A follower's check takes a round trip more than the leader's, so the chosen seat need not be the fresher.
 	case h.source == "" || r.late(now, h) && echo > h.freshAt || from == h.chosen && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
+		if h.source != "" && r.late(now, h) {
+			r.Counters.Moves++
+		}
 		if r.leaveSource(h); h.freshAt >= h.since {
 			h.trustedAt = checked
 		}
@@ -167,6 +170,7 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 
 func (r *Reader) probeAll(now time.Duration, h *home) {
 	h.retryAt = now + retryEvery
+	r.Counters.Alarms++
 	for _, seat := range r.netmap.Shards[h.shard].Seats {
 		if seat == h.source {
 			r.effects.Ask(seat, r.probe(now, h, true))

@@ -68,8 +68,8 @@ func (r *Reader) askQuestions(h *home) {
 		alone := slices.ContainsFunc(q.queries, func(query *wire.Query) bool { return len(query.BeforeId) > 0 })
 		l := shared
 		if alone || l == nil || len(l.queries)+len(q.queries) > wire.MaxChannels {
-			r.lastLocate++
-			l = &locate{id: r.lastLocate<<16 | uint64(h.shard)}
+			r.Counters.Questions++
+			l = &locate{id: r.Counters.Questions<<16 | uint64(h.shard)}
 			if all = append(all, l); !alone {
 				shared = l
 			}

@@ -32,9 +32,12 @@ type Effects interface {
 	Members(channel string) int
 }
 
-// Counters count payloads that came over feeds.
+// Counters count since the reader began.
 type Counters struct {
+	// Received and Duplicates count payloads.
 	Received, Duplicates uint64
+	// Moves count the late sources that were left, Alarms the probes of all a home's seats, and Questions the Locates.
+	Moves, Alarms, Questions uint64
 }
 
 // Reader is a bridge's end of its feeds.
@@ -51,8 +54,7 @@ type Reader struct {
 	// wokeAt is when the bridge last came back from a pause of its own.
 	dueAt, watchAt, renewAt, wokeAt time.Duration
 	// farHomes counts those in which the bridge has no seat.
-	farHomes   int
-	lastLocate uint64
+	farHomes int
 	// clock is network time less the driver's.
 	clock time.Duration
 }
