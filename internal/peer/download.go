@@ -203,7 +203,8 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 func areFew(spans []*wire.Span) bool {
 	var messages uint64
 	for _, span := range spans {
-		if span.Problem != nil {
+		// The pages after a lost ID begin at its time, and its reset may go further back.
+		if span.Problem != nil || span.ResetTo != nil {
 			return false
 		}
 		messages += span.Through - min(span.After.GetSeq(), span.Through)

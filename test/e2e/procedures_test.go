@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -160,4 +161,27 @@ func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *tes
 		t.Errorf("the shard went on in epoch %d", post.Ack.ID.Epoch())
 	}
 	ledger.Check(c.Peers...)
+}
+
+// The backup knows nothing of the lost message's epoch, so the reset goes further back than the ID's time.
+func TestAReaderAfterALostIDGetsAllThatFollowsItsReset(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	survivor := c.Bridges[0]
+	ledger.Post(c.Peers[0], "talk")
+	backup := mustBackUp(t, c, survivor)
+	restoreAndPost := func() *cluster.Post {
+		putBack(c, map[*cluster.Node]string{survivor: backup})
+		c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+		startWithTheMap(c)
+		c.AwaitHealthy()
+		return ledger.Post(c.Peers[0], "talk")
+	}
+	lost := restoreAndPost()
+	restoreAndPost()
+	reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "after": {lost.Ack.ID.String()}})
+	awaitDeliveries(t, reader, 1)
+	if resets, first := reader.Notices(httpapi.EventReset), reader.Deliveries()[0]; len(resets) != 1 || first.Seq != resets[0].Cursor.Seq+1 {
+		t.Errorf("after %+v came #%d", resets, first.Seq)
+	}
 }
