@@ -2,7 +2,10 @@ package rig
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/test/audit/fault"
@@ -78,7 +81,18 @@ func (r *rig) refuseInDoubt(flooders []*load.Peer, keep func(*node, record.Time)
 }
 
 func (r *rig) backUpLeader(leader *node, whole record.Time) (restore func()) {
-	return r.backUpOf([]*node{leader, r.others(leader)[0]}, whole, func() {})
+	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func() {})
+}
+
+// backUpCutOff makes the backup of a bridge that was cut off between its quorum's word and the copy.
+// The command cannot be timed so, and refuses once the cut is there.
+func backUpCutOff(b *node, dir string) {
+	const stopTime = 200 * time.Millisecond
+	b.signal(syscall.SIGSTOP)
+	time.Sleep(stopTime)
+	must(os.CopyFS(dir, os.DirFS(b.Dir)))
+	b.signal(syscall.SIGCONT)
+	must(os.WriteFile(filepath.Join(dir, "BACKUP"), nil, 0o600))
 }
 
 // copyLeader returns the function that forces a bridge's shards from the disk that it has now.

@@ -185,14 +185,14 @@ func (r *rig) backUp() (restore func()) { return r.backUpThen(func() {}) }
 
 // backUpThen has the restore do something before the bridges start.
 func (r *rig) backUpThen(beforeStart func()) (restore func()) {
-	return r.backUpOf(r.shuffled()[:2], record.Now().Add(-time.Second), beforeStart)
+	return r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), beforeStart)
 }
 
 // backUpOf restores a shard from the first of the bridges that has a seat in it. They have all that was
 // acknowledged before a time.
-func (r *rig) backUpOf(kept []*node, whole record.Time, beforeStart func()) (restore func()) {
+func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func()) (restore func()) {
 	forced := r.note(record.Window{Kind: record.Forced, From: whole})
-	putBack, command := r.takeBackups(kept)
+	putBack, command := r.takeBackups(kept, take)
 	r.rest(3 * time.Second)
 	return func() {
 		r.blackout(func() {
@@ -209,11 +209,15 @@ func (r *rig) backUpOf(kept []*node, whole record.Time, beforeStart func()) (res
 	}
 }
 
+func (r *rig) orderBackup(b *node, dir string) {
+	r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), dir)
+}
+
 // takeBackups returns the function that leaves the bridges nothing but the backups, and the command that forces from them.
-func (r *rig) takeBackups(kept []*node) (putBack func(), command []string) {
+func (r *rig) takeBackups(kept []*node, take func(b *node, dir string)) (putBack func(), command []string) {
 	folder := need(os.MkdirTemp(r.dir, "backup-"))
 	for _, b := range kept {
-		r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), filepath.Join(folder, b.Name))
+		take(b, filepath.Join(folder, b.Name))
 	}
 	return func() {
 		wipeAll(r.bridges)()

@@ -211,7 +211,7 @@ func (r *rig) restoreAfterAMoveFromAnOldFolder() {
 	end := r.label("backups while %s is frozen", frozen.Name)
 	frozen.signal(syscall.SIGSTOP)
 	forced := r.note(record.Window{Kind: record.Forced})
-	putBack, command := r.takeBackups(append([]*node{former}, r.others(former, frozen)...))
+	putBack, command := r.takeBackups(append([]*node{former}, r.others(former, frozen)...), r.orderBackup)
 	frozen.signal(syscall.SIGCONT)
 	r.awaitHealth()
 	end()

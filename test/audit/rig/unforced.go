@@ -33,7 +33,7 @@ func (r *rig) forceLate(what string, bridges []*node, change func(), command []s
 // backUpAll returns the function that starts a backup of every bridge without a force.
 func (r *rig) backUpAll(what string) (startUnforced func()) {
 	forced := record.Window{Kind: record.Forced, From: record.Now().Add(-time.Second)}
-	putBack, command := r.takeBackups(r.shuffled())
+	putBack, command := r.takeBackups(r.shuffled(), r.orderBackup)
 	r.rest(3 * time.Second)
 	return func() { r.forceLate(what, r.bridges, putBack, command, forced) }
 }
