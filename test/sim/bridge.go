@@ -204,6 +204,8 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 		}
 	case *wire.Unfollow:
 		b.home(m.Shard).Unfollow(from, m.Channels)
+	case *wire.Locate:
+		b.locate(from, m)
 	case *wire.Census:
 		b.roster.Census(b.clock(), from.far.host.name, m)
 	case *wire.Ping:

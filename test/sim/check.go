@@ -95,6 +95,9 @@ func (w *world) checkWaits(r *Report) {
 	if slowest := micros(all.Held.Max); slowest > promise && (w.scenario.strict || w.RoundTrip <= fastRoundTrip && w.scenario.fault != nil) {
 		r.violate("the post of a sender that was away took over %v from its return: %v", promise, r.seconds.slowestHeld)
 	}
+	if slowest := micros(all.Missed.Max); slowest > promise && w.scenario.strict {
+		r.violate("a post from a peer's absence or catch-up reached it %v after it had caught up", slowest)
+	}
 }
 
 func (w *world) checkCosts(r *Report) {
@@ -103,7 +106,7 @@ func (w *world) checkCosts(r *Report) {
 	payloads := idle.Copies + idle.FeedIntake + idle.FromHistory
 	frames, others := float64(idle.Frames)/float64(w.Peers), float64(idle.Frames-idle.Beats)/float64(w.Peers)
 	// In a mix, seats may still be evening out their members, and a newcomer's channel starts a feed.
-	if payloads > 0 && !w.scenario.strict || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
+	if frames > maxIdleFrames*wire.PingEvery.Seconds() || !w.scenario.strict && (payloads > 0 || others > maxIdleOthers) {
 		r.violate("traffic does not die away: %d payloads and %d frames in the last %v", payloads, idle.Frames, wire.PingEvery)
 	}
 	before, after := r.Between(w.Warmup, w.Warmup+w.Duration/10), r.Between(end-w.Duration/10, end)

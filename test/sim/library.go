@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -14,8 +15,6 @@ const (
 	peerBytesPerSecond   = 6_250_000
 	messageBytes         = 1_130
 	paceEvery            = 50 * time.Millisecond
-	// locateLag is how far behind a feed may be for its seat to answer a query.
-	locateLag = 2500 * time.Millisecond
 )
 
 // library stands for a bridge's history server. The real gate admits the reads, which then share
@@ -44,40 +43,59 @@ func (l *library) cancel(from *end, id uint64) {
 	}
 }
 
-func (b *bridge) locate(query *wire.Query) *wire.Span {
-	c := b.world.channels[query.Channel]
-	g := c.home
-	if g.leader == nil || b.feeds.Source(g.shard) == "" || b.netmap.Shards[g.shard].Epoch != g.Epoch ||
-		b.feeds.Lag(b.clock(), g.shard) > locateLag {
-		return &wire.Span{Problem: errUnavailable}
-	}
-	return &wire.Span{After: &wire.Cursor{Seq: c.common(query.After, g.Epoch)}, Through: c.head(g.Epoch), Epoch: g.Epoch}
+// locate answers another bridge's question, on a quorum's word.
+func (b *bridge) locate(from *end, request *wire.Locate) {
+	b.home(request.Shard).Await(b.clock(), func(word *wire.Fresh, problem *wire.Problem) {
+		if problem != nil {
+			from.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+			return
+		}
+		answer := &wire.Spans{Id: request.Id}
+		for _, query := range request.Queries {
+			span := &wire.Span{Problem: errUnavailable}
+			if query.After.Epoch <= word.Epoch {
+				after, head := b.world.channels[query.Channel].common(query.After, word.Epoch), must(b.disk(request.Shard).Head(query.Channel))
+				span = &wire.Span{After: &wire.Cursor{Seq: after}, Through: max(head.ID.Seq(), after), Epoch: word.Epoch}
+			}
+			answer.Spans = append(answer.Spans, span)
+		}
+		from.Send(answer)
+	})
 }
 
 func (b *bridge) startRead(from *end, request *wire.Read) {
-	r := &reading{to: from, id: request.Id, entered: wire.Never}
-	for _, query := range request.Queries {
-		span := b.locate(query)
-		r.spans, r.sent = append(r.spans, span), append(r.sent, span.After.GetSeq())
-		r.left += span.Through - span.After.GetSeq()
-	}
-	// One round trip to the home's seat, and one from there to its quorum.
-	b.after(2*b.world.RoundTrip, func() {
-		l := &b.history
-		if r.left > crowd.SmallRead {
-			wait, admitted := l.gate.Enter(b.clock())
-			if !admitted {
-				b.turnAway(r, wait)
-				return
+	r := &reading{to: from, id: request.Id, entered: wire.Never, spans: make([]*wire.Span, len(request.Queries))}
+	open := len(request.Queries)
+	for i, query := range request.Queries {
+		b.feeds.Locate(b.clock(), b.world.channels[query.Channel].home.shard, []*wire.Query{query}, func(answer feed.Answer) {
+			if r.spans[i] = (&wire.Span{Problem: answer.Problem}); answer.Problem == nil {
+				r.spans[i] = answer.Spans[0]
 			}
-			r.entered = b.clock()
+			if open--; open == 0 {
+				b.admitRead(r)
+			}
+		})
+	}
+}
+
+func (b *bridge) admitRead(r *reading) {
+	l := &b.history
+	for _, span := range r.spans {
+		r.sent, r.left = append(r.sent, span.After.GetSeq()), r.left+span.Through-span.After.GetSeq()
+	}
+	if r.left > crowd.SmallRead {
+		wait, admitted := l.gate.Enter(b.clock())
+		if !admitted {
+			b.turnAway(r, wait)
+			return
 		}
-		from.Send(&wire.Spans{Id: r.id, Spans: r.spans})
-		if l.reads = append(l.reads, r); !l.pacing {
-			l.pacing = true
-			b.after(b.world.RoundTrip, b.pace)
-		}
-	})
+		r.entered = b.clock()
+	}
+	r.to.Send(&wire.Spans{Id: r.id, Spans: r.spans})
+	if l.reads = append(l.reads, r); !l.pacing {
+		l.pacing = true
+		b.after(b.world.RoundTrip, b.pace)
+	}
 }
 
 func (b *bridge) turnAway(r *reading, wait time.Duration) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -78,9 +79,20 @@ func (p *peer) disturb() {
 
 func (p *peer) recover() {
 	if p.faults--; p.faults == 0 {
-		if p.backAt = p.region.now; p.caughtUp {
-			p.liveFrom = p.backAt
+		p.backAt = p.region.now
+		for _, l := range p.lanes {
+			if l.missed = 0; p.world.scenario.strict {
+				l.missed = l.head(l.home.Epoch)
+			}
 		}
+		p.noteLive()
+	}
+}
+
+// noteLive begins the promise again for a peer that is back, and has what it missed.
+func (p *peer) noteLive() {
+	if p.liveFrom == wire.Never && p.faults == 0 && p.caughtUp && !slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.cursor < l.missed }) {
+		p.liveFrom = p.region.now
 	}
 }
 

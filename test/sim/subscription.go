@@ -37,6 +37,8 @@ type lane struct {
 	// aside is set for a query, and for a channel that has been left. Neither is timed.
 	aside    bool
 	joinedAt time.Duration
+	// missed is the head as the peer came back, where its absence lasts until it has that.
+	missed uint64
 }
 
 type download struct {
@@ -96,6 +98,7 @@ func (p *peer) deliver(l *lane, through uint64) {
 		}
 	}
 	l.cursor = through
+	p.noteLive()
 }
 
 func (p *peer) tendDownloads() {
@@ -224,7 +227,7 @@ func (p *peer) noteCaughtUp() {
 		return
 	}
 	if p.caughtUp = true; p.faults == 0 {
-		p.liveFrom = p.region.now
-		p.region.second(p.backAt).CatchUp.Add((p.liveFrom - p.backAt).Microseconds(), 1)
+		p.noteLive()
+		p.region.second(p.backAt).CatchUp.Add((p.region.now - p.backAt).Microseconds(), 1)
 	}
 }

@@ -85,6 +85,10 @@ func (b *bridge) hearTrunk(from *end, message wire.Message) {
 		if b.feeds.Fresh(now, name, m); source != "" && source != b.feeds.Source(m.Shard) {
 			b.region.count().FeedMoves++
 		}
+	case *wire.Spans:
+		b.feeds.Located(m.Id, feed.Answer{Spans: m.Spans})
+	case *wire.ReadEnd:
+		b.feeds.Located(m.Id, feed.Answer{Problem: m.Problem})
 	case *wire.Ack:
 		b.feeds.NoteLeader(m.Shard, m.Leader)
 		b.returnAcks(b.trunks.byName.Get(name), m)
