@@ -40,14 +40,23 @@ type Message struct {
 	// Payload is shared with other readers and must not be changed. Keeping it keeps its whole
 	// page in memory, so clone one that is kept for long.
 	Payload []byte
+	// Deleted is set on a message that has been deleted. It keeps its place, and has no payload.
+	Deleted bool
+	// Deletes is set if this is no post, but the deletion by User of the earlier message with that ID.
+	// Drop any copy of that one.
+	Deletes ID
 }
 
 func messageOf(channel string, record chain.Record) Message {
 	id := record.ID()
-	return Message{
+	m := Message{
 		ID: id, Channel: channel, Seq: id.Seq(), Time: id.Time(), Sender: record.Sender(),
-		User: string(record.User()), Key: string(record.Key()), Payload: record.Payload(),
+		User: string(record.User()), Key: string(record.Key()), Deleted: record.Erased(), Deletes: record.Deletes(),
 	}
+	if m.Deletes.IsZero() {
+		m.Payload = record.Payload()
+	}
+	return m
 }
 
 // Cursor returns the place just after the message.

@@ -35,6 +35,7 @@ func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier =
 type Pending struct {
 	key     string
 	earlier *Pending
+	deletes bool
 	done    chan struct{}
 	ack     Ack
 	err     error
@@ -106,6 +107,15 @@ func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options
 	return p.SendAsync(channel, payload, options...).Wait(ctx)
 }
 
+// Delete deletes one of the user's messages or, with the right to moderate, anyone's. The deletion is saved
+// and delivered as a message is, and has the same outcomes. It is safe to repeat.
+func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
+	if id.Seq() == 0 {
+		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
+	}
+	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes = true })
+}
+
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
 // in the order of the calls. When one is refused or ends unknown, so do all those queued behind
 // it, and the caller can repeat them in order.
@@ -122,7 +132,7 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		pending.fail(ErrTooLarge)
 		return pending
 	}
-	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload)}
+	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload), Deletes: pending.deletes}
 	rand.Read(frame.Salt)
 	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
 		pending.fail(err)

@@ -38,6 +38,19 @@ paths:
         "422": { $ref: "#/components/responses/KeyReused" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unsettled" }
+    delete:
+      operationId: delete
+      summary: Delete one of the user's messages or, as a moderator, anyone's
+      parameters:
+        - $ref: "#/components/parameters/channel"
+        - { name: id, in: query, required: true, schema: { $ref: "#/components/schemas/ID" } }
+      responses:
+        "204": { description: The deletion is saved. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
     get:
       operationId: history
       summary: Read a range of a channel's saved messages
@@ -199,7 +212,7 @@ components:
     Events:
       description: >
         Server-sent events. `ready` comes first, and nothing acknowledged after it is missed. The data of a
-        `message` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
+        `message` or `deleted` event is a Message, and that of `ready`, `progress`, `caught_up`, `status`, `reset`,
         `expired`, `gap`, `denied`, `stalled` and `resumed` is a Notice.
       content:
         text/event-stream:
@@ -252,7 +265,7 @@ components:
       type: object
       additionalProperties: false
       required: [id, channel, seq, time, sender, user, key]
-      oneOf: [{ required: [text] }, { required: [base64] }]
+      oneOf: [{ required: [text] }, { required: [base64] }, { required: [deleted] }, { required: [deletes] }]
       properties:
         id: { $ref: "#/components/schemas/ID" }
         channel: { $ref: "#/components/schemas/Channel" }
@@ -263,6 +276,8 @@ components:
         key: { type: string, description: The send key. }
         text: { type: string, description: "The payload, if it is UTF-8." }
         base64: { type: string, format: byte, description: "The payload, if it is not." }
+        deleted: { type: boolean, enum: [true], description: "The message has been deleted, and has no payload." }
+        deletes: { $ref: "#/components/schemas/ID", description: This record is the deletion of that message. }
     End:
       type: object
       additionalProperties: false

@@ -78,6 +78,11 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			report, err := json.Marshal(b.inspect(l, kind.Inspect))
 			l.Send(wire.Report(report))
 			return err
+		case *wire.Frame_Erase:
+			if nowMs := b.guestClock().UnixMilli(); rights.OperateUntil() <= nowMs || !rights.Moderates("", nowMs) {
+				return wire.Problemf(wire.Code_CODE_DENIED, "erasing a user needs an operator's grant that moderates every channel")
+			}
+			l.Send(b.host.Erase(b.hub.Context(), rights.User, kind.Erase))
 		}
 		return nil
 	})

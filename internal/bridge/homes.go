@@ -68,7 +68,9 @@ func (b *Bridge) spanOf(m *netmap.Map, shard uint32, query *wire.Query, answer f
 	if span.ResetTo != nil && span.Epoch == query.After.GetEpoch() {
 		b.rollbacks.byPeer(shard, query.Channel)
 	}
-	return history.Located{Span: span, Via: answer.Via}
+	located := history.Located{Span: span, Via: answer.Via, Revision: span.Revision}
+	span.Revision = 0
+	return located
 }
 
 func (h homes) Recall(view history.View, head chain.ID, after, through uint64) []chain.Run {

@@ -51,7 +51,8 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 		if problem == nil && s.link.WebSocket && !signed[i] {
 			problem = wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
 		}
-		if problem == nil {
+		send.Moderates = send.Deletes && rights.Moderates(send.Channel, s.feeds.NetworkMs(now))
+		if problem == nil && !send.Moderates {
 			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
 		}
 		if problem == nil {
@@ -87,6 +88,7 @@ func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival,
 	s.passAttempt(via, feed.Destination{Shard: shard, Leader: leader}, &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
+		Deletes: send.Deletes, Moderates: send.Moderates,
 		User: user, Sender: s.link.Remote[:], Route: uint64(id),
 	})
 	return nil

@@ -48,6 +48,10 @@ func (p printer) message(line []byte) error {
 			seq = value.Raw
 		case "user":
 			user = value.Str
+		case "deleted":
+			mark = "[deleted]"
+		case "deletes":
+			mark = "[deletes " + value.Str + "]"
 		}
 		return true
 	})

@@ -116,7 +116,7 @@ func (t *tail) follow(ctx context.Context) error {
 }
 
 func (t *tail) show(event apiclient.Event) error {
-	if event.Kind == httpapi.EventMessage {
+	if event.Kind == httpapi.EventMessage || event.Kind == httpapi.EventDeleted {
 		if t.out.toTerminal {
 			t.bar.hide()
 		}

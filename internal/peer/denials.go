@@ -47,7 +47,8 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 			p.warn(now, kind.Goodbye)
 		}
 	case *wire.Frame_Ack:
-		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && !p.denialEndsSend(now, ack.Attempt) {
+		// A leader's denial, which has its term, is of a deletion and not of the grant.
+		if ack := kind.Ack; ack.Problem.GetCode() == wire.Code_CODE_DENIED && ack.Term == 0 && !p.denialEndsSend(now, ack.Attempt) {
 			// With this code only its own channel waits.
 			ack.Problem = wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "%v, and the grant is being renewed", ack.Problem).WithRetry(renewalWait)
 		}

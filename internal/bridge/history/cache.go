@@ -44,6 +44,8 @@ type Home interface {
 type Located struct {
 	*wire.Span
 	Via wire.LinkID
+	// Revision is taken out of the span, which goes on to a peer.
+	Revision uint64
 }
 
 // View is a channel as one running seat has it. Only within a view does a seq always mean the same
@@ -52,6 +54,8 @@ type View struct {
 	Channel string
 	Epoch   uint32
 	Via     wire.LinkID
+	// Revision changes when a payload is erased, which leaves the pages cached so far out of reach.
+	Revision uint64
 }
 
 // piece is a part of a range that lies within one aligned page.

@@ -29,7 +29,7 @@ func newPlan(read *wire.Read, spans []Located, home Home) plan {
 	p := plan{descending: read.Descending}
 	for i, span := range spans {
 		if after := span.After.GetSeq(); span.Problem == nil && read.Window > 0 && after < span.Through {
-			view := View{read.Queries[i].Channel, span.Epoch, span.Via}
+			view := View{read.Queries[i].Channel, span.Epoch, span.Via, span.Revision}
 			p.left = append(p.left, step{piece: piece{view, after, span.Through, chain.IDFromBytes(span.HeadId)}, query: i})
 		}
 	}

@@ -12,12 +12,17 @@ func (r *Roster) Recall(channel string, epoch uint32, head chain.ID, after, thro
 	if last, held := t.next(head.Seq() - 1); !held || last.Record(head.Seq()).ID() != head {
 		return nil
 	}
+	// The window hears of a deletion only with its seal.
+	var deleted []chain.ID
+	for _, run := range t.unsealed {
+		deleted = append(deleted, run.Deleted()...)
+	}
 	for after < through {
 		run, held := t.next(after)
 		if !held {
 			return nil
 		}
-		runs, after = append(runs, run.Slice(after, through)), min(run.Through(), through)
+		runs, after = append(runs, run.Slice(after, through).Erase(deleted)), min(run.Through(), through)
 	}
 	return runs
 }

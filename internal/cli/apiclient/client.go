@@ -91,6 +91,15 @@ func (c Client) Send(ctx context.Context, channel, key string, payload []byte) (
 	return ack, err
 }
 
+// Delete deletes a message.
+func (c Client) Delete(ctx context.Context, channel string, id shardline.ID) error {
+	body, err := c.open(ctx, http.MethodDelete, "/v1/messages?"+url.Values{"channel": {channel}, "id": {id.String()}}.Encode(), nil, "", "")
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
 // Heads returns each channel's newest message.
 func (c Client) Heads(ctx context.Context, channels ...string) ([]httpapi.Head, error) {
 	request, err := json.Marshal(httpapi.HeadsRequest{Channels: channels})

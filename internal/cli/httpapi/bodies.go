@@ -27,6 +27,9 @@ type Message struct {
 	// Text is the payload if that is UTF-8. Otherwise Base64 is.
 	Text   *string `json:"text,omitempty"`
 	Base64 []byte  `json:"base64,omitempty"`
+	// With either of these there is no payload. See shardline.Message.
+	Deleted bool         `json:"deleted,omitempty"`
+	Deletes shardline.ID `json:"deletes,omitzero"`
 }
 
 // End is the last line of a history that is whole.
@@ -88,6 +91,7 @@ type From struct {
 const (
 	EventReady    = "ready"
 	EventMessage  = "message"
+	EventDeleted  = "deleted"
 	EventCaughtUp = "caught_up"
 	EventProgress = "progress"
 	EventReset    = "reset"

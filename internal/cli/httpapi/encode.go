@@ -25,7 +25,12 @@ func appendMessage(dst []byte, m shardline.Message) []byte {
 	dst = base64.RawURLEncoding.AppendEncode(append(dst, `","sender":"`...), m.Sender[:])
 	dst = appendString(append(dst, `","user":`...), []byte(m.User))
 	dst = appendString(append(dst, `,"key":`...), []byte(m.Key))
-	if utf8.Valid(m.Payload) {
+	switch {
+	case m.Deleted:
+		return append(dst, `,"deleted":true}`+"\n"...)
+	case !m.Deletes.IsZero():
+		return append(append(append(dst, `,"deletes":"`...), m.Deletes.String()...), "\"}\n"...)
+	case utf8.Valid(m.Payload):
 		return append(appendString(append(dst, `,"text":`...), m.Payload), "}\n"...)
 	}
 	return append(base64.StdEncoding.AppendEncode(append(dst, `,"base64":"`...), m.Payload), "\"}\n"...)

@@ -36,6 +36,19 @@ func (s *Server) send(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+func (s *Server) delete(w http.ResponseWriter, r *http.Request) error {
+	p := parseParams(r.URL.RawQuery, "channel", "id")
+	channel, id := p.one("channel"), p.id("id")
+	if p.err != nil {
+		return p.err
+	}
+	if _, err := s.peer.Delete(r.Context(), channel, id); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 func parseHistoryQuery(text string) (shardline.Query, error) {
 	p := parseParams(text, "channel", "after", "before", "since", "until", "limit", "order")
 	if p.one("after") == "start" {

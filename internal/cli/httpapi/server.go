@@ -24,7 +24,7 @@ const attachWait = 1500 * time.Millisecond
 type handler func(*Server, http.ResponseWriter, *http.Request) error
 
 var routes = map[string]map[string]handler{
-	"/v1/messages": {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history},
+	"/v1/messages": {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history, http.MethodDelete: (*Server).delete},
 	"/v1/events":   {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: withoutParams((*Server).eventsByBody)},
 	"/v1/heads":    {http.MethodPost: withoutParams((*Server).heads)},
 	"/v1/grants":   {http.MethodPost: withoutParams((*Server).addGrant)},

@@ -69,7 +69,11 @@ func (s *stream) event(event shardline.Event, more bool) {
 	switch channel := event.Channel; event.Kind {
 	case shardline.EventMessage:
 		s.mark.set(channel, event.Message.Cursor())
-		s.pending().Write(append(appendMessage(s.head(EventMessage, true), event.Message), '\n'))
+		kind := EventMessage
+		if !event.Message.Deletes.IsZero() {
+			kind = EventDeleted
+		}
+		s.pending().Write(append(appendMessage(s.head(kind, true), event.Message), '\n'))
 	case shardline.EventReset:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventReset, true, Notice{Channel: channel, Cursor: new(event.Cursor)})

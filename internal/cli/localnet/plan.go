@@ -218,5 +218,9 @@ func (p *plan) peer(name string, shard uint32) Node {
 }
 
 func (p *plan) grant(user string, holder identity.Key) (string, error) {
-	return p.network.Grant(user, access.Grant{Identity: holder, Read: access.Everything(), Post: access.Everything()}, grantLifetime)
+	grant := access.Grant{Identity: holder, Read: access.Everything(), Post: access.Everything()}
+	if user == "peer-0" {
+		grant.Moderate = access.Everything()
+	}
+	return p.network.Grant(user, grant, grantLifetime)
 }

@@ -28,11 +28,12 @@ func grantCommand() *cobra.Command {
 	holder := flags.String("identity", "", "the public `key` of the device that may present the grant")
 	read := flags.StringArray("read", nil, "a `channel` to read; a final * makes it a prefix")
 	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
+	moderate := flags.StringArray("moderate", nil, "a `channel` in which to delete anyone's messages; a final * makes it a prefix")
 	members := flags.StringArray("member", nil, "a `prefix` under which to read and post in each channel that has the user as a /-separated part")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
 	cli.Require(cmd, "identity")
-	cmd.MarkFlagsOneRequired("read", "post", "member", "operator")
+	cmd.MarkFlagsOneRequired("read", "post", "moderate", "member", "operator")
 	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
 		if *lifetime < time.Second {
 			return errors.New("--lifetime must be at least 1s")
@@ -40,7 +41,7 @@ func grantCommand() *cobra.Command {
 		if grant.Identity, err = identity.Parse(*holder); err != nil {
 			return fmt.Errorf("--identity: %w", err)
 		}
-		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post)); err != nil {
+		if err := errors.Join(addToScope(&grant.Read, *read), addToScope(&grant.Post, *post), addToScope(&grant.Moderate, *moderate)); err != nil {
 			return err
 		}
 		grant.Read.Members, grant.Post.Members = *members, *members

@@ -39,6 +39,9 @@ func (x *bench) offer(i int, due time.Time, done func()) {
 	send := newSend(fmt.Sprint("channel-", x.zipf.Uint64()), strconv.Itoa(i), x.random[i%1023*1024:][:1024])
 	send.User = strconv.Itoa(i % 5000)
 	x.awaitLeader().host.Load().Save(0, send, func(ack *wire.Ack) {
+		if ack.Held {
+			return
+		}
 		x.mu.Lock()
 		if x.waits = append(x.waits, time.Since(due)); ack.Problem != nil {
 			x.failed++
@@ -99,7 +102,7 @@ func BenchmarkRefill(b *testing.B) {
 	empty := x.nodes[2]
 	x.stop(empty)
 	x.flood(b.N)
-	x.waits, empty.dir = nil, empty.dir+"-empty"
+	x.waits, x.failed, empty.dir = nil, 0, empty.dir+"-empty"
 	b.ResetTimer()
 	x.start(empty)
 	x.pace(b.N, func(i int) bool { return i == 0 || !empty.host.Load().Status()[0].Cleared })

@@ -29,7 +29,7 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 	}
 	fit := ch.window.Head.Fit(run)
 	switch {
-	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run)):
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run) || !run.Accounted()):
 		n.Counters.Duplicates += uint64(run.Len())
 		return
 	case fit == follow.Fork && from == nil:

@@ -148,7 +148,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,
-		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt,
+		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, Deletes: send.Frame.Deletes,
 	})
 	return made
 }

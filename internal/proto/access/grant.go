@@ -21,6 +21,8 @@ type Grant struct {
 	Identity identity.Key `json:"identity"`
 	Read     Scope        `json:"read,omitzero"`
 	Post     Scope        `json:"post,omitzero"`
+	// Moderate is where the holder may delete anyone's messages.
+	Moderate Scope `json:"moderate,omitzero"`
 	// Operator lets the holder inspect bridges.
 	Operator bool `json:"operator,omitempty"`
 
@@ -84,6 +86,9 @@ func (g *Grant) MayRead(channel string) bool { return g.Read.Covers(g.Subject, c
 
 // MayPost reports whether the grant names a channel for posting.
 func (g *Grant) MayPost(channel string) bool { return g.Post.Covers(g.Subject, channel) }
+
+// MayModerate reports whether the grant names a channel for deleting others' messages.
+func (g *Grant) MayModerate(channel string) bool { return g.Moderate.Covers(g.Subject, channel) }
 
 // NamesForPosting reads whether a grant covers posts to a channel, without checking it.
 func NamesForPosting(token, channel string) bool {

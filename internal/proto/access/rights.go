@@ -109,6 +109,12 @@ func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
 	return r.check("posting to", channel, r.untilIn(channel, (*Grant).MayPost), nowMs)
 }
 
+// Moderates reports whether anyone's messages in the channel may be deleted at the given time. Only the
+// scope of all channels covers "".
+func (r Rights) Moderates(channel string, nowMs int64) bool {
+	return r.untilIn(channel, (*Grant).MayModerate) > nowMs
+}
+
 func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Problem {
 	if untilMs > nowMs {
 		return nil

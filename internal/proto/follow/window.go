@@ -43,6 +43,17 @@ func (w *Window) Append(now time.Duration, run Sealed) {
 	if run.Len() > 0 {
 		w.entries = append(w.entries, entry{run, now})
 		w.bytes += run.Bytes()
+		w.erase(run.Deleted())
+	}
+}
+
+// erase takes the payloads of deleted messages out, so that nobody is served them again.
+func (w *Window) erase(deleted []chain.ID) {
+	for i := 0; len(deleted) > 0 && i < len(w.entries); i++ {
+		e := &w.entries[i]
+		w.bytes -= e.Bytes()
+		e.Run = e.Erase(deleted)
+		w.bytes += e.Bytes()
 	}
 }
 

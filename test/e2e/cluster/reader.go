@@ -106,7 +106,7 @@ func (r *Reader) record(event apiclient.Event, err error) (goesOn bool) {
 	if event.ID != "" {
 		r.place = event.ID
 	}
-	if event.Kind == httpapi.EventMessage {
+	if event.Kind == httpapi.EventMessage || event.Kind == httpapi.EventDeleted {
 		r.deliveries = append(r.deliveries, Delivery{At: now})
 		err = json.Unmarshal(event.Data, &r.deliveries[len(r.deliveries)-1].Message)
 	} else {

@@ -1,0 +1,149 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func awaitOffTheDisks(t *testing.T, c *cluster.Cluster, text string) {
+	t.Helper()
+	cluster.Eventually(t, func() (err error) {
+		for _, bridge := range c.Bridges {
+			err = errors.Join(err, filepath.WalkDir(bridge.Dir, func(path string, _ fs.DirEntry, _ error) error {
+				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
+					return fmt.Errorf("%s holds %q", path, text)
+				}
+				return nil
+			}))
+		}
+		return err
+	})
+}
+
+// outline is a channel's records in a few words each.
+func outline(messages []httpapi.Message) string {
+	var words []string
+	for _, m := range messages {
+		switch {
+		case m.Deleted && m.Text == nil:
+			words = append(words, "deleted")
+		case !m.Deletes.IsZero():
+			words = append(words, fmt.Sprint(m.User, " deletes ", m.Deletes.Seq()))
+		default:
+			words = append(words, cluster.Payload(m))
+		}
+	}
+	return strings.Join(words, ", ")
+}
+
+func sendSurely(t *testing.T, peer *cluster.Node, channel, key, text string) (ack httpapi.Ack) {
+	t.Helper()
+	cluster.Must(0, apiclient.Retry(patient(t), func() (err error) {
+		ack, err = peer.Client.Send(patient(t), channel, key, []byte(text))
+		return err
+	}))
+	return ack
+}
+
+func TestADeletedPostIsGoneForReadersAndFromTheDisks(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 3})
+	moderator, author, other := c.Peers[0], c.Peers[1], c.Peers[2]
+	club := url.Values{"channel": {"club"}}
+	reader := cluster.NewReader(t, other, club)
+	var ids []shardline.ID
+	for _, text := range []string{"secret one", "kept", "secret two"} {
+		ids = append(ids, sendSurely(t, author, "club", fmt.Sprint(len(ids)), text).ID)
+	}
+	for _, peer := range c.Peers {
+		cluster.History(t, peer, club) // Into the caches.
+	}
+	remove := func(peer *cluster.Node, id shardline.ID) error {
+		return apiclient.Retry(patient(t), func() error { return peer.Client.Delete(patient(t), "club", id) })
+	}
+	wantText(t, fmt.Sprint(remove(other, ids[0])), "only its author or a moderator")
+	wantText(t, fmt.Sprint(moderator.Client.Delete(patient(t), "elsewhere", ids[0])), "no message with that ID")
+
+	down := c.Leader(0)
+	down.Kill()
+	cluster.Must(0, errors.Join(remove(author, ids[0]), remove(moderator, ids[2])))
+	deleted := time.Now()
+	const after = "deleted, kept, deleted, peer-1 deletes 1, peer-0 deletes 3"
+	for _, peer := range c.Peers {
+		if history, _ := cluster.History(t, peer, club); outline(history) != after {
+			t.Errorf("%s reads %s", peer.Name, outline(history))
+		}
+	}
+	cluster.Eventually(t, func() error {
+		heard := reader.Deliveries()
+		if len(heard) != 5 || heard[3].Deletes != ids[0] || heard[4].Deletes != ids[2] {
+			return fmt.Errorf("the subscriber has heard %v", heard)
+		}
+		t.Logf("the subscriber heard %v after the ack", heard[4].At.Sub(deleted))
+		return nil
+	})
+	if again := sendSurely(t, author, "club", "0", "secret one"); again.ID != ids[0] {
+		t.Errorf("a retry was saved as %v", again.ID)
+	}
+	late := cluster.NewReader(t, other, url.Values{"channel": {"club"}, "after": {"start"}})
+	cluster.Eventually(t, func() error {
+		var heard []httpapi.Message
+		for _, delivery := range late.Deliveries() {
+			heard = append(heard, delivery.Message)
+		}
+		if outline(heard) != after {
+			return fmt.Errorf("a new subscriber has heard %s", outline(heard))
+		}
+		return nil
+	})
+	down.Start()
+	awaitOffTheDisks(t, c, "secret")
+	t.Logf("off the disks %v after the ack", time.Since(deleted))
+}
+
+func TestAnOperatorErasesAUserWhileABridgeIsDown(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
+	channels, ada := c.Channels("club"), c.Open(c.Options("ada"))
+	const each = 300
+	for _, channel := range channels {
+		sendSurely(t, c.Peers[0], channel, "first", "kept")
+		var last *shardline.Pending
+		for i := range each {
+			last = ada.SendAsync(channel, fmt.Append(nil, "ada's secret ", i))
+		}
+		cluster.Must(last.Wait(patient(t)))
+	}
+	if refused := cluster.Try(t, "", "erase", "ada", "--dir", c.Dir); !strings.Contains(refused.Stderr, "--yes") {
+		t.Errorf("without --yes: %v", refused)
+	}
+	down := c.Leader(0)
+	down.Kill()
+	began := time.Now()
+	wantText(t, c.Operate("erase", "ada", "--yes"), fmt.Sprint("deleted ", each*len(channels), " messages"))
+	t.Logf("erased in %v", time.Since(began))
+	for _, channel := range channels {
+		history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {channel}})
+		withText := slices.DeleteFunc(slices.Clone(history), func(m httpapi.Message) bool { return m.Text == nil })
+		if outline(withText) != "kept" || len(history) != 1+2*each {
+			t.Errorf("%s has %d records, and these payloads: %s", channel, len(history), outline(withText))
+		}
+	}
+	down.Start()
+	awaitOffTheDisks(t, c, "secret")
+	wantText(t, c.Operate("erase", "ada", "--yes"), "deleted 0 messages")
+}
