@@ -14,7 +14,7 @@ const (
 	// quickestRise is how many times slower than time itself a longer wait is believed.
 	quickestRise = 20
 	leastBudget  = 256 << 10
-	// calmTime after the log was last full, an overload is over.
+	// calmTime after the log was last full or late, an overload is over.
 	calmTime = 3 * time.Second
 )
 
@@ -30,14 +30,16 @@ type budget struct {
 
 func (b *budget) full(now time.Duration) bool { return now < b.fullUntil }
 
-func (b *budget) at(now time.Duration) int {
+// at returns the budget for a user who has lately had some bytes saved. In calm those come out of its
+// burst, so a flood that quick disks have kept up with does not fill the log when they slow down.
+func (b *budget) at(now time.Duration, saved float64) int {
 	if b.full(now) {
 		return b.bytes
 	}
-	return wire.MaxWindow
+	return max(wire.MaxWindow-int(min(saved, wire.MaxWindow)), leastBudget)
 }
 
-func (b *budget) noteFull(now time.Duration) { b.bytes, b.fullUntil = b.at(now), now+calmTime }
+func (b *budget) noteFull(now time.Duration, bytes int) { b.bytes, b.fullUntil = bytes, now+calmTime }
 
 // applied takes an entry of some bytes, which made the log as long as ahead, and then waited.
 func (b *budget) applied(now, waited time.Duration, bytes, ahead int) {
@@ -49,6 +51,9 @@ func (b *budget) applied(now, waited time.Duration, bytes, ahead int) {
 		b.bytes = max(b.bytes, min(b.bytes+bytes/2, fitting, wire.MaxWindow))
 	} else {
 		b.bytes = max(min(b.bytes, fitting), leastBudget)
+		if b.full(now) {
+			b.noteFull(now, b.bytes)
+		}
 	}
 }
 

@@ -112,9 +112,10 @@ func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = 
 func (d *Desk) Offer(now time.Duration, request Request) {
 	d.now = now
 	t := &ticket{Request: request, user: d.users.open(request.Send.User)}
-	if t.user.unanswered++; t.user.unanswered == 1 {
+	if t.user.unansweredBytes == 0 {
 		d.senders++
 	}
+	t.user.unansweredBytes += t.Bytes()
 	if d.queue.put(now, t) {
 		d.young = append(d.young, t)
 	} else {
@@ -159,7 +160,7 @@ func (d *Desk) fillEntry() (more bool, err error) {
 	defer func() { d.propose(batch) }()
 	for size := 0; size < replica.MaxBatchBytes; {
 		t, standing := d.queue.first(d.now)
-		if t == nil || !d.hasRoom(standing) {
+		if t == nil || !d.hasRoom(t.user, standing) {
 			return false, nil
 		}
 		d.queue.remove(t)
@@ -176,17 +177,21 @@ func (d *Desk) fillEntry() (more bool, err error) {
 	return len(d.queue.waiting) > 0, nil
 }
 
-func (d *Desk) hasRoom(standing float64) bool {
-	budget := d.budget.at(d.now)
+func (d *Desk) budgetFor(u *user) int {
+	return d.budget.at(d.now, max(u.use.value(d.now)-float64(u.unansweredBytes-u.queuedBytes), 0))
+}
+
+func (d *Desk) hasRoom(u *user, standing float64) bool {
+	budget, full := d.budgetFor(u), d.budget.full(d.now)
 	// A full log keeps the disks busy, so a follower that has fallen behind would never catch up, and
 	// after the next fault every send would wait for it.
-	if standing > ordinaryUse && d.budget.full(d.now) && d.log.Trailing() {
-		d.budget.noteFull(d.now)
+	if full && standing > ordinaryUse && d.log.Trailing() {
+		d.budget.noteFull(d.now, budget)
 		return false
 	}
-	// Windows may well keep the log from filling, so it takes less to prolong an overload than to begin one.
-	if d.logBytes >= budget || d.logBytes >= leastBudget && d.budget.full(d.now) {
-		d.budget.noteFull(d.now)
+	// Windows may well keep the log from filling, so an overload lasts while anyone makes much use of one.
+	if d.logBytes >= budget || full && (d.logBytes >= leastBudget || 2*u.unansweredBytes >= int(d.window(u))) {
+		d.budget.noteFull(d.now, budget)
 	}
 	return d.logBytes < budget || float64(d.reserveBytes) < logReserve*favour(standing, float64(d.queue.level))
 }
@@ -200,7 +205,7 @@ func (d *Desk) refuseOverdue() {
 		if d.now-max(t.Arrived, d.openAt) <= queueTime {
 			return
 		}
-		d.budget.noteFull(d.now)
+		d.budget.noteFull(d.now, d.budgetFor(t.user))
 		d.queue.remove(t)
 		d.refuse(t)
 	}
@@ -279,7 +284,7 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 		t.user.refusals.add(d.now, 1)
 		d.channels.open(t.Send.Channel).refusals.add(d.now, 1)
 	}
-	if t.user.unanswered--; t.user.unanswered == 0 {
+	if t.user.unansweredBytes -= t.Bytes(); t.user.unansweredBytes == 0 {
 		d.senders--
 	}
 	d.replies, t.Request = append(d.replies, Reply{t.Request, ack}), Request{}

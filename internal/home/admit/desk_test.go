@@ -263,3 +263,30 @@ func TestALinkIsRefusedOnlyPastAllItsWindows(t *testing.T) {
 		t.Errorf("it took %d MiB, and passed them on in %d turns", taken, turns)
 	}
 }
+
+func TestAFloodThatQuickDisksKeptUpWithDoesNotFillTheLogWhenTheyStall(t *testing.T) {
+	r := newRig(unlimited)
+	for ; r.clock < 10*time.Second; r.clock += step {
+		r.burst("mallory", 10)
+		r.commit()
+	}
+	r.burst("mallory", 1000)
+	if r.serve(); r.logBytes > 2*leastBudget {
+		t.Errorf("the log holds %d bytes", r.logBytes)
+	}
+}
+
+func TestAnOverloadLastsWhileAFloodFillsItsWindow(t *testing.T) {
+	r := newRig(unlimited)
+	r.lastBudget = leastBudget
+	for range 20 {
+		for i := range 10 {
+			r.burst(fmt.Sprint("user", i), 1)
+		}
+		flood := r.burst("mallory", 50)
+		r.stall(700 * time.Millisecond)
+		if r.commit(); flood[0].Window == 0 {
+			t.Fatalf("at %v the windows were lifted", r.clock)
+		}
+	}
+}

@@ -89,7 +89,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		d.answer(t, outcome, nil)
 		return nil, nil
 	}
-	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budget.at(d.now)}
+	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user)}
 	if f.inReserve {
 		d.reserveBytes += send.HeldBytes()
 	}

@@ -27,8 +27,8 @@ type line struct {
 	tickets     []*ticket
 	queuedBytes int
 	doubts      int
-	// unanswered counts its tickets in the log too.
-	unanswered int
+	// unansweredBytes counts its tickets in the log too.
+	unansweredBytes int
 	// rank is the logarithm of its use, as that would have been at time 0. So time does not change the order.
 	rank float64
 	slot int
