@@ -68,8 +68,6 @@ func (e effects) Undo(channel string) {
 	e.bridge.roster.Undo(channel)
 }
 
-func (e effects) Backlog(home uint32) time.Duration { return e.bridge.roster.Backlog(home) }
-
 func (e effects) CallBack(id wire.LinkID, address string, key identity.Key) {
 	b := e.bridge
 	e.Go(func() {

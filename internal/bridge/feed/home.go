@@ -26,8 +26,6 @@ const (
 	// So a crowd makes them larger, and never more than about 300 a second. A few in a row go at once.
 	turnTime  = 3 * time.Millisecond
 	turnBurst = 3
-	// tellBacklog is the backlog that a source hears of without waiting for the next renewal.
-	tellBacklog = 100 * time.Millisecond
 )
 
 // home is the feed from one shard. A seat vouches for it only behind its data and with a live quorum,
@@ -163,8 +161,6 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 		if h.source != h.chosen && r.mayGoHome(now, h) {
 			r.effects.Ask(h.chosen, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
 		}
-	case now-h.probedAt >= r.netmap.Limits.Tick() && r.effects.Backlog(h.shard) >= tellBacklog:
-		r.effects.Tell(h.source, r.probe(now, h, false))
 	}
 }
 
@@ -184,7 +180,7 @@ func (r *Reader) probeAll(now time.Duration, h *home) {
 func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
 	h.probedAt, h.unechoed = now, min(h.unechoed, now)
 	return &wire.Probe{
-		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, BacklogMs: uint32(max(r.effects.Backlog(h.shard), 0).Milliseconds()),
+		Shard: h.shard, Stamp: uint64(now), Prompt: prompt,
 		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
 	}
 }

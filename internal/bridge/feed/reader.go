@@ -26,8 +26,6 @@ type Effects interface {
 	Deliver(now time.Duration, channel string, run chain.Run, held bool)
 	// Undo says that a channel's home no longer has all that was delivered. A jump follows.
 	Undo(channel string)
-	// Backlog is how far the bridge is behind in serving its peers a home's channels.
-	Backlog(home uint32) time.Duration
 	// Members counts the bridge's peers in a channel.
 	Members(channel string) int
 }

@@ -18,11 +18,10 @@ type listener struct {
 	got string
 }
 
-func (*listener) Tell(string, wire.Message)    {}
-func (*listener) Ask(string, wire.Message)     {}
-func (*listener) Members(string) int           { return 0 }
-func (*listener) Backlog(uint32) time.Duration { return 0 }
-func (l *listener) Undo(string)                { l.got += "undo " }
+func (*listener) Tell(string, wire.Message) {}
+func (*listener) Ask(string, wire.Message)  {}
+func (*listener) Members(string) int        { return 0 }
+func (l *listener) Undo(string)             { l.got += "undo " }
 
 func (l *listener) Deliver(_ time.Duration, _ string, run chain.Run, _ bool) {
 	l.got += fmt.Sprintf("%d-%d ", run.After(), run.Through())

@@ -3803,8 +3803,6 @@ type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Stamp uint64                 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// How far the asker is behind in serving its own peers.
-	BacklogMs uint32 `protobuf:"varint,3,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// Asks for one Fresh at once.
 	Prompt bool `protobuf:"varint,4,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	// With tick_ms, asks for a Fresh at due and every tick from there, until an Unfollow of the shard.
@@ -3856,13 +3854,6 @@ func (x *Probe) GetShard() uint32 {
 func (x *Probe) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
-	}
-	return 0
-}
-
-func (x *Probe) GetBacklogMs() uint32 {
-	if x != nil {
-		return x.BacklogMs
 	}
 	return 0
 }
@@ -5030,12 +5021,10 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05wants\x18\x03 \x03(\v2\x12.shardline.v1.WantR\x05wants\"<\n" +
 	"\bUnfollow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bchannels\x18\x02 \x03(\tR\bchannels\"\xc7\x01\n" +
+	"\bchannels\x18\x02 \x03(\tR\bchannels\"\xa8\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
-	"\n" +
-	"backlog_ms\x18\x03 \x01(\rR\tbacklogMs\x12\x16\n" +
+	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x12R\x03due\x12\x17\n" +
 	"\atick_ms\x18\x06 \x01(\rR\x06tickMs\x120\n" +

@@ -3524,11 +3524,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.BacklogMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Stamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
 		i--
@@ -5843,9 +5838,6 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.Stamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
-	}
-	if m.BacklogMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
 	}
 	if m.Prompt {
 		n += 2
@@ -14305,25 +14297,6 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stamp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
-			}
-			m.BacklogMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BacklogMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
