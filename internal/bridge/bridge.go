@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/files"
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/roster"
@@ -46,6 +47,8 @@ type Config struct {
 	WitnessFile string
 	// Listener is closed with the bridge.
 	Listener net.Listener
+	// Memory sizes the caches and bounds the links.
+	Memory memory.Budget
 
 	// Dial, Clock (the wall clock) and FS are the system's when nil.
 	Dial   link.DialFunc
@@ -103,6 +106,7 @@ func Start(config Config) (*Bridge, error) {
 	}
 	endpoint.IsBridge = true
 	shares := shareFiles(files.Limit(), len(config.Map.Bridges))
+	shares.peerLinks = min(shares.peerLinks, config.Memory.Links())
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
 		checker: access.NewChecker(), callBacks: make(chan struct{}, shares.callBacks),
@@ -116,14 +120,14 @@ func Start(config Config) (*Bridge, error) {
 	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
 	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})
 	b.roster = roster.New(roster.Config{
-		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary,
+		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary, WindowBytes: config.Memory.Windows(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, config.Map)
 	b.sources = newSources(b, len(config.Map.Shards))
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
-		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience,
+		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience, Memory: config.Memory,
 	})
 	if err != nil {
 		return nil, err

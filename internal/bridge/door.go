@@ -36,7 +36,7 @@ func shareFiles(limit, bridges int) (s fileShares) {
 
 func (b *Bridge) newDoor(shares fileShares) *link.Door {
 	if wanted := b.config.Map.Limits.BridgeLinks; shares.peerLinks < wanted {
-		b.config.Logger.Warn("the limit on open files allows fewer links of peers than the map does", "links", shares.peerLinks, "map", wanted)
+		b.config.Logger.Warn("the limit on open files or on memory allows fewer links of peers than the map does", "links", shares.peerLinks, "map", wanted)
 	}
 	rate := handshakesPerCore * min(runtime.GOMAXPROCS(0), 16)
 	return link.NewDoor(link.DoorLimits{

@@ -5,6 +5,7 @@
 package roster
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -52,6 +53,8 @@ type Config struct {
 	Feeds   Feeds
 	Notary  Notary
 	Rand    *rand.Rand
+	// WindowBytes, if set, is less for all windows than they would take.
+	WindowBytes int
 }
 
 // Counters count payloads that the bridge sent to peers live.
@@ -123,7 +126,7 @@ func (peer *member) answering(now time.Duration) bool { return now-peer.heard < 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: memoryBytes}, swampedUntil: map[uint32]time.Duration{},
+		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: cmp.Or(config.WindowBytes, memoryBytes)}, swampedUntil: map[uint32]time.Duration{},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 		lockouts: map[uint32]*lockouts{},
 	}

@@ -10,9 +10,12 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -29,6 +32,7 @@ type bridgeFlags struct {
 	dir, key, mapFile    string
 	listen, admin        string
 	web, webCert, webKey string
+	memory               string
 	adminNames           []string
 	drainTime            time.Duration
 }
@@ -52,6 +56,7 @@ func bridgeCommand() *cobra.Command {
 	flags.StringVar(&f.web, "web", "", "the address for browsers' WebSocket links (default: none)")
 	flags.StringVar(&f.webCert, "web-cert", "", "a certificate chain in PEM, to serve wss://")
 	flags.StringVar(&f.webKey, "web-key", "", "that certificate's key")
+	flags.StringVar(&f.memory, "memory", "", "the most memory to use, such as 2GiB (default: its cgroup's limit, or else the machine's up to 4GiB)")
 	flags.DurationVar(&f.drainTime, "drain-time", 30*time.Second, "the longest that draining may take")
 	cli.Require(cmd, "key", "map", "dir")
 	cmd.MarkFlagsRequiredTogether("web-cert", "web-key")
@@ -59,7 +64,28 @@ func bridgeCommand() *cobra.Command {
 	return cmd
 }
 
+func (f bridgeFlags) memoryBudget() (memory.Budget, error) {
+	if f.memory != "" {
+		bytes, err := humanize.ParseBytes(f.memory)
+		if err != nil {
+			return 0, fmt.Errorf("--memory must be a size such as 2GiB, not %q", f.memory)
+		}
+		return memory.Budget(bytes), nil
+	}
+	bytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, func() (uint64, error) {
+		machine, err := memlimit.FromSystem()
+		return min(machine, uint64(memory.Ample)), err
+	})()
+	return memory.Budget(bytes), err
+}
+
 func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err error) {
+	if config.Memory, err = f.memoryBudget(); err != nil {
+		return config, err
+	}
+	if err := config.Memory.Keep(); err != nil {
+		return config, err
+	}
 	if config.Key, err = keyfile.Read(f.key); err != nil {
 		return config, err
 	}
@@ -131,7 +157,8 @@ func (f bridgeFlags) run(ctx context.Context, logger *slog.Logger) error {
 		web = tls.NewListener(web, webTLS)
 	}
 	defer cli.ServeHTTP(web, node.WebHandler(), logger)()
-	config.Logger.Info("started", "listen", config.Listener.Addr().String(), "map_version", config.Map.Version, "release", cli.Version())
+	config.Logger.Info("started", "listen", config.Listener.Addr().String(), "map_version", config.Map.Version,
+		"memory", humanize.IBytes(uint64(config.Memory)), "release", cli.Version())
 	select {
 	case <-node.Done():
 		return errors.Join(node.Err(), node.Close())

@@ -75,6 +75,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	folder.Memory = config.Memory
 	h := &Host{
 		config: config, self: identity.Of(config.Key), started: time.Now(), folder: folder,
 		newMap: make(chan struct{}, 1), failure: make(chan error, 1), finished: make(chan struct{}),

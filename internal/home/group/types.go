@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -22,6 +23,7 @@ type Config struct {
 	Dir string
 	// WitnessFile lies outside Dir. See store.Witness.
 	WitnessFile string
+	Memory      memory.Budget
 	// FS is the disk when nil.
 	FS vfs.FS
 	// Clock is the wall clock, time.Now when nil.

@@ -10,11 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
 // Folder is a locked data folder.
 type Folder struct {
+	// Memory sizes the stores that are opened from then on.
+	Memory memory.Budget
+
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
@@ -31,7 +35,7 @@ func Lock(files vfs.FS, dir string) (*Folder, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s is in use by another bridge: %w", dir, err)
 	}
-	return &Folder{files, dir, lock}, nil
+	return &Folder{fs: files, dir: dir, lock: lock}, nil
 }
 
 func makeDurableDir(files vfs.FS, dir string) error {

@@ -63,7 +63,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	events := newEvents(logger)
 	options := tuned(f.fs, events)
 	disk := options.FS.(*sharedDisk)
-	options.MemTableSize = f.memTableBytes()
+	options.CacheSize, options.MemTableSize = int64(f.Memory.Store()), f.memTableBytes()
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
 	options.Experimental.CompactionScheduler = events.compactions
@@ -105,8 +105,8 @@ func (s *Store) prepare(m *netmap.Map, restored bool) error {
 func tuned(disk vfs.FS, events *events) *pebble.Options {
 	options := &pebble.Options{
 		FS: &sharedDisk{FS: disk}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: 384 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: files.StoreShare(files.Limit()) * 9 / 10,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: files.StoreShare(files.Limit()) * 9 / 10,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  events.foundCorruption,
@@ -129,7 +129,8 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 
 // memTableBytes keeps Pebble's logs, of which it reuses up to six, within a twentieth of a small disk.
 func (f *Folder) memTableBytes() uint64 {
-	const least, most = 4 << 20, 64 << 20
+	const least = 4 << 20
+	most := uint64(f.Memory.MemTable())
 	usage, err := f.fs.GetDiskUsage(f.dir)
 	if err != nil {
 		return most

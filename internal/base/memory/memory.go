@@ -1,0 +1,54 @@
+// Package memory shares out a bridge's one budget.
+package memory
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime/debug"
+)
+
+const (
+	// Least holds the queues, which do not shrink with the budget.
+	Least Budget = 256 << 20
+	// Ample is as much as the caches grow to, and holds the links of a full bridge.
+	Ample Budget = 4 << 30
+
+	linkBytes = 64 << 10
+)
+
+// Budget is all the memory that a bridge may use, in bytes. Zero stands for Ample.
+type Budget uint64
+
+func (b Budget) part(sixtyFourths uint64) int {
+	return int(uint64(min(cmp.Or(b, Ample), Ample)) / 64 * sixtyFourths)
+}
+
+// Windows is for the channels' latest messages.
+func (b Budget) Windows() int { return b.part(8) }
+
+// Pages is for history that readers share.
+func (b Budget) Pages() int { return b.part(8) }
+
+// Store is for the store's cache, which its memtables come out of.
+func (b Budget) Store() int { return b.part(6) }
+
+// MemTable is for each of those, of which there are up to four.
+func (b Budget) MemTable() int { return b.part(1) }
+
+// Links is how many links of peers fit. What is left over is for queues and the collector's slack.
+func (b Budget) Links() int { return int(min(cmp.Or(b, Ample)/3/linkBytes, math.MaxInt32)) }
+
+// Keep has the collector hold the process to the budget.
+func (b Budget) Keep() error {
+	if b < Least {
+		return fmt.Errorf("a bridge needs %d MiB of memory, and has %d", Least>>20, b>>20)
+	}
+	// A tenth is for the program's code, its threads and the kernel's buffers.
+	heap := int64(min(b, math.MaxInt64) / 10 * 9)
+	if storeIsOffHeap {
+		heap -= int64(b.Store())
+	}
+	debug.SetMemoryLimit(min(heap, debug.SetMemoryLimit(-1)))
+	return nil
+}
