@@ -1,0 +1,70 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func deletion(index uint64, user string, moderates bool, id chain.ID) *raftpb.Entry {
+	send := &wire.Send{
+		Channel: "club", User: user, Key: fmt.Sprint(index), Payload: id[:], Deletes: true, Moderates: moderates,
+		Sender: make([]byte, 32), Salt: make([]byte, 16), ExpiresMs: slowStamp(index).UnixMilli(),
+	}
+	batch := &savepb.Batch{Stamp: uint64(slowStamp(index)), Sends: [][]byte{savepb.Encode(send)}}
+	return &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: savepb.Encode(batch)}
+}
+
+func (s *seat) erased(seq uint64) bool { return must(s.Page("club", seq-1, seq)).Record(seq).Erased() }
+
+func TestWhoMayDeleteWhat(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	id := s.commit(slowEntry(1, "club", 0)).ID
+	if got := s.commit(deletion(2, "eve", false, id)).Problem; got.GetCode() != wire.Code_CODE_DENIED || s.erased(1) {
+		t.Errorf("a stranger got %v", got)
+	}
+	done := s.commit(deletion(3, "eve", true, id)).ID
+	if done.Seq() != 2 || !s.erased(1) {
+		t.Errorf("a moderator got %v", done)
+	}
+	for name, target := range map[string]chain.ID{"a deletion": done, "another time": chain.NewID(1, 7, 0, 1), "the future": chain.NewID(1, 7, 0, 9)} {
+		if got := s.commit(deletion(s.last+1, "eve", true, target)).Problem; got.GetCode() != wire.Code_CODE_INVALID {
+			t.Errorf("deleting %s got %v", name, got)
+		}
+	}
+}
+
+func TestADeletionReachesASeatByAnyWay(t *testing.T) {
+	leader := open(t, vfs.NewMem(), "/data")
+	var log []*raftpb.Entry
+	var ids []chain.ID
+	for index := uint64(1); index <= 12; index++ {
+		entry := slowEntry(index, "club", 0)
+		if index == 5 || index == 6 {
+			entry = deletion(index, "ada", false, ids[index-5])
+		}
+		log, ids = append(log, entry), append(ids, leader.commit(entry).ID)
+	}
+	for name, bring := range map[string]func(*seat){
+		"one batch":  func(s *seat) { must(s.Apply(replica.Apply{Entries: log})) },
+		"a snapshot": func(s *seat) { s.commit(log[0]); s.refillFrom(leader, 100) },
+		"part of a snapshot, the log up to the target, and the rest of the snapshot": func(s *seat) {
+			s.refillFrom(leader, 2)
+			s.commit(log[0])
+			s.refillFrom(leader, 100)
+		},
+	} {
+		s := open(t, vfs.NewMem(), "/data")
+		bring(s)
+		if s.wantKept(t, "club", ids); !s.erased(1) || !s.erased(2) || s.erased(3) || len(must(s.store.Residue()).Logs) == 0 {
+			t.Errorf("by %s, the wrong payloads are left, or nothing will purge them", name)
+		}
+	}
+}
