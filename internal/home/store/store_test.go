@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -26,7 +25,6 @@ import (
 )
 
 var (
-	writeFixture = flag.Bool("write-fixture", false, "add a fixture for the current format")
 	// Of nine shards, the channel "club" is at home in the one that the tests use.
 	network = &netmap.Map{Network: identity.Key{1}, Shards: make([]netmap.Shard, 9)}
 	quiet   = slog.New(slog.DiscardHandler)
@@ -330,34 +328,6 @@ func compare(query *wire.Query, span *wire.Span, ids []chain.ID, gone uint64) st
 		return fmt.Sprintf("want %v, more %v, expired %v; got %v", want, more, expired, span)
 	}
 	return ""
-}
-
-// The fixture is a data folder of format 1. Every later release must still read it.
-func TestFormat1StillOpens(t *testing.T) {
-	fixture := fmt.Sprint("testdata/format-", Format)
-	if *writeFixture {
-		s := open(t, vfs.Default, t.TempDir())
-		s.save("club", "a", []byte("hello"))
-		s.found(1)
-		s.save("club", "b", []byte("again"))
-		ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, s.last+1, "club", "c", []byte("only in the log"))}, Sync: true}}))
-		ok(s.store.Backup(fixture))
-	}
-	dir := t.TempDir()
-	ok(os.CopyFS(dir, os.DirFS("testdata/format-1")))
-	s := open(t, vfs.Default, dir)
-	must(s.Apply(replica.Apply{Epoch: s.saved.Hard.Epoch, Entries: s.saved.Entries[1:]}))
-	run := must(s.Page("club", 0, 3))
-	var got string
-	for seq := range uint64(3) {
-		got += fmt.Sprintf("%v %s; ", run.Record(seq+1).ID(), run.Record(seq+1).Payload())
-	}
-	if want := "01Q9GD6E01000G0W0000000001 hello; 01Q9GD6E03000G0W0100000002 again; 01Q9GD6E04000G0W0100000003 only in the log; "; got != want {
-		t.Errorf("got %q", got)
-	}
-	if s.save("club", "a", []byte("hello")) != run.Record(1).ID() {
-		t.Error("the first send key has been forgotten")
-	}
 }
 
 func FuzzValues(f *testing.F) {

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+var writeFixture = flag.Bool("write-fixture", false, "add a fixture for the current format")
+
+func fixture(format int) string { return fmt.Sprint("testdata/format-", format) }
+
+// sample stores a little of everything.
+func sample(t *testing.T, files vfs.FS, dir string) *seat {
+	s := open(t, files, dir)
+	s.save("club", "a", []byte("hello"))
+	s.found(1)
+	s.save("club", "b", []byte("again"))
+	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, s.last+1, "club", "c", []byte("only in the log"))}, Sync: true}}))
+	deleted := chain.NewID(stampOf(1), s.number, 1, 1)
+	records := chain.AppendRecord(nil, chain.Fields{ID: deleted, User: "ada", Key: "d", Payload: []byte("deleted")})
+	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stampOf(2), s.number, 1, 2), User: "ada", Key: "e", Payload: deleted[:], Deletion: true})
+	ok(s.Stage(1, "staged", must(chain.NewRun(0, chain.Hash{}, records))))
+	return s
+}
+
+// Each fixture is a data folder. Every later release must still read it.
+func TestEveryFormatStillOpens(t *testing.T) {
+	if *writeFixture {
+		ok(sample(t, vfs.Default, t.TempDir()).store.Backup(fixture(Format)))
+	}
+	for format := 1; format <= Format; format++ {
+		s := open(t, vfs.Default, copyOf(t, fixture(format)))
+		must(s.Apply(replica.Apply{Epoch: s.saved.Hard.Epoch, Entries: s.saved.Entries[1:]}))
+		run := must(s.Page("club", 0, 3))
+		var got string
+		for seq := range uint64(3) {
+			got += fmt.Sprintf("%v %s; ", run.Record(seq+1).ID(), run.Record(seq+1).Payload())
+		}
+		if want := "01Q9GD6E01000G0W0000000001 hello; 01Q9GD6E03000G0W0100000002 again; 01Q9GD6E04000G0W0100000003 only in the log; "; got != want {
+			t.Errorf("format %d: got %q", format, got)
+		}
+		if s.save("club", "a", []byte("hello")) != run.Record(1).ID() {
+			t.Errorf("format %d: the first send key has been forgotten", format)
+		}
+	}
+}
+
+func (s *seat) content() map[string]string {
+	pairs := map[string]string{}
+	ok(s.store.scan(s.store.db, nil, nil, func(key, value []byte) (bool, error) {
+		if key[0] == kindResidue {
+			key = key[:len(key)-8]
+		}
+		pairs[string(key)] = string(value)
+		return true, nil
+	}))
+	return pairs
+}
+
+// If this fails after the format has been released, raise Format, migrate, and run it with -write-fixture.
+func TestWhatIsStoredIsStillItsFormat(t *testing.T) {
+	now, then := sample(t, vfs.NewMem(), "/data").content(), open(t, vfs.Default, copyOf(t, fixture(Format))).content()
+	if !maps.Equal(now, then) {
+		t.Errorf("this build stores\n%q\nand format %d is\n%q", now, Format, then)
+	}
+	var fields []int
+	for _, stored := range []proto.Message{new(savepb.Batch), new(savepb.Progress), new(savepb.End), new(savepb.Hard), new(savepb.Tenure)} {
+		fields = append(fields, stored.ProtoReflect().Descriptor().Fields().Len())
+	}
+	if want := []int{6, 7, 2, 10, 5}; !slices.Equal(fields, want) {
+		t.Errorf("the stored messages have %v fields, and those of format %d have %v", fields, Format, want)
+	}
+}
