@@ -4,6 +4,7 @@ package shardline_test
 
 import (
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,26 +19,35 @@ func processorTime() time.Duration {
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
-// BenchmarkJoin gives the processor time of a newcomer and its bridges, until it has its standby and
-// its meshes, less what they use in as long again. Run it with -benchtime 1000x.
+// BenchmarkJoin gives the processor time of each of a crowd and its bridges, until it has its standby and
+// its meshes, less what they use in as long again. Run it with -benchtime 900x.
 func BenchmarkJoin(b *testing.B) {
 	const settling = 10 * time.Second
 	network := testnet.Start(b, testnet.Config{Shards: 1, Bridges: 3})
+	var crowd sync.WaitGroup
+	ctx := testnet.Context(b)
 	before, joined := processorTime(), 0
 	for ; b.Loop(); joined++ {
 		from := map[string]shardline.Position{}
 		for _, size := range []int{1, 4, 16, 64} {
 			from[fmt.Sprint("room-", size, "-", joined%size)] = shardline.Now()
 		}
-		peer := network.Peer(b, func(o *shardline.Options) {
-			if joined%5 < 2 {
-				o.Listener = testnet.Listen(b)
+		options := network.Options()
+		if joined%5 < 2 {
+			options.Listener = testnet.Listen(b)
+		}
+		crowd.Go(func() {
+			peer, err := shardline.Open(ctx, options)
+			if err == nil {
+				b.Cleanup(func() { _ = peer.Close() })
+				_, err = peer.Subscribe(ctx, from)
+			}
+			if err != nil {
+				b.Error(err)
 			}
 		})
-		if _, err := peer.Subscribe(b.Context(), from); err != nil {
-			b.Fatal(err)
-		}
 	}
+	crowd.Wait()
 	time.Sleep(settling)
 	settled := processorTime()
 	time.Sleep(settling)
