@@ -26,7 +26,9 @@ func (m *Map) check() error {
 	return m.checkCapacity()
 }
 
+// checkBridges, like the other checks, avoids a search for each bridge, since every peer runs it when it joins.
 func (m *Map) checkBridges() error {
+	named, signers := make(map[string]bool, len(m.Bridges)), make(map[uint32]*Bridge, len(m.Bridges))
 	for i := range m.Bridges {
 		bridge := &m.Bridges[i]
 		if err := chain.CheckName("bridge name", bridge.Name); err != nil {
@@ -35,20 +37,25 @@ func (m *Map) checkBridges() error {
 		if _, _, err := net.SplitHostPort(bridge.Address); err != nil {
 			return fmt.Errorf("bridge %q: %w", bridge.Name, err)
 		}
-		if m.Named(bridge.Name) != bridge {
+		if named[bridge.Name] {
 			return fmt.Errorf("two bridges are named %q", bridge.Name)
 		}
-		if twin := m.WithSigner(bridge.Key.Signer()); twin != bridge {
+		if twin := signers[bridge.Key.Signer()]; twin != nil {
 			return fmt.Errorf("the keys of %q and %q begin alike: give one a new key", twin.Name, bridge.Name)
 		}
+		named[bridge.Name], signers[bridge.Key.Signer()] = true, bridge
 	}
 	return nil
 }
 
 func (m *Map) checkShards() error {
+	named := make(map[string]bool, len(m.Bridges))
+	for _, bridge := range m.Bridges {
+		named[bridge.Name] = true
+	}
 	for i, shard := range m.Shards {
 		for seat, name := range shard.Seats {
-			if m.Named(name) == nil {
+			if !named[name] {
 				return fmt.Errorf("shard %d seats %q, which is not a bridge", i, name)
 			}
 			if slices.Index(shard.Seats[:], name) != seat {
@@ -80,9 +87,15 @@ func (l Limits) check() error {
 // checkCapacity makes sure that no bridge runs out of links when any other one is down. It then
 // takes half of each full shard that the two share, and a third of its other shards.
 func (m *Map) checkCapacity() error {
+	seated, shared := make(map[string][]int, len(m.Bridges)), map[string]int{}
+	for i, shard := range m.Shards {
+		for _, name := range shard.Seats {
+			seated[name] = append(seated[name], i)
+		}
+	}
 	for _, bridge := range m.Bridges {
-		shards := m.ShardsOf(bridge.Name)
-		shared, mostShared := map[string]int{}, 0
+		shards, mostShared := seated[bridge.Name], 0
+		clear(shared)
 		for _, shard := range shards {
 			for _, other := range m.Shards[shard].Seats {
 				if other != bridge.Name {
