@@ -162,7 +162,7 @@ export class Chat {
       rooms.map((room) => this.tab(room)),
     );
     find("#title").textContent = open.name;
-    find("#summary").textContent = open.loaded ? count(open.head, "message") : "not loaded";
+    find("#summary").textContent = open.loaded ? count(open.countSince(0), "message") : "not loaded";
     find("#leave").hidden = rooms.length < 2;
     this.timeline.render(open);
   }
@@ -174,7 +174,7 @@ export class Chat {
       tab.addEventListener("click", () => void this.enter(room.name));
       this.tabs.set(room, tab);
     }
-    const unread = room.head - room.readSeq;
+    const unread = room.countSince(room.readSeq);
     tab.ariaCurrent = String(room === this.open);
     if (unread > 0) tab.dataset.unread = unread > 999 ? "999+" : String(unread);
     else delete tab.dataset.unread;

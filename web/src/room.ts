@@ -5,6 +5,8 @@ export const SCREENFUL = 50;
 const USUAL_LENGTH = 200;
 const RESUBSCRIBE_MS = 2000;
 
+const erased = (message: Message): Message => ({ ...message, payload: new Uint8Array(), deleted: true });
+
 /** One channel as the page shows it: a stretch of its log with no gap, then this device's posts. */
 export class Room {
   messages: Message[] = [];
@@ -20,6 +22,8 @@ export class Room {
   loadingEarlier = false;
   /** Why the last call for earlier messages brought none. */
   earlierProblem?: Error;
+  /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
+  private readonly deleted = new Set<string>();
   private caughtUp = false;
   private resubscribe?: ReturnType<typeof setTimeout>;
 
@@ -33,6 +37,11 @@ export class Room {
 
   get head(): number {
     return this.messages.at(-1)?.seq ?? 0;
+  }
+
+  /** A deletion has a seq too, but is nothing to read. */
+  countSince(seq: number): number {
+    return this.head - seq - this.messages.filter((message) => message.deletes && message.seq > seq).length;
   }
 
   /** Until then, having no messages does not mean that the channel has none. */
@@ -95,7 +104,19 @@ export class Room {
       this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
     }
     if (!this.browsing) this.messages = this.messages.slice(-USUAL_LENGTH);
+    this.dropDeleted(batch);
     this.changed();
+  }
+
+  private dropDeleted(batch: readonly Message[]): void {
+    for (const { id, deleted, deletes } of batch) if (deleted || deletes) this.deleted.add(deletes ?? id);
+    this.messages = this.messages.map((shown) =>
+      !shown.deleted && this.deleted.has(shown.id) ? erased(shown) : shown,
+    );
+  }
+
+  async delete(id: string): Promise<void> {
+    await this.client.delete(this.name, id);
   }
 
   private at(seq: number): Message | undefined {

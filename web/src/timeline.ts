@@ -1,5 +1,6 @@
 import type { Message, Post } from "@shardline/client";
 import { arrange, count, describe, find, html } from "./dom.js";
+import { notify } from "./notice.js";
 import type { Room } from "./room.js";
 
 const COLOURS = 6;
@@ -29,12 +30,12 @@ function stamp(time: number): HTMLElement {
   return html("time", { datetime: date.toISOString() }, format.format(date));
 }
 
-function row(user: string, payload: Uint8Array, ...details: HTMLElement[]): HTMLElement {
+function row(user: string, content: HTMLElement, ...details: HTMLElement[]): HTMLElement {
   const letters = [...user];
   const colour = letters.reduce((sum, letter) => sum + (letter.codePointAt(0) ?? 0), 0) % COLOURS;
   const avatar = html("span", { class: `avatar colour-${colour}`, "aria-hidden": "true" }, letters[0] ?? "");
   const heading = html("header", {}, html("bdi", {}, user), ...details, html("span", { class: "mark" }));
-  return html("li", {}, avatar, heading, body(payload));
+  return html("li", {}, avatar, heading, content);
 }
 
 function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement {
@@ -42,6 +43,14 @@ function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement
   item.dataset.state = state;
   if (label && label.textContent !== marks[state] + detail) label.textContent = marks[state] + detail;
   return item;
+}
+
+function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
+  const button = item.querySelector<HTMLButtonElement>(".delete");
+  const failed = deletion?.state === "failed";
+  const label = failed ? `Not deleted: ${deletion.error?.message}. Try again` : deletion ? "Deleting…" : "Delete";
+  if (button && button.textContent !== label)
+    Object.assign(button, { textContent: label, disabled: !!deletion && !failed });
 }
 
 /** What there is above the first message that is shown. */
@@ -62,16 +71,24 @@ export class Timeline {
   ) {}
 
   render(room: Room): void {
-    const saved = room.messages.map((message) => {
-      const item = this.rowOf(message, () => row(message.user, message.payload, stamp(message.time)));
-      const bridges = room.savedBy.get(message.key)?.join(", ");
-      return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
-    });
-    const pending = [...room.posts.values()].map((post) => {
-      const item = this.rowOf(post, () => row(this.user, post.payload));
-      const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
-      return mark(item, post.state, post.state === "failed" ? `${doubt}: ${post.error?.message}` : "");
-    });
+    const posts = [...room.posts.values()];
+    const deletions = new Map(posts.map((post) => [post.deletes, post]));
+    const saved = room.messages
+      .filter(({ deletes }) => !deletes)
+      .map((message) => {
+        const item = this.rowOf(message, () => this.savedRow(room, message));
+        if (message.deleted) return item;
+        showDeletion(item, deletions.get(message.id));
+        const bridges = room.savedBy.get(message.key)?.join(", ");
+        return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
+      });
+    const pending = posts
+      .filter(({ deletes }) => !deletes)
+      .map((post) => {
+        const item = this.rowOf(post, () => row(this.user, body(post.payload)));
+        const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
+        return mark(item, post.state, post.state === "failed" ? `${doubt}: ${post.error?.message}` : "");
+      });
     arrange(find("#messages"), [...saved, ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
     Object.assign(find("#earlier"), { hidden: !room.hasEarlier, textContent: earlier });
@@ -79,6 +96,16 @@ export class Timeline {
     Object.assign(find("#beginning"), { hidden: !top, textContent: top });
     const stopped = room.stopped ? `New messages are held up: ${describe(room.stopped)}` : "";
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
+  }
+
+  private savedRow(room: Room, { id, user, time, payload, deleted }: Message): HTMLElement {
+    const content = deleted ? html("p", { class: "text deleted" }, "This message was deleted.") : body(payload);
+    const item = row(user, content, stamp(time));
+    if (deleted || user !== this.user) return item;
+    const button = html("button", { type: "button", class: "delete" });
+    button.addEventListener("click", () => void room.delete(id).catch(notify));
+    item.querySelector("header")?.append(button);
+    return item;
   }
 
   private rowOf(item: Message | Post, build: () => HTMLElement): HTMLElement {

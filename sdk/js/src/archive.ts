@@ -3,7 +3,8 @@ import { bigEndian, concat, equal, fromUtf8, view } from "./bytes.js";
 import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
 import { damagedError, ifSound } from "./errors.js";
 import type { Cursor } from "./id.js";
-import { type Change, sortable, under } from "./storage.js";
+import { Purger } from "./purger.js";
+import { type Change, type Entry, sortable, under } from "./storage.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
@@ -13,6 +14,8 @@ const TIME_BYTES = 8;
 const RUNS_PER_LOOKUP = 8;
 /** Chromium takes three times as long for each byte of a value over 64 KiB. */
 const ENTRY_BYTES = 60_000;
+/** More than fit in an entry. */
+const ENTRY_RECORDS = 1024;
 
 /** A cursor, with the chain hash there if it is known. */
 export interface Place extends Cursor {
@@ -23,6 +26,7 @@ const PLACES = "cursor/";
 const placeKey = (channel: string) => PLACES + base64url.encode(channel);
 const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
+const afterIn = (key: string) => Number(key.slice(key.lastIndexOf("/") + 1));
 const damagedCursor = (channel: string) => damagedError(`the cursor of ${JSON.stringify(channel)}`);
 
 function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Change[] {
@@ -40,10 +44,14 @@ function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Chang
  * "last seq/seq before the first".
  */
 export class Archive {
+  readonly purger: Purger;
+
   constructor(
     private readonly writer: Writer,
     private readonly keep: number,
-  ) {}
+  ) {
+    this.purger = new Purger(writer);
+  }
 
   async place(channel: string): Promise<Place | undefined> {
     await this.writer.idle();
@@ -103,12 +111,42 @@ export class Archive {
     const changes = putPlace(run.channel, place);
     if (oldest > 0 && (due || after < oldest))
       changes.push({ clear: { from: prefix, to: prefix + sortable(oldest + 1) } });
-    for (const piece of run.piecesSince(after, ENTRY_BYTES)) {
+    const { deleted } = run;
+    // The sender's own copy may linger from its outbox, whatever is kept here.
+    if (deleted.length > 0) changes.push(...this.purger.owe());
+    for (const piece of run.erase(deleted).piecesSince(after, ENTRY_BYTES)) {
       if (piece.through <= oldest) continue;
       // A copy, because IndexedDB would store the whole of the frame that the piece is a view of.
       changes.push({ put: `${prefix}${sortable(piece.through)}/${piece.after}`, value: piece.bytes.slice() });
     }
     return this.writer.write(changes, false, series);
+  }
+
+  /** Drops the payloads of stored messages. No other write of the channel may begin meanwhile. */
+  async erase(channel: string, seqs: readonly number[], series: Series): Promise<void> {
+    await this.writer.idle();
+    const changes: Change[] = [];
+    let done = 0;
+    for (const seq of [...seqs].sort((a, b) => a - b)) {
+      const [key, bytes] = (seq > done && (await this.entryFrom(channel, seq))) || [];
+      if (!key || !bytes) continue;
+      const records = ifSound(() => new Records(channel, afterIn(key), bytes));
+      const erased = records?.erase(seqs);
+      if (!erased) changes.push({ remove: key });
+      else if (erased !== records) changes.push({ put: key, value: erased.bytes });
+      done = records?.through ?? done;
+    }
+    await this.writer.write(changes, false, series);
+  }
+
+  /** The first entry that ends at `seq` or soon after. A storage reads only from a range's end, so the range grows. */
+  private async entryFrom(channel: string, seq: number): Promise<Entry | undefined> {
+    const keyAt = (through: number) => runsPrefix(channel) + sortable(through);
+    for (let reach = 1; reach <= ENTRY_RECORDS; reach *= 4) {
+      const [entry] = await this.writer.storage.last({ from: keyAt(seq), to: keyAt(seq + reach) }, Infinity);
+      if (entry) return entry;
+    }
+    return undefined;
   }
 
   /** The newest `limit` stored messages, oldest first, back to any entry that is damaged or missing. */
@@ -132,7 +170,7 @@ export class Archive {
       if (!entries[0]) return;
       range = { from: range.from, to: entries[0][0] };
       for (const [key, bytes] of entries.reverse()) {
-        const records = ifSound(() => new Records(channel, Number(key.slice(key.lastIndexOf("/") + 1)), bytes));
+        const records = ifSound(() => new Records(channel, afterIn(key), bytes));
         if (!records || (later && records.through !== later.after)) return;
         later = records;
         yield records;

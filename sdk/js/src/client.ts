@@ -129,7 +129,7 @@ export class Client {
     const refusal = settings.user && owner.admit(settings.user);
     if (refusal) throw refusal;
     const client = new Client(settings, profile, writer, owner);
-    await client.posts.restore();
+    await Promise.all([client.posts.restore(), client.archive.purger.restore()]);
     return client;
   }
 
@@ -176,6 +176,13 @@ export class Client {
     this.checkOpen();
     this.duty.called(performance.now());
     return this.posts.add(channel, payload, options.key);
+  }
+
+  /** Deletes one of the user's messages or, as a moderator, anyone's. The deletion goes through the outbox as a post does. */
+  async delete(channel: string, id: string): Promise<Post> {
+    this.checkOpen();
+    this.duty.called(performance.now());
+    return this.posts.addDeletion(channel, id);
   }
 
   /** Takes a post out of the outbox and the storage, also offline. It then fails as `cancelled`, and later posts go on. */
@@ -285,6 +292,7 @@ export class Client {
     const handled = this.subscriptions.closeAll();
     this.posts.close();
     await handled;
+    await this.archive.purger.finish();
     await this.writer.close().finally(() => storagesInUse.delete(this.writer.storage));
     this.emit("status", this.status);
   }
@@ -353,6 +361,7 @@ export class Client {
     this.requests.tick(now, this.uplink);
     if (!this.duty.background) this.subscriptions.tick(now);
     this.reads.tick(now);
+    this.archive.purger.tick(now);
     const { status } = this;
     const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });
     if (summary(status) === summary(this.reported)) return;

@@ -8,16 +8,19 @@ import { SendSchema } from "./gen/wire_pb.js";
 import { sha256 } from "./sha256.js";
 import type { Draft } from "./statements.js";
 
-const checksum = ({ channel, key, salt, payload }: Draft) => sha256(utf8(channel), utf8(key), salt, payload);
+const checksum = ({ channel, key, salt, payload, deletion }: Draft) =>
+  sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : ""));
 
 export function encodeDraft(draft: Draft): Uint8Array {
-  return toBinary(SendSchema, create(SendSchema, { ...draft, signature: checksum(draft) }));
+  const { deletion: deletes, ...fields } = draft;
+  return toBinary(SendSchema, create(SendSchema, { ...fields, deletes, signature: checksum(draft) }));
 }
 
 export function decodeDraft(stored: Uint8Array): Draft {
   const send = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
+  const draft = send && { ...send, deletion: send.deletes };
   // The checksum is optional in format 1.
-  if (!send || (send.signature.length > 0 && !equal(send.signature, checksum(send))))
+  if (!draft || (draft.signature.length > 0 && !equal(draft.signature, checksum(draft))))
     throw damagedError("an unsent post");
-  return send;
+  return draft;
 }

@@ -80,6 +80,19 @@ export class LogFolder {
     this.index.apply(this.number, batch);
   }
 
+  get newest(): number {
+    return this.number;
+  }
+
+  get oldest(): number {
+    return this.earlier[0]?.number ?? this.number;
+  }
+
+  /** Moves a part of what is current in the oldest logs, whether or not that pays in room. */
+  retireOldest(): Promise<void> {
+    return this.renewHead(true);
+  }
+
   async close(): Promise<void> {
     await this.head?.close();
   }
@@ -93,11 +106,11 @@ export class LogFolder {
     });
   }
 
-  private async renewHead(): Promise<void> {
+  private async renewHead(purging = false): Promise<void> {
     const old = this.head;
     await old?.seal();
     const logs = old ? [...this.earlier, { number: this.number, ...old.end }] : [];
-    const moved = await this.entriesToMove(logs);
+    const moved = await this.entriesToMove(logs, purging);
     const leftIn = ({ number }: Sealed) =>
       moved.reduce((left, [, { log, weight }]) => left - (log === number ? weight : 0), this.index.liveIn(number));
     const firstKept = logs.findIndex((log) => leftIn(log) > 0);
@@ -121,11 +134,11 @@ export class LogFolder {
   }
 
   /** A small storage moves whole. A large one moves a part if most of its bytes are spent, and the disk has the room. */
-  private async entriesToMove(logs: Sealed[]): Promise<[string, Spot][]> {
+  private async entriesToMove(logs: Sealed[], purging: boolean): Promise<[string, Spot][]> {
     const { index } = this;
     const maxBytes = (this.logBytes * 5) / 8;
     const numbers = logs.map(({ number }) => number);
-    if (index.liveBytes > maxBytes) {
+    if (index.liveBytes > maxBytes && !purging) {
       if (logs.reduce((sum, { bytes }) => sum + bytes, 0) < 2 * index.liveBytes) return [];
       // A log of format 1 can have any size, and frees nothing until all of it has moved.
       const { bavail, bsize } = await statfs(this.dir);

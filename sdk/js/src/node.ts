@@ -42,6 +42,12 @@ export class FileStorage implements Storage {
     return this.inTurn(() => this.logs.write(changes, sync));
   }
 
+  /** It rewrites the logs one at a time, and other calls have their turns between. */
+  async purge(): Promise<void> {
+    const newest = await this.inTurn(async () => this.logs.newest);
+    while (this.logs.oldest <= newest) await this.inTurn(() => this.logs.retireOldest());
+  }
+
   close(): Promise<void> {
     this.closing ??= this.inTurn(() => this.logs.close().finally(this.unlock));
     return this.closing;

@@ -5,7 +5,7 @@ import { Deferred } from "./deferred.js";
 import { decodeDraft, encodeDraft } from "./drafts.js";
 import { closedError, ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
-import { epochAt, formatId, seqAt, timeAt } from "./id.js";
+import { epochAt, formatId, parseId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
 import type { Link } from "./link.js";
@@ -43,6 +43,8 @@ export interface Post {
   /** The send key, which the saved message also carries. */
   readonly key: string;
   readonly payload: Uint8Array;
+  /** Set if it is no post, but the deletion of the message with this ID. */
+  readonly deletes?: string;
   readonly state: PostState;
   /** Why it waits or has failed. */
   readonly error?: ShardlineError;
@@ -59,6 +61,8 @@ class Entry implements Post, Draft {
   readonly key: string;
   readonly salt: Uint8Array;
   readonly payload: Uint8Array;
+  readonly deletion?: boolean;
+  readonly deletes?: string;
   state: PostState = "queued";
   error?: ShardlineError;
   maybeSaved = false;
@@ -71,10 +75,12 @@ class Entry implements Post, Draft {
     draft: Draft,
     readonly appeal: Appeal,
   ) {
-    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload } = draft);
+    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
+    if (draft.deletion) this.deletes = formatId(draft.payload);
   }
 }
 
+const randomKey = () => base64url.encode(randomBytes(16));
 const nameOf = ({ channel, key }: Pick<Draft, "channel" | "key">) => JSON.stringify([channel, key]);
 
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
@@ -109,13 +115,22 @@ export class Outbox implements Decisions<Entry, Link> {
     await this.admitting;
   }
 
-  async add(channel: string, content: Uint8Array | string, key = base64url.encode(randomBytes(16))): Promise<Post> {
+  async add(channel: string, content: Uint8Array | string, key = randomKey()): Promise<Post> {
     checkKind(
       "the payload",
       typeof content === "string" || content?.[Symbol.toStringTag] === "Uint8Array",
       "a string or a Uint8Array",
     );
-    const payload = typeof content === "string" ? utf8(content) : new Uint8Array(content);
+    return this.enter({ channel, key, payload: typeof content === "string" ? utf8(content) : new Uint8Array(content) });
+  }
+
+  async addDeletion(channel: string, id: string): Promise<Post> {
+    checkKind("the ID", typeof id === "string", "a message's `id`");
+    return this.enter({ channel, key: randomKey(), payload: parseId(id), deletion: true });
+  }
+
+  private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
+    const { channel, key, payload } = fields;
     checkName("channel name", channel);
     checkName("send key", key);
     if (payload.length > MAX_PAYLOAD_BYTES)
@@ -127,7 +142,7 @@ export class Outbox implements Decisions<Entry, Link> {
       if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
-      const draft = { channel, key, payload, salt: randomBytes(SALT_BYTES) };
+      const draft = { ...fields, salt: randomBytes(SALT_BYTES) };
       entry = new Entry(PREFIX + sortable(++this.lastNumber), draft, new Appeal(this.uplink.grants));
       this.admit(entry, this.writer.write([{ put: entry.storedAs, value: encodeDraft(draft) }], true));
     }
@@ -173,10 +188,10 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
-    const { channel, key, salt, payload, signature } = entry;
+    const { channel, key, salt, payload, signature, deletion: deletes } = entry;
     const review = entry.appeal.attempt();
     if (entry.state !== "sending") this.update(entry, "sending");
-    link.send({ case: "send", value: { channel, key, salt, payload, signature, ...terms } });
+    link.send({ case: "send", value: { channel, key, salt, payload, signature, deletes, ...terms } });
     // With this code only its own channel waits for the backend.
     return (problem) =>
       review(problem) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };

@@ -10,6 +10,8 @@ export interface Draft {
   readonly key: string;
   readonly salt: Uint8Array;
   readonly payload: Uint8Array;
+  /** The payload is the ID of a message to delete. */
+  readonly deletion?: boolean;
 }
 
 function counted(name: string): Bytes {
@@ -39,8 +41,9 @@ export function provedStatement(network: PublicKey, statement: Bytes, proof: Uin
   return concat(utf8("shardline round\0"), network.bytes, counted(""), hash);
 }
 
-export function sendStatement(network: PublicKey, { channel, key, salt, payload }: Draft): Bytes {
-  return concat(utf8("shardline send\0"), network.bytes, counted(channel), counted(key), sha256(salt, payload));
+export function sendStatement(network: PublicKey, { channel, key, salt, payload, deletion }: Draft): Bytes {
+  const label = deletion ? "shardline delete\0" : "shardline send\0";
+  return concat(utf8(label), network.bytes, counted(channel), counted(key), sha256(salt, payload));
 }
 
 export function proofStatement(bridge: Uint8Array, nonce: Uint8Array): Bytes {

@@ -20,6 +20,8 @@ export interface Storage {
   last(range: KeyRange, limit: number): Promise<Entry[]>;
   /** Applies all the changes in order, or none. With `sync` they must outlast a power cut. */
   write(changes: readonly Change[], sync: boolean): Promise<void>;
+  /** Leaves no trace of the values that have been replaced or removed so far. Other calls may overlap it. */
+  purge?(): Promise<void>;
   close(): Promise<void>;
 }
 

@@ -13,7 +13,7 @@ const STUCK_MS = 1000;
 const STALLED_MS = 1500;
 
 export type ChannelEvent =
-  /** The next messages, in order of `seq`, with no gap and no repeat. */
+  /** The next messages, in order of `seq`, with no gap and no repeat. Deletions are among them. */
   | { readonly kind: "messages"; readonly messages: readonly Message[] }
   /** Everything that was saved before the last (re)connection has been delivered. */
   | { readonly kind: "caught-up" }
@@ -95,6 +95,9 @@ export class Delivery implements Sink, Subscription {
     if (this.backlogBytes === 0) this.movedAt = performance.now();
     this.backlogBytes += run.bytes.length;
     const after = place.seq - messages.length;
+    const { deleted } = run;
+    // First, so that a handler that is told of a deletion finds no payload in the storage.
+    if (deleted.length > 0) this.interpose(() => this.archive.erase(this.channel, deleted, this.writes));
     this.enqueue({ kind: "messages", messages }, async () => {
       await this.archive.append(run, after, place, this.owner.head(), this.writes);
       this.backlogBytes -= run.bytes.length;
@@ -151,6 +154,10 @@ export class Delivery implements Sink, Subscription {
     this.open = false;
     this.fixed.reject(error);
     this.owner.ended();
+  }
+
+  private interpose(work: () => Promise<void>): void {
+    this.handled = this.handled.then(() => (this.open ? work() : undefined)).catch((thrown) => this.fail(thrown));
   }
 
   /** The next event waits for the handler but not for the write, so that writes can share a transaction. */
