@@ -227,6 +227,8 @@ type Frame struct {
 	//	*Frame_Banned
 	//	*Frame_Erase
 	//	*Frame_Erased
+	//	*Frame_Tail
+	//	*Frame_Tailed
 	//	*Frame_Follow
 	//	*Frame_Unfollow
 	//	*Frame_Probe
@@ -605,6 +607,24 @@ func (x *Frame) GetErased() *Erased {
 	return nil
 }
 
+func (x *Frame) GetTail() *Tail {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Tail); ok {
+			return x.Tail
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetTailed() *Tailed {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Tailed); ok {
+			return x.Tailed
+		}
+	}
+	return nil
+}
+
 func (x *Frame) GetFollow() *Follow {
 	if x != nil {
 		if x, ok := x.Kind.(*Frame_Follow); ok {
@@ -871,6 +891,15 @@ type Frame_Erased struct {
 	Erased *Erased `protobuf:"bytes,86,opt,name=erased,proto3,oneof"`
 }
 
+type Frame_Tail struct {
+	// Tailing a shard.
+	Tail *Tail `protobuf:"bytes,90,opt,name=tail,proto3,oneof"`
+}
+
+type Frame_Tailed struct {
+	Tailed *Tailed `protobuf:"bytes,91,opt,name=tailed,proto3,oneof"`
+}
+
 type Frame_Follow struct {
 	// Between bridges.
 	Follow *Follow `protobuf:"bytes,29,opt,name=follow,proto3,oneof"`
@@ -995,6 +1024,10 @@ func (*Frame_Banned) isFrame_Kind() {}
 func (*Frame_Erase) isFrame_Kind() {}
 
 func (*Frame_Erased) isFrame_Kind() {}
+
+func (*Frame_Tail) isFrame_Kind() {}
+
+func (*Frame_Tailed) isFrame_Kind() {}
 
 func (*Frame_Follow) isFrame_Kind() {}
 
@@ -3685,6 +3718,228 @@ func (x *ReadEnd) GetProblem() *Problem {
 	return nil
 }
 
+// All that the shard had saved in an epoch, through a group time.
+type TailPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailPlace) Reset() {
+	*x = TailPlace{}
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailPlace) ProtoMessage() {}
+
+func (x *TailPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailPlace.ProtoReflect.Descriptor instead.
+func (*TailPlace) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *TailPlace) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *TailPlace) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
+type Tail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Absent: only the shard's present place is wanted.
+	After *TailPlace `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// The answer is cut at the record that reaches this size.
+	Bytes         uint32 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Tail) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Tail) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Tail) GetAfter() *TailPlace {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Tail) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type Tailed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In the order of their IDs, each as: its channel's length (1) | channel | record.
+	Messages []byte `protobuf:"bytes,2,opt,name=messages,proto3" json:"messages,omitempty"`
+	// Where to go on.
+	Next *TailPlace `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// Unless this is set, next is past all that was acknowledged before the request.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// About how many messages follow.
+	Left uint64 `protobuf:"varint,5,opt,name=left,proto3" json:"left,omitempty"`
+	// The shard has lost what came between next and the request's place. There are no messages.
+	Undone bool `protobuf:"varint,6,opt,name=undone,proto3" json:"undone,omitempty"`
+	// Retention has removed some of what came between the request's place and next. There are no messages.
+	Expired       bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tailed) Reset() {
+	*x = Tailed{}
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tailed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tailed) ProtoMessage() {}
+
+func (x *Tailed) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tailed.ProtoReflect.Descriptor instead.
+func (*Tailed) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Tailed) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Tailed) GetMessages() []byte {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+func (x *Tailed) GetNext() *TailPlace {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Tailed) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Tailed) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *Tailed) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
+}
+
+func (x *Tailed) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 type Follow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3696,7 +3951,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3963,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3976,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Follow) GetShard() uint32 {
@@ -3756,7 +4011,7 @@ type Unfollow struct {
 
 func (x *Unfollow) Reset() {
 	*x = Unfollow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +4023,7 @@ func (x *Unfollow) String() string {
 func (*Unfollow) ProtoMessage() {}
 
 func (x *Unfollow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +4036,7 @@ func (x *Unfollow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfollow.ProtoReflect.Descriptor instead.
 func (*Unfollow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unfollow) GetShard() uint32 {
@@ -3816,7 +4071,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +4083,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +4096,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Probe) GetShard() uint32 {
@@ -3906,7 +4161,7 @@ type Fresh struct {
 
 func (x *Fresh) Reset() {
 	*x = Fresh{}
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4173,7 @@ func (x *Fresh) String() string {
 func (*Fresh) ProtoMessage() {}
 
 func (x *Fresh) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4186,7 @@ func (x *Fresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fresh.ProtoReflect.Descriptor instead.
 func (*Fresh) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fresh) GetShard() uint32 {
@@ -4002,7 +4257,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4269,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4282,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Locate) GetId() uint64 {
@@ -4065,7 +4320,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4332,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4345,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -4141,7 +4396,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4408,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4421,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Census) GetShard() uint32 {
@@ -4203,7 +4458,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_proto_wire_wire_proto_msgTypes[46]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4470,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[46]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4483,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Inspect) GetChannel() string {
@@ -4266,7 +4521,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4533,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4546,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Erase) GetUser() string {
@@ -4327,7 +4582,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4594,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4607,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Erased) GetProblem() *Problem {
@@ -4387,7 +4642,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4654,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4667,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Revoke) GetToken() string {
@@ -4434,7 +4689,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4701,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4714,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Revoked) GetProblem() *Problem {
@@ -4500,7 +4755,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4767,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4780,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Ban) GetUser() string {
@@ -4579,7 +4834,7 @@ type BanQuery struct {
 
 func (x *BanQuery) Reset() {
 	*x = BanQuery{}
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4846,7 @@ func (x *BanQuery) String() string {
 func (*BanQuery) ProtoMessage() {}
 
 func (x *BanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4859,7 @@ func (x *BanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanQuery.ProtoReflect.Descriptor instead.
 func (*BanQuery) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BanQuery) GetId() uint64 {
@@ -4655,7 +4910,7 @@ type BanAnswer struct {
 
 func (x *BanAnswer) Reset() {
 	*x = BanAnswer{}
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4922,7 @@ func (x *BanAnswer) String() string {
 func (*BanAnswer) ProtoMessage() {}
 
 func (x *BanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4935,7 @@ func (x *BanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanAnswer.ProtoReflect.Descriptor instead.
 func (*BanAnswer) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BanAnswer) GetId() uint64 {
@@ -4721,7 +4976,7 @@ type Banned struct {
 
 func (x *Banned) Reset() {
 	*x = Banned{}
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4733,7 +4988,7 @@ func (x *Banned) String() string {
 func (*Banned) ProtoMessage() {}
 
 func (x *Banned) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4746,7 +5001,7 @@ func (x *Banned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Banned.ProtoReflect.Descriptor instead.
 func (*Banned) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Banned) GetUsers() []uint64 {
@@ -4760,7 +5015,7 @@ var File_proto_wire_wire_proto protoreflect.FileDescriptor
 
 const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xa4\x11\n" +
+	"\x15proto/wire/wire.proto\x12\fshardline.v1\"\xfe\x11\n" +
 	"\x05Frame\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x11.shardline.v1.RunH\x00R\x03run\x12(\n" +
 	"\x04beat\x18\x02 \x01(\v2\x12.shardline.v1.BeatH\x00R\x04beat\x12(\n" +
@@ -4799,7 +5054,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"ban_answer\x18J \x01(\v2\x17.shardline.v1.BanAnswerH\x00R\tbanAnswer\x12.\n" +
 	"\x06banned\x18K \x01(\v2\x14.shardline.v1.BannedH\x00R\x06banned\x12+\n" +
 	"\x05erase\x18U \x01(\v2\x13.shardline.v1.EraseH\x00R\x05erase\x12.\n" +
-	"\x06erased\x18V \x01(\v2\x14.shardline.v1.ErasedH\x00R\x06erased\x12.\n" +
+	"\x06erased\x18V \x01(\v2\x14.shardline.v1.ErasedH\x00R\x06erased\x12(\n" +
+	"\x04tail\x18Z \x01(\v2\x12.shardline.v1.TailH\x00R\x04tail\x12.\n" +
+	"\x06tailed\x18[ \x01(\v2\x14.shardline.v1.TailedH\x00R\x06tailed\x12.\n" +
 	"\x06follow\x18\x1d \x01(\v2\x14.shardline.v1.FollowH\x00R\x06follow\x124\n" +
 	"\bunfollow\x18\x1e \x01(\v2\x16.shardline.v1.UnfollowH\x00R\bunfollow\x12+\n" +
 	"\x05probe\x18\x1f \x01(\v2\x13.shardline.v1.ProbeH\x00R\x05probe\x12+\n" +
@@ -5014,7 +5271,23 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"J\n" +
 	"\aReadEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"^\n" +
+	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"7\n" +
+	"\tTailPlace\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"q\n" +
+	"\x04Tail\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
+	"\x05after\x18\x03 \x01(\v2\x17.shardline.v1.TailPlaceR\x05after\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\rR\x05bytes\"\xbb\x01\n" +
+	"\x06Tailed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bmessages\x18\x02 \x01(\fR\bmessages\x12+\n" +
+	"\x04next\x18\x03 \x01(\v2\x17.shardline.v1.TailPlaceR\x04next\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
+	"\x04left\x18\x05 \x01(\x04R\x04left\x12\x16\n" +
+	"\x06undone\x18\x06 \x01(\bR\x06undone\x12\x18\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\"^\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12(\n" +
@@ -5133,7 +5406,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -5176,22 +5449,25 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Page)(nil),      // 38: shardline.v1.Page
 	(*Credit)(nil),    // 39: shardline.v1.Credit
 	(*ReadEnd)(nil),   // 40: shardline.v1.ReadEnd
-	(*Follow)(nil),    // 41: shardline.v1.Follow
-	(*Unfollow)(nil),  // 42: shardline.v1.Unfollow
-	(*Probe)(nil),     // 43: shardline.v1.Probe
-	(*Fresh)(nil),     // 44: shardline.v1.Fresh
-	(*Locate)(nil),    // 45: shardline.v1.Locate
-	(*Fetch)(nil),     // 46: shardline.v1.Fetch
-	(*Census)(nil),    // 47: shardline.v1.Census
-	(*Inspect)(nil),   // 48: shardline.v1.Inspect
-	(*Erase)(nil),     // 49: shardline.v1.Erase
-	(*Erased)(nil),    // 50: shardline.v1.Erased
-	(*Revoke)(nil),    // 51: shardline.v1.Revoke
-	(*Revoked)(nil),   // 52: shardline.v1.Revoked
-	(*Ban)(nil),       // 53: shardline.v1.Ban
-	(*BanQuery)(nil),  // 54: shardline.v1.BanQuery
-	(*BanAnswer)(nil), // 55: shardline.v1.BanAnswer
-	(*Banned)(nil),    // 56: shardline.v1.Banned
+	(*TailPlace)(nil), // 41: shardline.v1.TailPlace
+	(*Tail)(nil),      // 42: shardline.v1.Tail
+	(*Tailed)(nil),    // 43: shardline.v1.Tailed
+	(*Follow)(nil),    // 44: shardline.v1.Follow
+	(*Unfollow)(nil),  // 45: shardline.v1.Unfollow
+	(*Probe)(nil),     // 46: shardline.v1.Probe
+	(*Fresh)(nil),     // 47: shardline.v1.Fresh
+	(*Locate)(nil),    // 48: shardline.v1.Locate
+	(*Fetch)(nil),     // 49: shardline.v1.Fetch
+	(*Census)(nil),    // 50: shardline.v1.Census
+	(*Inspect)(nil),   // 51: shardline.v1.Inspect
+	(*Erase)(nil),     // 52: shardline.v1.Erase
+	(*Erased)(nil),    // 53: shardline.v1.Erased
+	(*Revoke)(nil),    // 54: shardline.v1.Revoke
+	(*Revoked)(nil),   // 55: shardline.v1.Revoked
+	(*Ban)(nil),       // 56: shardline.v1.Ban
+	(*BanQuery)(nil),  // 57: shardline.v1.BanQuery
+	(*BanAnswer)(nil), // 58: shardline.v1.BanAnswer
+	(*Banned)(nil),    // 59: shardline.v1.Banned
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
 	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
@@ -5221,59 +5497,63 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
 	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	51, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
-	52, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
-	54, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
-	55, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
-	56, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
-	49, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
-	50, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
-	41, // 34: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	42, // 35: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	43, // 36: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	44, // 37: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	45, // 38: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	46, // 39: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	47, // 40: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	48, // 41: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
-	10, // 42: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
-	9,  // 43: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
-	0,  // 44: shardline.v1.Problem.code:type_name -> shardline.v1.Code
-	1,  // 45: shardline.v1.Hello.role:type_name -> shardline.v1.Role
-	24, // 46: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	24, // 47: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	3,  // 48: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
-	12, // 49: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	16, // 50: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 51: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	15, // 52: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	24, // 53: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	23, // 54: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	15, // 55: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	24, // 56: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	15, // 57: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	32, // 58: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 59: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	14, // 60: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 61: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	14, // 62: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	14, // 63: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	34, // 64: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	35, // 65: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	13, // 66: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 67: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	16, // 68: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	15, // 69: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	34, // 70: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	3,  // 71: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
-	3,  // 72: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
-	53, // 73: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
-	53, // 74: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	54, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
+	55, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
+	57, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
+	58, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
+	59, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
+	52, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
+	53, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
+	42, // 34: shardline.v1.Frame.tail:type_name -> shardline.v1.Tail
+	43, // 35: shardline.v1.Frame.tailed:type_name -> shardline.v1.Tailed
+	44, // 36: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	45, // 37: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	46, // 38: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	47, // 39: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	48, // 40: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	49, // 41: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	50, // 42: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	51, // 43: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	10, // 44: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
+	9,  // 45: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
+	0,  // 46: shardline.v1.Problem.code:type_name -> shardline.v1.Code
+	1,  // 47: shardline.v1.Hello.role:type_name -> shardline.v1.Role
+	24, // 48: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
+	24, // 49: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 50: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	12, // 51: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	16, // 52: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 53: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	15, // 54: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	24, // 55: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	23, // 56: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	15, // 57: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	24, // 58: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	15, // 59: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	32, // 60: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	3,  // 61: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	14, // 62: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 63: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	14, // 64: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	14, // 65: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	34, // 66: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	35, // 67: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	13, // 68: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 69: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	41, // 70: shardline.v1.Tail.after:type_name -> shardline.v1.TailPlace
+	41, // 71: shardline.v1.Tailed.next:type_name -> shardline.v1.TailPlace
+	16, // 72: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 73: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	34, // 74: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	3,  // 75: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
+	3,  // 76: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	56, // 77: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	56, // 78: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -5318,6 +5598,8 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Banned)(nil),
 		(*Frame_Erase)(nil),
 		(*Frame_Erased)(nil),
+		(*Frame_Tail)(nil),
+		(*Frame_Tailed)(nil),
 		(*Frame_Follow)(nil),
 		(*Frame_Unfollow)(nil),
 		(*Frame_Probe)(nil),
@@ -5339,7 +5621,7 @@ func file_proto_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

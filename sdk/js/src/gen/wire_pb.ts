@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEirQ4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASJgoGZm9sbG93GB0gASgLMhQuc2hhcmRsaW5lLnYxLkZvbGxvd0gAEioKCHVuZm9sbG93GB4gASgLMhYuc2hhcmRsaW5lLnYxLlVuZm9sbG93SAASJAoFcHJvYmUYHyABKAsyEy5zaGFyZGxpbmUudjEuUHJvYmVIABIkCgVmcmVzaBggIAEoCzITLnNoYXJkbGluZS52MS5GcmVzaEgAEiYKBmxvY2F0ZRghIAEoCzIULnNoYXJkbGluZS52MS5Mb2NhdGVIABIkCgVmZXRjaBgiIAEoCzITLnNoYXJkbGluZS52MS5GZXRjaEgAEiYKBmNlbnN1cxgjIAEoCzIULnNoYXJkbGluZS52MS5DZW5zdXNIABIPCgVncm91cBgkIAEoDEgAEigKB2luc3BlY3QYJSABKAsyFS5zaGFyZGxpbmUudjEuSW5zcGVjdEgAEhAKBnJlcG9ydBgmIAEoDEgAEioKCHByb2dyZXNzGDwgASgLMhYuc2hhcmRsaW5lLnYxLlByb2dyZXNzSAASKgoIaGFuZG92ZXIYPSABKAsyFi5zaGFyZGxpbmUudjEuSGFuZG92ZXJIAEIGCgRraW5kIk0KB1Byb2JsZW0SIAoEY29kZRgBIAEoDjISLnNoYXJkbGluZS52MS5Db2RlEg4KBmRldGFpbBgCIAEoCRIQCghyZXRyeV9tcxgDIAEoDSIqCglDaGFsbGVuZ2USDQoFbm9uY2UYASABKAwSDgoGYnJpZGdlGAIgASgMIiwKBVByb29mEhAKCGlkZW50aXR5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCLrAQoFSGVsbG8SDwoHdmVyc2lvbhgBIAEoDRIPCgduZXR3b3JrGAIgASgMEiAKBHJvbGUYAyABKA4yEi5zaGFyZGxpbmUudjEuUm9sZRITCgttYXBfdmVyc2lvbhgEIAEoBBINCgVzaGFyZBgFIAEoDRITCgtsaXN0ZW5fcG9ydBgGIAEoDRIOCgZncmFudHMYByADKAkSIgoEcGFzcxgIIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDgoGdXJnZW50GAkgASgIEhAKCGRyYXduX2J5GBQgASgJEg8KB3ByaW1hcnkYDyABKAciTAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQiHgoHUHJvbW90ZRITCgttYXBfdmVyc2lvbhgBIAEoBCIaCghIYW5kb3ZlchIOCgZicmlkZ2UYASABKAkiJAoIUHJvZ3Jlc3MSGAoQYnl0ZXNfcGVyX3NlY29uZBgBIAEoDSJUCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIIkcKBFNlYWwSDgoGc2lnbmVyGAEgASgHEg0KBWVwb2NoGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDBINCgVwcm9vZhgEIAEoDCKGAQoDUnVuEg8KB2NoYW5uZWwYASABKAkSDQoFYWZ0ZXIYAiABKAQSEAoIcHJldmlvdXMYAyABKAwSDwoHcmVjb3JkcxgEIAEoDBIgCgRzZWFsGAUgASgLMhIuc2hhcmRsaW5lLnYxLlNlYWwSDAoEbW9yZRgGIAEoCBIMCgRoZWxkGAcgASgIIjUKBkN1cnNvchILCgNzZXEYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAyIkCgRIZWFkEg8KB2NoYW5uZWwYASABKAkSCwoDc2VxGAIgASgEIlIKBFdhbnQSDwoHY2hhbm5lbBgBIAEoCRISCgVhZnRlchgCIAEoBEgAiAEBEg0KBWVhZ2VyGAMgASgIEgwKBGhhc2gYBCABKAZCCAoGX2FmdGVyIikKBEpvaW4SIQoFd2FudHMYASADKAsyEi5zaGFyZGxpbmUudjEuV2FudCJBCgZKb2luZWQSDwoHY2hhbm5lbBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0iGQoFTGVhdmUSEAoIY2hhbm5lbHMYASADKAkihgEKBEJlYXQSDwoHdGltZV9tcxgBIAEoAxIhCgVoZWFkcxgCIAMoCzISLnNoYXJkbGluZS52MS5IZWFkEg0KBXN0YWxlGAMgAygNEgwKBGVjaG8YBCABKAQSDgoGZHVlX21zGAUgASgNEg4KBnNpbGVudBgGIAEoBxINCgVicmlzaxgHIAEoCCI0CgRQaW5nEg0KBXN0YW1wGAEgASgEEg0KBWFsb25lGAIgASgIEg4KBmxhZ19tcxgDIAEoDSJpCghTdGFuZGluZxIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEg0KBWFmdGVyGAMgASgEEg0KBWRlcHRoGAQgASgNEgwKBHJvb20YBSABKA0SEQoJbGVhZl9yb29tGAYgASgNIiwKB0NvbnRhY3QSEAoIaWRlbnRpdHkYASABKAwSDwoHYWRkcmVzcxgCIAEoCSJNCgZUaWNrZXQSDgoGc2lnbmVyGAEgASgHEhIKCmV4cGlyZXNfbXMYAiABKAMSEQoJc2lnbmF0dXJlGAMgASgMEgwKBHVzZXIYBCABKAYiawoJSW50cm9kdWNlEg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBInCghjb250YWN0cxgDIAMoCzIVLnNoYXJkbGluZS52MS5Db250YWN0IikKBFB1bGwSIQoFYWZ0ZXIYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCJiCgVHcmFmdBIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSDQoFYWZ0ZXIYBCABKAQSEwoLbGlzdGVuX3BvcnQYBSABKA0iKAoHR3JhZnRlZBIPCgdjaGFubmVsGAEgASgJEgwKBHBhdGgYAyADKAYiGAoFUHJ1bmUSDwoHY2hhbm5lbBgBIAEoCSIpCgRIYXZlEiEKBWhlYWRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQirgIKBFNlbmQSDwoHYXR0ZW1wdBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEgsKA2tleRgDIAEoCRIMCgRzYWx0GAQgASgMEg8KB3BheWxvYWQYBSABKAwSEQoJc2lnbmF0dXJlGAYgASgMEhIKCmV4cGlyZXNfbXMYByABKAMSJAoGYmVoaW5kGAggASgLMhQuc2hhcmRsaW5lLnYxLkJlaGluZBINCgVlcG9jaBgNIAEoDRIMCgR0ZXJtGA4gASgEEhAKCGluX2RvdWJ0GA8gASgIEg8KB2RlbGV0ZXMYUCABKAgSDAoEdXNlchgJIAEoCRIOCgZzZW5kZXIYCiABKAwSDQoFcm91dGUYCyABKAQSEQoJbW9kZXJhdGVzGFEgASgIEgsKA3ZpYRgMIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIuUBCgNBY2sSDwoHY2hhbm5lbBhGIAEoCRIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCKkAQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAhCCAoGX2xpbWl0IpMCCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgSEAoIcmV2aXNpb24YUCABKAYiagoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNEgwKBG1vc3QYBSABKA0iNgoFU3BhbnMSCgoCaWQYASABKAQSIQoFc3BhbnMYAiADKAsyEi5zaGFyZGxpbmUudjEuU3BhbiJBCgRQYWdlEgoKAmlkGAEgASgEEg0KBXF1ZXJ5GAIgASgNEh4KA3J1bhgDIAEoCzIRLnNoYXJkbGluZS52MS5SdW4iIwoGQ3JlZGl0EgoKAmlkGAEgASgEEg0KBWJ5dGVzGAIgASgNIj0KB1JlYWRFbmQSCgoCaWQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJInoKBVByb2JlEg0KBXNoYXJkGAEgASgNEg0KBXN0YW1wGAIgASgEEg4KBnByb21wdBgEIAEoCBILCgNkdWUYBSABKBISDwoHdGlja19tcxgGIAEoDRIlCglhdWRpZW5jZXMYByADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKHAQoFRnJlc2gSDQoFc2hhcmQYASABKA0SDAoEZWNobxgCIAEoBBIPCgd0aW1lX21zGAMgASgDEg4KBmxlYWRlchgEIAEoCRINCgVlcG9jaBgFIAEoDRIPCgdjaGVja2VkGAYgASgSEg8KB3Rvb2tfbXMYByABKA0SDwoHaGVsZF9tcxgIIAEoDSJJCgZMb2NhdGUSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJAoHcXVlcmllcxgDIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeSJTCgVGZXRjaBIKCgJpZBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEg0KBWVwb2NoGAMgASgNEg0KBWFmdGVyGAQgASgEEg8KB3Rocm91Z2gYBSABKAQiOQoGQ2Vuc3VzEg0KBXNoYXJkGAEgASgNEg8KB21lbWJlcnMYAiABKA0SDwoHYXRfZWFzZRgKIAEoCCI5CgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCRIPCgdyZXNlcnZlGAMgASgIIjIKBUVyYXNlEgwKBHVzZXIYASABKAkSDQoFc2hhcmQYAiABKA0SDAoEZnJvbRgDIAEoDCJPCgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDCIXCgZSZXZva2USDQoFdG9rZW4YASABKAkiUwoHUmV2b2tlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEAoIc2F2ZWRfYnkYAiADKAkSDgoGbWlzc2VkGAMgAygJIlwKA0JhbhIMCgR1c2VyGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSEgoKdGhyb3VnaF9tcxgDIAEoAxIQCgh1bnRpbF9tcxgEIAEoAxIQCgh0YWtlbl9tcxgFIAEoAyJmCghCYW5RdWVyeRIKCgJpZBgBIAEoBBIfCgRiYW5zGAIgAygLMhEuc2hhcmRsaW5lLnYxLkJhbhIOCgZkaWdlc3QYAyABKAYSDwoHYnVja2V0cxgEIAMoBhIMCgRmcm9tGAUgASgNIlUKCUJhbkFuc3dlchIKCgJpZBgBIAEoBBIfCgRiYW5zGAIgAygLMhEuc2hhcmRsaW5lLnYxLkJhbhINCgV3aG9sZRgDIAEoCBIMCgRuZXh0GAQgASgNIhcKBkJhbm5lZBINCgV1c2VycxgBIAMoBiq4AgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESDwoLQ09ERV9ERU5JRUQQAhITCg9DT0RFX09WRVJMT0FERUQQAxIUChBDT0RFX1VOQVZBSUxBQkxFEAQSEwoPQ09ERV9LRVlfUkVVU0VEEAUSEAoMQ09ERV9FWFBJUkVEEAYSFQoRQ09ERV9PVVRfT0ZfT1JERVIQBxIQCgxDT0RFX1VOS05PV04QCBITCg9DT0RFX1NIQVJEX0ZVTEwQCRIUChBDT0RFX1dST05HX1NIQVJEEAoSEgoOQ09ERV9ESVNLX0ZVTEwQCxIRCg1DT0RFX0RSQUlOSU5HEAwSFQoRQ09ERV9JTkNPTVBBVElCTEUQDRITCg9DT0RFX0tFWV9JTl9VU0UQFCp9CgRSb2xlEg4KClJPTEVfR1VFU1QQABIQCgxST0xFX1BSSU1BUlkQARIQCgxST0xFX1NUQU5EQlkQAhINCglST0xFX0ZFRUQQAxIOCgpST0xFX1BBR0VTEAQSDgoKUk9MRV9HUk9VUBAFEhIKDlJPTEVfTkVJR0hCT1VSEAZCNFoyZ2l0aHViLmNvbS9zaGFyZGxpbmUvc2hhcmRsaW5lL2ludGVybmFsL3Byb3RvL3dpcmViBnByb3RvMw");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCJNCgdQcm9ibGVtEiAKBGNvZGUYASABKA4yEi5zaGFyZGxpbmUudjEuQ29kZRIOCgZkZXRhaWwYAiABKAkSEAoIcmV0cnlfbXMYAyABKA0iKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwi6wEKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCBIQCghkcmF3bl9ieRgUIAEoCRIPCgdwcmltYXJ5GA8gASgHIkwKB1dlbGNvbWUSDwoHdGltZV9tcxgBIAEoAxIMCgR1c2VyGAIgASgJEiIKBHBhc3MYAyABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Ih4KB1Byb21vdGUSEwoLbWFwX3ZlcnNpb24YASABKAQiGgoISGFuZG92ZXISDgoGYnJpZGdlGAEgASgJIiQKCFByb2dyZXNzEhgKEGJ5dGVzX3Blcl9zZWNvbmQYASABKA0iVAoIUmVqZWN0ZWQSDQoFZ3JhbnQYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEhEKCXdpdGhkcmF3bhgDIAEoCCJHCgRTZWFsEg4KBnNpZ25lchgBIAEoBxINCgVlcG9jaBgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwSDQoFcHJvb2YYBCABKAwihgEKA1J1bhIPCgdjaGFubmVsGAEgASgJEg0KBWFmdGVyGAIgASgEEhAKCHByZXZpb3VzGAMgASgMEg8KB3JlY29yZHMYBCABKAwSIAoEc2VhbBgFIAEoCzISLnNoYXJkbGluZS52MS5TZWFsEgwKBG1vcmUYBiABKAgSDAoEaGVsZBgHIAEoCCI1CgZDdXJzb3ISCwoDc2VxGAEgASgEEg0KBWVwb2NoGAIgASgNEg8KB3RpbWVfbXMYAyABKAMiJAoESGVhZBIPCgdjaGFubmVsGAEgASgJEgsKA3NlcRgCIAEoBCJSCgRXYW50Eg8KB2NoYW5uZWwYASABKAkSEgoFYWZ0ZXIYAiABKARIAIgBARINCgVlYWdlchgDIAEoCBIMCgRoYXNoGAQgASgGQggKBl9hZnRlciIpCgRKb2luEiEKBXdhbnRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiQQoGSm9pbmVkEg8KB2NoYW5uZWwYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIhkKBUxlYXZlEhAKCGNoYW5uZWxzGAEgAygJIoYBCgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEEg4KBmR1ZV9tcxgFIAEoDRIOCgZzaWxlbnQYBiABKAcSDQoFYnJpc2sYByABKAgiNAoEUGluZxINCgVzdGFtcBgBIAEoBBINCgVhbG9uZRgCIAEoCBIOCgZsYWdfbXMYAyABKA0iaQoIU3RhbmRpbmcSDwoHY2hhbm5lbBgBIAEoCRINCgVlYWdlchgCIAEoCBINCgVhZnRlchgDIAEoBBINCgVkZXB0aBgEIAEoDRIMCgRyb29tGAUgASgNEhEKCWxlYWZfcm9vbRgGIAEoDSIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiTQoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDBIMCgR1c2VyGAQgASgGImsKCUludHJvZHVjZRIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSJwoIY29udGFjdHMYAyADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRQdWxsEiEKBWFmdGVyGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiYgoFR3JhZnQSDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg0KBWFmdGVyGAQgASgEEhMKC2xpc3Rlbl9wb3J0GAUgASgNIigKB0dyYWZ0ZWQSDwoHY2hhbm5lbBgBIAEoCRIMCgRwYXRoGAMgAygGIhgKBVBydW5lEg8KB2NoYW5uZWwYASABKAkiKQoESGF2ZRIhCgVoZWFkcxgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIq4CCgRTZW5kEg8KB2F0dGVtcHQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhEKCXNpZ25hdHVyZRgGIAEoDBISCgpleHBpcmVzX21zGAcgASgDEiQKBmJlaGluZBgIIAEoCzIULnNoYXJkbGluZS52MS5CZWhpbmQSDQoFZXBvY2gYDSABKA0SDAoEdGVybRgOIAEoBBIQCghpbl9kb3VidBgPIAEoCBIPCgdkZWxldGVzGFAgASgIEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEg0KBXJvdXRlGAsgASgEEhEKCW1vZGVyYXRlcxhRIAEoCBILCgN2aWEYDCABKAQiNgoGQmVoaW5kEgsKA2tleRgBIAEoCRIMCgRzYWx0GAIgASgMEhEKCWxhcHNlc19tcxgDIAEoAyLlAQoDQWNrEg8KB2NoYW5uZWwYRiABKAkSDwoHYXR0ZW1wdBgBIAEoBBImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SCgoCaWQYAyABKAwSEAoIc2F2ZWRfYnkYBCADKAkSDwoHdGltZV9tcxgFIAEoAxIMCgR0ZXJtGAogASgEEg4KBndpbmRvdxgLIAEoDRIMCgRoZWxkGAwgASgIEg0KBXJvdXRlGAYgASgEEg0KBXNoYXJkGAcgASgNEg4KBmxlYWRlchgIIAEoCRILCgN2aWEYCSABKAQipAEKBVF1ZXJ5Eg8KB2NoYW5uZWwYASABKAkSIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhAKCGFmdGVyX2lkGAMgASgMEhEKCWJlZm9yZV9pZBgEIAEoDBISCgpiZWZvcmVfc2VxGAUgASgEEhIKBWxpbWl0GAYgASgESACIAQESDgoGbmV3ZXN0GAcgASgIQggKBl9saW1pdCKTAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIEhAKCHJldmlzaW9uGFAgASgGImoKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDRIMCgRtb3N0GAUgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIpCglUYWlsUGxhY2USDQoFc3RhbXAYASABKAYSDQoFZXBvY2gYAiABKA0iWAoEVGFpbBIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRImCgVhZnRlchgDIAEoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USDQoFYnl0ZXMYBCABKA0iigEKBlRhaWxlZBIKCgJpZBgBIAEoBBIQCghtZXNzYWdlcxgCIAEoDBIlCgRuZXh0GAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRIMCgRtb3JlGAQgASgIEgwKBGxlZnQYBSABKAQSDgoGdW5kb25lGAYgASgIEg8KB2V4cGlyZWQYByABKAgiSQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiKwoIVW5mb2xsb3cSDQoFc2hhcmQYASABKA0SEAoIY2hhbm5lbHMYAiADKAkiegoFUHJvYmUSDQoFc2hhcmQYASABKA0SDQoFc3RhbXAYAiABKAQSDgoGcHJvbXB0GAQgASgIEgsKA2R1ZRgFIAEoEhIPCgd0aWNrX21zGAYgASgNEiUKCWF1ZGllbmNlcxgHIAMoCzISLnNoYXJkbGluZS52MS5IZWFkIocBCgVGcmVzaBINCgVzaGFyZBgBIAEoDRIMCgRlY2hvGAIgASgEEg8KB3RpbWVfbXMYAyABKAMSDgoGbGVhZGVyGAQgASgJEg0KBWVwb2NoGAUgASgNEg8KB2NoZWNrZWQYBiABKBISDwoHdG9va19tcxgHIAEoDRIPCgdoZWxkX21zGAggASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCI5CgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDRIPCgdhdF9lYXNlGAogASgIIjkKB0luc3BlY3QSDwoHY2hhbm5lbBgBIAEoCRIMCgR1c2VyGAIgASgJEg8KB3Jlc2VydmUYAyABKAgiMgoFRXJhc2USDAoEdXNlchgBIAEoCRINCgVzaGFyZBgCIAEoDRIMCgRmcm9tGAMgASgMIk8KBkVyYXNlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SDwoHZGVsZXRlZBgCIAEoBBIMCgRuZXh0GAMgASgMIhcKBlJldm9rZRINCgV0b2tlbhgBIAEoCSJTCgdSZXZva2VkEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIQCghzYXZlZF9ieRgCIAMoCRIOCgZtaXNzZWQYAyADKAkiXAoDQmFuEgwKBHVzZXIYASABKAkSDwoHY2hhbm5lbBgCIAEoCRISCgp0aHJvdWdoX21zGAMgASgDEhAKCHVudGlsX21zGAQgASgDEhAKCHRha2VuX21zGAUgASgDImYKCEJhblF1ZXJ5EgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg4KBmRpZ2VzdBgDIAEoBhIPCgdidWNrZXRzGAQgAygGEgwKBGZyb20YBSABKA0iVQoJQmFuQW5zd2VyEgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg0KBXdob2xlGAMgASgIEgwKBG5leHQYBCABKA0iFwoGQmFubmVkEg0KBXVzZXJzGAEgAygGKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -259,6 +259,20 @@ export type Frame = Message<"shardline.v1.Frame"> & {
      */
     value: Erased;
     case: "erased";
+  } | {
+    /**
+     * Tailing a shard.
+     *
+     * @generated from field: shardline.v1.Tail tail = 90;
+     */
+    value: Tail;
+    case: "tail";
+  } | {
+    /**
+     * @generated from field: shardline.v1.Tailed tailed = 91;
+     */
+    value: Tailed;
+    case: "tailed";
   } | {
     /**
      * Between bridges.
@@ -1743,6 +1757,127 @@ export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
   messageDesc(file_wire, 38);
 
 /**
+ * All that the shard had saved in an epoch, through a group time.
+ *
+ * @generated from message shardline.v1.TailPlace
+ */
+export type TailPlace = Message<"shardline.v1.TailPlace"> & {
+  /**
+   * @generated from field: fixed64 stamp = 1;
+   */
+  stamp: bigint;
+
+  /**
+   * @generated from field: uint32 epoch = 2;
+   */
+  epoch: number;
+};
+
+/**
+ * Describes the message shardline.v1.TailPlace.
+ * Use `create(TailPlaceSchema)` to create a new message.
+ */
+export const TailPlaceSchema: GenMessage<TailPlace> = /*@__PURE__*/
+  messageDesc(file_wire, 39);
+
+/**
+ * Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
+ *
+ * @generated from message shardline.v1.Tail
+ */
+export type Tail = Message<"shardline.v1.Tail"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: uint32 shard = 2;
+   */
+  shard: number;
+
+  /**
+   * Absent: only the shard's present place is wanted.
+   *
+   * @generated from field: shardline.v1.TailPlace after = 3;
+   */
+  after?: TailPlace | undefined;
+
+  /**
+   * The answer is cut at the record that reaches this size.
+   *
+   * @generated from field: uint32 bytes = 4;
+   */
+  bytes: number;
+};
+
+/**
+ * Describes the message shardline.v1.Tail.
+ * Use `create(TailSchema)` to create a new message.
+ */
+export const TailSchema: GenMessage<Tail> = /*@__PURE__*/
+  messageDesc(file_wire, 40);
+
+/**
+ * @generated from message shardline.v1.Tailed
+ */
+export type Tailed = Message<"shardline.v1.Tailed"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * In the order of their IDs, each as: its channel's length (1) | channel | record.
+   *
+   * @generated from field: bytes messages = 2;
+   */
+  messages: Uint8Array;
+
+  /**
+   * Where to go on.
+   *
+   * @generated from field: shardline.v1.TailPlace next = 3;
+   */
+  next?: TailPlace | undefined;
+
+  /**
+   * Unless this is set, next is past all that was acknowledged before the request.
+   *
+   * @generated from field: bool more = 4;
+   */
+  more: boolean;
+
+  /**
+   * About how many messages follow.
+   *
+   * @generated from field: uint64 left = 5;
+   */
+  left: bigint;
+
+  /**
+   * The shard has lost what came between next and the request's place. There are no messages.
+   *
+   * @generated from field: bool undone = 6;
+   */
+  undone: boolean;
+
+  /**
+   * Retention has removed some of what came between the request's place and next. There are no messages.
+   *
+   * @generated from field: bool expired = 7;
+   */
+  expired: boolean;
+};
+
+/**
+ * Describes the message shardline.v1.Tailed.
+ * Use `create(TailedSchema)` to create a new message.
+ */
+export const TailedSchema: GenMessage<Tailed> = /*@__PURE__*/
+  messageDesc(file_wire, 41);
+
+/**
  * @generated from message shardline.v1.Follow
  */
 export type Follow = Message<"shardline.v1.Follow"> & {
@@ -1767,7 +1902,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 42);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -1791,7 +1926,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 43);
 
 /**
  * All times are in nanoseconds on the asker's own clock.
@@ -1841,7 +1976,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 44);
 
 /**
  * Follows every Run that a quorum had saved at the time checked.
@@ -1901,7 +2036,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 45);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -1930,7 +2065,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 46);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -1969,7 +2104,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 47);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -2000,7 +2135,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 45);
+  messageDesc(file_wire, 48);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -2031,7 +2166,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 46);
+  messageDesc(file_wire, 49);
 
 /**
  * From an operator to a shard's leader, which looks through some of the shard and deletes the user's
@@ -2063,7 +2198,7 @@ export type Erase = Message<"shardline.v1.Erase"> & {
  * Use `create(EraseSchema)` to create a new message.
  */
 export const EraseSchema: GenMessage<Erase> = /*@__PURE__*/
-  messageDesc(file_wire, 47);
+  messageDesc(file_wire, 50);
 
 /**
  * @generated from message shardline.v1.Erased
@@ -2092,7 +2227,7 @@ export type Erased = Message<"shardline.v1.Erased"> & {
  * Use `create(ErasedSchema)` to create a new message.
  */
 export const ErasedSchema: GenMessage<Erased> = /*@__PURE__*/
-  messageDesc(file_wire, 48);
+  messageDesc(file_wire, 51);
 
 /**
  * On a guest's link. Answered by Revoked.
@@ -2113,7 +2248,7 @@ export type Revoke = Message<"shardline.v1.Revoke"> & {
  * Use `create(RevokeSchema)` to create a new message.
  */
 export const RevokeSchema: GenMessage<Revoke> = /*@__PURE__*/
-  messageDesc(file_wire, 49);
+  messageDesc(file_wire, 52);
 
 /**
  * @generated from message shardline.v1.Revoked
@@ -2142,7 +2277,7 @@ export type Revoked = Message<"shardline.v1.Revoked"> & {
  * Use `create(RevokedSchema)` to create a new message.
  */
 export const RevokedSchema: GenMessage<Revoked> = /*@__PURE__*/
-  messageDesc(file_wire, 50);
+  messageDesc(file_wire, 53);
 
 /**
  * A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
@@ -2187,7 +2322,7 @@ export type Ban = Message<"shardline.v1.Ban"> & {
  * Use `create(BanSchema)` to create a new message.
  */
 export const BanSchema: GenMessage<Ban> = /*@__PURE__*/
-  messageDesc(file_wire, 51);
+  messageDesc(file_wire, 54);
 
 /**
  * Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
@@ -2230,7 +2365,7 @@ export type BanQuery = Message<"shardline.v1.BanQuery"> & {
  * Use `create(BanQuerySchema)` to create a new message.
  */
 export const BanQuerySchema: GenMessage<BanQuery> = /*@__PURE__*/
-  messageDesc(file_wire, 52);
+  messageDesc(file_wire, 55);
 
 /**
  * @generated from message shardline.v1.BanAnswer
@@ -2264,7 +2399,7 @@ export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
  * Use `create(BanAnswerSchema)` to create a new message.
  */
 export const BanAnswerSchema: GenMessage<BanAnswer> = /*@__PURE__*/
-  messageDesc(file_wire, 53);
+  messageDesc(file_wire, 56);
 
 /**
  * To a relay: the hashes of users whose tickets it must no longer honour.
@@ -2283,7 +2418,7 @@ export type Banned = Message<"shardline.v1.Banned"> & {
  * Use `create(BannedSchema)` to create a new message.
  */
 export const BannedSchema: GenMessage<Banned> = /*@__PURE__*/
-  messageDesc(file_wire, 54);
+  messageDesc(file_wire, 57);
 
 /**
  * @generated from enum shardline.v1.Code
