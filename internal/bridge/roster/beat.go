@@ -31,7 +31,14 @@ type beats struct {
 	// resumedAt is when the bridge last came out of a pause, during which it could hear nobody.
 	tickedAt, resumedAt time.Duration
 	// stale are the homes that were stale at the last slot.
-	stale []uint32
+	stale   []uint32
+	outages []outage
+}
+
+// outage lasts from when a home turns stale until its feed has all that was saved by then.
+type outage struct {
+	home  uint32
+	began time.Duration
 }
 
 // slotAt leaves a gap between slots that are overdue, so that catching up starves no link.
@@ -85,11 +92,22 @@ func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration)
 	r.beat(now, peer, due)
 }
 
-// tellStale beats at once for those who follow a home that has just turned stale.
+// tellStale beats at once for those who follow a home that has just turned stale, and again when its
+// feed has caught up. What that brings is late already, and a peer's parent may have gone with the fault.
 func (r *Roster) tellStale(now time.Duration) {
 	before := r.stale
 	r.stale = r.Feeds.Stale(now)
 	turned := slices.DeleteFunc(slices.Clone(r.stale), func(home uint32) bool { return slices.Contains(before, home) })
+	for _, home := range turned {
+		r.outages = append(r.outages, outage{home, now})
+	}
+	r.outages = slices.DeleteFunc(r.outages, func(o outage) bool {
+		over := r.Feeds.Lag(now, o.home) < now-o.began
+		if over {
+			turned = append(turned, o.home)
+		}
+		return over
+	})
 	for slot := 0; slot < beatSlots && len(turned) > 0; slot++ {
 		for peer := range r.slots[slot].All {
 			if slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(turned, m.topic.home) }) {

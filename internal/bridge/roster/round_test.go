@@ -76,6 +76,24 @@ func TestAHomeThatTurnsStaleIsToldAtOnceToThoseWhoFollowIt(t *testing.T) {
 	}
 }
 
+func TestAFeedThatHasCaughtUpIsToldOnceAndNotBefore(t *testing.T) {
+	r := newTape()
+	r.admit(1, true, false)
+	r.join(1, "club")
+	r.wait(2 * slotTime)
+	r.stale = []uint32{0}
+	r.wait(2 * slotTime)
+	clear(r.beats)
+	// A new seat is trusted before its runs have come.
+	r.stale = nil
+	r.wait(2 * slotTime)
+	early := len(r.beats[1])
+	r.freshAt = r.now
+	if r.wait(4 * slotTime); early != 0 || len(r.beats[1]) != 1 {
+		t.Errorf("%d beats came before the feed had caught up, and %d in all", early, len(r.beats[1]))
+	}
+}
+
 func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		speaking, want []string
