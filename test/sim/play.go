@@ -181,7 +181,7 @@ func (p *peer) join(c *channel) {
 	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.channel == c }) {
 		return
 	}
-	l := &lane{channel: c, cursor: c.head(c.home.Epoch), epoch: c.home.Epoch, fetching: true, joinedAt: p.world.now}
+	l := &lane{channel: c, cursor: c.head(c.home.Epoch), epoch: c.home.Epoch, fetching: true, joinedAt: p.world.now + promise}
 	p.lanes = append(p.lanes, l)
 	p.run(p.life, func() {
 		p.core.Mesh.Join([]string{c.name})

@@ -35,7 +35,8 @@ type lane struct {
 	epoch    uint32
 	fetching bool
 	// aside is set for a query, and for a channel that has been left. Neither is timed.
-	aside    bool
+	aside bool
+	// joinedAt is when a join was answered, or should have been. Later posts are owed on time.
 	joinedAt time.Duration
 	// missed is the head as the peer came back, where its absence lasts until it has that.
 	missed uint64
@@ -200,6 +201,7 @@ func (p *peer) answerRead(id uint64, frame *wire.Frame) {
 		for i, span := range d.spans {
 			if span.Problem == nil {
 				d.lanes[i].cursor, d.lanes[i].epoch = span.After.Seq, span.Epoch
+				d.lanes[i].joinedAt = min(d.lanes[i].joinedAt, p.region.now)
 				p.reach(d, i, span.After.Seq)
 			}
 		}
