@@ -75,3 +75,26 @@ Each of these was planted in a record or an actor, passed, and is now a test.
 
 An attempt had 15 s, where the promise is 13. A limit on a catch-up was left out: the brief says only "within seconds", and on a
 capped link the time is the link's.
+
+## Counting packets
+
+**Problem.** Machines run out of packets before processor time, and a run did not say how many it spent.
+
+| Way to count | Why not, or why |
+| --- | --- |
+| Counters in the product's links | They miss ACKs, and a change to the product could move its own measure. |
+| The machine's totals in `/proc/net/snmp` | They hold other runs and the tunnels' own segments, and cannot tell bridges' links from peers'. |
+| Each process reads its own sockets | It wakes a sleeping peer, which costs as much as its whole second. |
+| **The lab reads copies of its children's descriptors every 10 s** | Taken. It misses a socket's last seconds, and counts segments with data in place of writes. |
+
+Before rounds it gave 7.9 writes and 15.5 segments a peer-second, where the instrumented prototype had 8 and 16.
+
+## Hundreds of machines
+
+- A command takes up to half a minute to reach them all, so a cold start was spread out by chance, and a fixed start time had to be
+  guessed with slack that all machines paid for. They now meet in a channel of the network itself, and take the time of its last
+  message. A server for meetings would have been a second mechanism, since the end already worked this way.
+- A record of one of the million's 368 hosts of peers, made up with a slow tail in every second: 186 KB with equal streams shared,
+  158 KB with tables stored by column and dense histograms, and 145 KB without the name of a peer that is like all others. Zstandard gained 2%, and
+  was left out. A third of what remains is digests.
+- Every machine woke for each of the trace's 260,000 lines of churn. It now keeps only the lines that are faults.

@@ -98,3 +98,31 @@ the cap.
 
 At 50,000 peers the same storm ended with every check held, and the slowest catch-up took 9.6 s; 22.8 s when all return
 at once. In none of these did the gate's 1,024 places fill, so only its unit test covers turning reads away.
+
+## Budgets, and real seats
+
+**Problem.** Nodes were never too slow, so no loop through a queue could show. And homes were a model, which took a wiped disk for a kept
+one and 300 ms for a force.
+
+**Budgets follow the run's own calm.** The shared link had 17 packets a second for each peer. Rounds cut the need, so it was no longer
+tight. With the budget measured in each run, 2 to 4 of 8 seeds fail with a peer's holding still switched off, and none with it on.
+Switching off the lagging relay's rule changes no result, not even on a starved machine, so only its unit test and real processes speak for it.
+Bridges are 35% busy and not 70%, since two seats at 70% cannot carry the third's members whatever they do.
+
+**Wrong guesses,** each of which first looked like a fault of the product:
+
+| The model had | Seen as |
+| --- | --- |
+| A bridge's timers and other bridges behind its peers' frames | 2,352 failovers of 800 peers in one run, and 11 s. The hub lets both pass: 499 and 2.8 s. |
+| A peer's timer that lost its place whenever a frame came | Sends and repairs 6 to 9 s late on a weak machine |
+| One budget for all machines, from the mean | Machines with many relays over 100% in calm |
+| Reads turned away in any change of leader | 8 to 12 s at 300 ms |
+
+**What real seats and mixed seeds found:**
+
+| Fault | Seen as | Mended by |
+| --- | --- | --- |
+| Over 300 ms a follower's word is always older than the leader's, so a feed went home only by luck | A move in calm, 30 s late | Going home asks for a bounded round trip, not a fresher word |
+| A peer lost its parent with the leader, and heard of the late messages only at its next beat | 5.1 to 5.6 s at 300 ms | A beat when the feed has caught up: 4.3 to 5.4 s in the same eight seeds |
+
+A beat as the home stopped being stale gained nothing: a new seat is trusted a round trip before its runs come.
