@@ -1,0 +1,58 @@
+# Getting deleted text off the disks
+
+## The problem
+
+Retention deleted records from Pebble, and a search of the data folders still found their text after 5 minutes. None of 505 MB was freed, and a
+recovery copied expired text back. Deleting a post needs the same guarantee. A reading of the code showed four places where text stays:
+
+1. Tables, until a compaction happens to meet the deletion. On a quiet bridge none does.
+2. The shard's Raft log, of which 8 to 16 MiB stay for ever on a quiet shard. That is what a recovery copied.
+3. Pebble's own logs, which it keeps and reuses with their old content.
+4. Tables written while one of Pebble's snapshots was open, which hold the record beside its deletion. A refill held one open for its whole length.
+
+## Tables
+
+Format 1 sorted records by channel. Retention takes the oldest records of every channel, so each pass touches nearly every table.
+
+| option | cost of one purge, for 312 channels and 67 GB | |
+| --- | --- | --- |
+| Compact each channel's front | About 20 GB, by arithmetic: 312 tables of 64 MB | Not built. |
+| The same with tables of 2 MB | Still over 10 GB, by arithmetic, since a deletion is carried through each level, and each overlaps ten times as much of the next | Not built. |
+| Encrypt, and destroy keys | Nothing, but it frees no room, and one post would need a key of its own | Not built. |
+| Sort records by time alone | One table, but a catch-up then reads a 32 KB block for each message | Not built. |
+| Sort by period, then by channel | The oldest period, which is at most 100 MB at 23 posts a second, whatever the store's size | Chosen. |
+
+`BenchmarkRetention`, on 3,000,000 messages of 1 KB, on a busy machine: compactions wrote 72 MB for each purge, and the longest purge took 0.65 s.
+A period is 70 minutes. A shorter one makes purges cheaper, and gives a two-day catch-up more than 41 places to read for each channel.
+Tables end where a period does, or a flush's table would span from the oldest period to the newest and drag everything between into its compaction.
+
+The price is an index from `seq` to period, with one entry for each channel and period, and a migration that copies every record.
+
+## Logs
+
+A purge drops the applied Raft log. A seat that was away then needs a snapshot, which sends only what it lacks.
+
+Pebble's logs could simply not be reused. Appending 2.5 KB and syncing took, at the median:
+
+| file | two runs |
+| --- | --- |
+| Fresh | 476 and 381 µs |
+| Fresh and preallocated | 332 and 375 µs |
+| Reused | 170 and 175 µs |
+
+That is on every ack's path, so reuse stays, and a purge empties the spare logs. Preallocation went: it gains little, and had taken 423 MB of an 800 MiB disk.
+
+Views are now iterators in place of snapshots. They pin files but do not change what a compaction writes.
+
+## The sweep
+
+A step of the sweep read 312 cold places and their send keys on the goroutine that applies, and held acks up for 110 to 260 ms on 20,000,000 messages. It now reads on
+a goroutine of its own, from one period, and takes the lock only to write. In the benchmark above, with a warm page cache, an apply waited 16 ms at most.
+
+## What went wrong
+
+Cutting tables at periods would have cut the deletion of a whole shard into 2^32 tables, so a key without a channel runs to the shard's end. A first version
+of that rule gave a one-byte key an end before itself, and the migration's flush never returned.
+
+Resuming a snapshot needed two rules that were not in the first design. What is staged may begin after a hole that another leader still has to fill. And the log can write a
+payload back over a staged record that was erased, so a channel's staged part is given up once the log moves its head.
