@@ -24,14 +24,8 @@ func (b *Bridge) soon(job func(now time.Duration)) {
 	}
 }
 
-// await is soon, and returns when the job is done. If the lock is free, it wakes no other thread.
+// await is soon, and returns when the job is done.
 func (b *Bridge) await(job func(now time.Duration)) {
-	if now, locked := b.hub.TryLock(); locked {
-		defer b.hub.Unlock()
-		b.doErrands(now)
-		job(now)
-		return
-	}
 	done := make(chan struct{})
 	b.soon(func(now time.Duration) {
 		job(now)
@@ -43,10 +37,6 @@ func (b *Bridge) await(job func(now time.Duration)) {
 func (b *Bridge) runErrands() {
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	b.doErrands(now)
-}
-
-func (b *Bridge) doErrands(now time.Duration) {
 	e := &b.errands
 	e.mu.Lock()
 	jobs := e.waiting

@@ -107,14 +107,6 @@ func (h *Hub) Lock() time.Duration {
 	return time.Since(h.start)
 }
 
-// TryLock is Lock, unless that would wait.
-func (h *Hub) TryLock() (now time.Duration, locked bool) {
-	if !h.mu.TryLock() {
-		return 0, false
-	}
-	return time.Since(h.start), true
-}
-
 // LockBehind is Lock for work of which there can be thousands at once. Only one such caller waits
 // for the lock itself, so the timer and the callers of Lock never queue behind them all.
 func (h *Hub) LockBehind() time.Duration {
