@@ -27,8 +27,6 @@ are about 200 writes a second by arithmetic, and guesses that a bridge has ten m
 Holding only the channels that wait for rounds would not have been enough: most runs are of channels of 100 to 1,500 members, which are cheap for peers and dear for bridges. Those
 leave every half tick, which their 300 ms allow. A channel that a seat feeds to fewer than eight bridges never waits for that, so small networks lose nothing.
 
-MEASURED
-
 Seats do not announce each other's failure to followers. A word is missed within 650 ms, which is sooner than the election that a frozen leader needs.
 
 ## What went wrong
@@ -47,4 +45,3 @@ The price is that one reader who asks one thing at a time gets about 300 answers
 Pages come from the feed's last two minutes if that holds the head that the home named. A returning peer with four channels now makes one read, not two, and gets spans, pages and end
 in one write, where it got six. The first form of that skipped messages after a lost ID's reset, which the audit found.
 
-STARVED
