@@ -46,6 +46,16 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Over 1% of attempts to send are refused." }
+      - alert: ShardlineNetworkNearlyFull
+        expr: avg(max by (shard) (shardline_shard_places)) / max(shardline_shard_places_limit) > 0.9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 90% of the shards' places are taken. Raise the cap with shardline network set --shard-peers." }
+      - alert: ShardlinePeersLockedOut
+        expr: max by (shard) (shardline_shard_locked_out) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Shard {{ $labels.shard }} is full, and peers find no other. Raise the cap with shardline network set --shard-peers." }
       - alert: ShardlineSlowDisk
         expr: histogram_quantile(0.99, rate(shardline_group_log_write_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -170,6 +170,33 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Refused" }
+  /v1/revocations:
+    post:
+      operationId: revoke
+      summary: Void a user's grants
+      requestBody:
+        required: true
+        description: The revocation, a JWT from an issuer.
+        content:
+          text/plain:
+            schema: { type: string }
+      responses:
+        "200":
+          description: The grants are void. The bridges that missed it get it when they are back in touch.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved_by]
+                properties:
+                  saved_by: { type: array, items: { type: string } }
+                  missed: { type: array, items: { type: string } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unsettled" }
   /v1/status:
     get:
       operationId: status
@@ -353,6 +380,7 @@ components:
         shard: { type: integer }
         bridge: { type: string }
         standby: { type: string }
+        warning: { type: string }
         state: { $ref: "#/components/schemas/State" }
         links: { $ref: "#/components/schemas/Count" }
         neighbours:

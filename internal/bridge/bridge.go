@@ -60,6 +60,7 @@ type Config struct {
 // Bridge is a running bridge.
 type Bridge struct {
 	succession
+	gatekeeping
 	config    Config
 	name      string
 	netmap    atomic.Pointer[netmap.Map]
@@ -133,9 +134,10 @@ func Start(config Config) (*Bridge, error) {
 		return nil, err
 	}
 	b.closeOnce = sync.OnceValue(b.close)
-	b.hub.Lock()
+	now := b.hub.Lock()
 	defer b.hub.Unlock()
 	b.hub.PutTimerFirst()
+	b.startGatekeeping(now)
 	b.hub.AcceptAt(config.Listener, endpoint, b.door, b.greet)
 	return b, nil
 }
@@ -170,7 +172,12 @@ func (b *Bridge) Drain(ctx context.Context) error {
 }
 
 // Backup writes a consistent copy of the store to a new folder, which can serve as a bridge's Dir.
-func (b *Bridge) Backup(dir string) error { return b.host.Backup(dir) }
+func (b *Bridge) Backup(dir string) error {
+	if err := b.host.Backup(dir); err != nil {
+		return err
+	}
+	return b.bans.file.copyTo(dir)
+}
 
 // Close stops the bridge at once.
 func (b *Bridge) Close() error { return b.closeOnce() }

@@ -28,7 +28,8 @@ type succession struct {
 type Inspection struct {
 	Status
 	// Taken is set if the bridge could not be reserved, since another command has.
-	Taken bool `json:"taken,omitempty"`
+	Taken bool        `json:"taken,omitempty"`
+	User  *UserStatus `json:"user,omitempty"`
 	// Rivals are signed maps.
 	Rivals []string `json:"rivals,omitempty"`
 }
@@ -37,6 +38,9 @@ type Inspection struct {
 func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
 	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
+	if request.User != "" {
+		answer.User = b.userStatus(request.User)
+	}
 	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
 	defer cancel()
 	answer.Busiest = b.host.Busiest(ctx)

@@ -6,11 +6,35 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/roster"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
+
+const (
+	// strangerBytes bounds the large frames that are arriving on all links that have shown no grant.
+	strangerBytes = 32 << 20
+	// peekBytes is a token that is cheap to decode, whoever has made it.
+	peekBytes = 4 << 10
+)
+
+// gatekeeping is what a bridge needs, beside its map, to say who may do what.
+type gatekeeping struct {
+	strangers *link.Allowance
+	bans      revocations
+	incidents *incidents
+}
+
+// startGatekeeping needs the lock.
+func (b *Bridge) startGatekeeping(now time.Duration) {
+	b.strangers, b.incidents = link.NewAllowance(strangerBytes), newIncidents(b.config.Logger)
+	b.roster.OnIncident = b.incidents.note
+	b.startRevocations(now)
+}
 
 // strangeGrants are a link's grants that no issuer in a map has signed. The bridge may have missed
 // the map that lists their issuer, and the peer shows each grant only once.
@@ -51,9 +75,20 @@ func (b *Bridge) rightsOf(holder identity.Key, tokens []string, now time.Time, s
 		}
 		if err != nil {
 			rejected = append(rejected, rejection(token, err))
+			if grant == nil && len(token) <= peekBytes {
+				// Its user is only a claim, as the reason says, but a backend with the wrong key is worth finding.
+				grant, _ = access.Peek(token)
+			}
+			if grant != nil && chain.CheckName("user", grant.Subject) == nil {
+				b.noteShutOut(grant.Subject, holder, rejected[len(rejected)-1].Problem)
+			}
 		}
 	}
 	return rights, rejected
+}
+
+func (b *Bridge) noteShutOut(user string, device identity.Key, problem *wire.Problem) {
+	b.incidents.note(roster.Incident{User: user, Device: device, Action: "connect", Code: problem.Code.Label(), Reason: problem.Detail})
 }
 
 func rejection(token string, err error) *wire.Rejected {

@@ -26,12 +26,16 @@ func (b *Bridge) WebHandler() http.Handler {
 
 // greet reads a link's Hello, and serves it in the role that it names.
 func (b *Bridge) greet(l *link.Link) {
+	l.Restrict(b.strangers)
 	hello := l.ReadHello(b.notary.Network)
 	if hello == nil {
 		return
 	}
 	m := b.netmap.Load()
 	isBridge := m.WithKey(l.Remote) != nil
+	if isBridge {
+		l.Restrict(nil)
+	}
 	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
 		b.host.Accept(l, hello)
 		return
@@ -61,16 +65,23 @@ func (b *Bridge) guestClock() time.Time {
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
+	b.hub.LockBehind()
+	rights, _ = b.roster.UnderBans(rights)
+	b.hub.Unlock()
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
+	// The Hello may be large, so it is not kept.
+	onlyGuest := hello.Role == wire.Role_ROLE_GUEST
 	defer time.AfterFunc(guestTime, l.Close).Stop()
 	defer b.reserver.CompareAndSwap(l, nil)
 	_ = l.Serve(func(frame *wire.Frame) error {
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Map:
-			if err := b.receiveMap(l, kind.Map); err != nil || hello.Role == wire.Role_ROLE_GUEST {
+			if err := b.receiveMap(l, kind.Map); err != nil || onlyGuest {
 				return err
 			}
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "dial again")
+		case *wire.Frame_Revoke:
+			l.Send(b.revoke(kind.Revoke.Token))
 		case *wire.Frame_Inspect:
 			if rights.OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")

@@ -63,7 +63,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "catch_ups", "Large reads in progress.", float64(status.CatchUps), nil)
 	for _, seat := range status.Shards {
 		emit(gauge, "members", "Peers whose primary is this bridge.", float64(seat.Members), shard(seat.Shard))
+		emit(gauge, "shard_places", "Places taken in a shard, on all its seats.", float64(seat.Places), shard(seat.Shard))
+		emit(counter, "shard_turned_away_total", "Peers that found a shard full.", float64(seat.TurnedAway), shard(seat.Shard))
+		emit(gauge, "shard_locked_out", "Peers that keep finding a shard full, so have no other.", float64(seat.LockedOut), shard(seat.Shard))
 	}
+	emit(gauge, "shard_places_limit", "The places that each shard has.", float64(m.bridge.netmap.Load().Limits.ShardPeers), nil)
 	for _, feed := range status.Feeds {
 		emit(gauge, "feed_lag_seconds", "Time since the bridge last had all that a home had saved.", float64(feed.LagMs)/1000, shard(feed.Shard))
 	}

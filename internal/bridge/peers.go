@@ -42,18 +42,21 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY}
 	arrival, rejected, problem := s.checkArrival(hello)
 	if problem != nil {
-		if problem.Code == wire.Code_CODE_DENIED {
-			for _, one := range rejected {
-				l.Queue(one)
-			}
-		}
-		l.Refuse(problem)
+		refuse(l, problem, rejected)
 		return
 	}
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	s.ctx, s.budget = ctx, b.budgets.of(arrival.Rights.User)
 	now := b.hub.LockBehind()
+	rights, revoked := b.roster.UnderBans(arrival.Rights)
+	if arrival.Rights, rejected = rights, append(rejected, revoked...); rights.Until() == 0 {
+		b.hub.Unlock()
+		b.noteShutOut(rights.User, arrival.Key, revoked[0].Problem)
+		refuse(l, revoked[0].Problem, rejected)
+		return
+	}
+	l.Restrict(nil)
 	id := b.hub.Add(l)
 	if m := b.netmap.Load(); m != greeted {
 		b.hub.Send(id, wire.SignedMap(m.Signed))
@@ -66,9 +69,18 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 	b.hub.Serve(id, l, s.receive)
 }
 
+func refuse(l *link.Link, problem *wire.Problem, rejected []*wire.Rejected) {
+	if problem.Code == wire.Code_CODE_DENIED {
+		for _, one := range rejected {
+			l.Queue(one)
+		}
+	}
+	l.Refuse(problem)
+}
+
 func (s *session) checkArrival(hello *wire.Hello) (arrival roster.Arrival, rejected []*wire.Rejected, problem *wire.Problem) {
 	now, known := s.networkTime()
-	if !known {
+	if !known || !s.bans.inStep.Load() {
 		return arrival, nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", s.name).WithRetry(startingWait)
 	}
 	arrival.Primary, arrival.UserPlaces = hello.Primary, int(s.netmap.Load().Limits.Filled().UserPlaces)

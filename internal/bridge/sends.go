@@ -14,7 +14,9 @@ func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	wasIdle, refusal := s.sends.Put(admit.Arrival{Send: send, Hedge: s.standby, FrameBytes: s.link.FrameBytes()})
 	s.mu.Unlock()
 	if refusal != nil {
-		s.await(func(time.Duration) { s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: refusal}) })
+		s.await(func(time.Duration) {
+			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Channel, Problem: refusal})
+		})
 	} else if wasIdle {
 		s.awaitTurn(id)
 	}
@@ -59,7 +61,7 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 			problem = s.forward(now, id, send, rights.User)
 		}
 		if problem != nil {
-			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Problem: problem})
+			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Channel, Problem: problem})
 		}
 	}
 	s.mu.Lock()
@@ -98,5 +100,6 @@ func (b *Bridge) answerSend(peer wire.LinkID, ack *wire.Ack) {
 	if !ack.Held {
 		b.metrics.countSend(ack.Problem)
 	}
+	b.noteAck(peer, ack)
 	b.hub.Send(peer, ack)
 }

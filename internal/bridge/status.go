@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
 )
@@ -35,6 +36,7 @@ type ShardStatus struct {
 	group.Status
 	// Members counts the shard's peers whose primary is this bridge.
 	Members int `json:"members"`
+	roster.Fullness
 }
 
 // FeedStatus is the bridge's feed from one home.
@@ -89,10 +91,10 @@ func (b *Bridge) Status(channel string) Status {
 	status.CatchUps, status.Counters.PagesFetched = b.history.Load()
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	status.Ready = b.feeds.KnowsTime() && len(seats) == len(m.ShardsOf(b.name)) && b.failed.Err() == nil
+	status.Ready = b.feeds.KnowsTime() && b.bans.inStep.Load() && len(seats) == len(m.ShardsOf(b.name)) && b.failed.Err() == nil
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
-		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members}), status.Ready && seat.Cleared && !seat.OutOfTouch
+		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)}), status.Ready && seat.Cleared && !seat.OutOfTouch
 	}
 	stale := b.feeds.Stale(now)
 	for shard := range uint32(len(m.Shards)) {

@@ -150,7 +150,7 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 			b.history.Hurry()
 		}
 	default:
-		if id := frame.AnswerTo(); t.role == wire.Role_ROLE_FEED {
+		if id := frame.AnswerTo(); t.role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil {
 			b.feeds.Located(id, feed.Answer{Spans: frame.GetSpans().GetSpans(), Via: t.link, Problem: frame.GetReadEnd().GetProblem()})
 		} else if t.calls[id] != nil {
 			t.calls[id] <- frame

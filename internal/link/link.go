@@ -40,6 +40,7 @@ type Link struct {
 	header [headerBytes]byte
 	// wholeBytes is the most that the stream passes to the socket in one write.
 	wholeBytes int
+	allowance  *Allowance
 
 	mu       sync.Mutex
 	queued   *[]byte
@@ -154,9 +155,14 @@ func (l *Link) Read() (*wire.Frame, error) {
 	if size > wire.MaxFrameBytes {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is over the limit of %d", size, wire.MaxFrameBytes)
 	}
+	taken, err := l.allowance.take(size)
+	if err != nil {
+		return nil, err
+	}
+	defer l.allowance.give(taken)
 	body := make([]byte, size)
 	l.socket.frameBytes = int(size)
-	_, err := io.ReadFull(l.stream, body)
+	_, err = io.ReadFull(l.stream, body)
 	l.socket.trickle.whole()
 	if l.socket.frameBytes = 0; err != nil {
 		return nil, l.socket.cause(err)

@@ -59,6 +59,8 @@ func AcceptWebSocket(ctx context.Context, w http.ResponseWriter, r *http.Request
 	defer context.AfterFunc(ctx, l.Close)()
 	challenge := &wire.Challenge{Nonce: []byte(rand.Text()), Bridge: bridge[:]}
 	l.Send(challenge)
+	l.Restrict(NewAllowance(0))
+	defer l.Restrict(nil)
 	frame, err := l.ReadWithin(HandshakeTime)
 	key, ok := identity.FromBytes(frame.GetProof().GetIdentity())
 	if !ok || !key.Verify(ProofStatement(challenge), frame.GetProof().GetSignature()) {

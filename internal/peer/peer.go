@@ -52,8 +52,10 @@ type Peer struct {
 	endpoint  *link.Endpoint
 	checker   access.Checker
 	readSlots chan struct{}
-	started   time.Time
-	hub       *hub.Hub
+	// callers is for the frames of all who dial the peer, which anyone can.
+	callers *link.Allowance
+	started time.Time
+	hub     *hub.Hub
 
 	core     *peercore.Core
 	renewal  *renewal.Renewal
@@ -83,6 +85,7 @@ func Start(config Config) (*Peer, error) {
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
+		callers: link.NewAllowance(wire.MaxFrameBytes),
 	}
 	attach := uplink.Config{
 		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,
@@ -187,6 +190,7 @@ func (p *Peer) lagging() bool {
 
 func (p *Peer) serveNeighbour(l *link.Link) {
 	// A bridge's call back ends here, having seen the key.
+	l.Restrict(p.callers)
 	hello := l.ReadHello(p.config.Network)
 	address, err := netip.ParseAddrPort(l.RemoteAddr().String())
 	if hello == nil || err != nil {

@@ -59,6 +59,9 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 		problem = r.makeLinkRoom(primary || arrival.Urgent, arrival.MaxLinks)
 	}
 	if problem != nil {
+		if primary && problem.Code == wire.Code_CODE_OVERLOADED {
+			r.note(arrival, "connect", "", problem)
+		}
 		r.Effects.Close(link, problem)
 		return
 	}

@@ -126,7 +126,7 @@ func (c *headcount) countUser(user string, members int) {
 }
 
 func shardFull(shard uint32, limit int) *wire.Problem {
-	return wire.Problemf(wire.Code_CODE_SHARD_FULL, "shard %d is full, with %d peers", shard, limit)
+	return wire.Problemf(wire.Code_CODE_SHARD_FULL, "shard %d is full, with %d peers; if all are, the operator must raise --shard-peers", shard, limit)
 }
 
 // forget drops the arrivals that all seats' counts have had time to reflect.

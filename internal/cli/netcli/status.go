@@ -21,12 +21,13 @@ import (
 )
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show how a network, one of its channels or a peer is", Args: cli.Arguments(0, 0)}
+	cmd := &cobra.Command{Use: "status", Short: "Show how a network, one of its channels, a user or a peer is", Args: cli.Arguments(0, 0)}
 	dir := dirFlag(cmd)
 	channel := cmd.Flags().String("channel", "", "show this channel")
+	user := cmd.Flags().String("user", "", "show this user's links, and latest denials and refusals")
 	peer := cmd.Flags().String("peer", "", "show the peer that runs in this folder")
 	asJSON := cmd.Flags().Bool("json", false, "print all that the nodes report, as JSON")
-	cmd.MarkFlagsMutuallyExclusive("channel", "peer")
+	cmd.MarkFlagsMutuallyExclusive("channel", "user", "peer")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if cmd.Flags().Changed("peer") {
 			return showPeer(cmd.Context(), *peer, *asJSON)
@@ -34,17 +35,25 @@ func statusCommand() *cobra.Command {
 		if err := chain.CheckChannel(*channel); err != nil && cmd.Flags().Changed("channel") {
 			return err
 		}
-		return showSurvey(cmd.Context(), *dir, *channel, *asJSON)
+		if err := chain.CheckName("user name", *user); err != nil && cmd.Flags().Changed("user") {
+			return err
+		}
+		return showSurvey(cmd.Context(), *dir, *channel, *user, *asJSON)
 	}
 	return cmd
 }
 
-func showSurvey(ctx context.Context, dir, channel string, asJSON bool) error {
+func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) error {
 	network, err := operate.Open(dir)
 	if err != nil {
 		return err
 	}
-	survey, err := network.Survey(ctx, channel)
+	var survey operate.Survey
+	if user != "" {
+		survey, err = network.SurveyUser(ctx, user)
+	} else {
+		survey, err = network.Survey(ctx, channel)
+	}
 	if err != nil {
 		return err
 	}
@@ -52,6 +61,8 @@ func showSurvey(ctx context.Context, dir, channel string, asJSON bool) error {
 	switch {
 	case asJSON:
 		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})
+	case user != "":
+		showUser(t, survey, user)
 	case channel != "":
 		showChannel(t, m, survey, channel)
 	default:
@@ -151,6 +162,9 @@ func showPeer(ctx context.Context, dir string, asJSON bool) error {
 	t.Row("identity", status.Identity)
 	t.Row("user", status.User)
 	t.Row("state", status.State)
+	if status.Warning != "" {
+		t.Row("warning", status.Warning)
+	}
 	t.Row("shard", status.Shard)
 	t.Row("bridge", cmp.Or(status.Bridge, "none"))
 	t.Row("standby", cmp.Or(status.Standby, "none"))

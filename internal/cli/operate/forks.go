@@ -50,7 +50,7 @@ func (s Survey) rivalNotes(m *netmap.Map, harmful bool) (notes []string) {
 
 // Warnings lists what an operator should know, though it is no fault.
 func (s Survey) Warnings(m *netmap.Map) []string {
-	return append(Weaknesses(m), s.rivalNotes(m, false)...)
+	return slices.Concat(Weaknesses(m), s.rivalNotes(m, false), s.nearlyFull(m))
 }
 
 func (s Survey) refuseForks(m *netmap.Map) error {

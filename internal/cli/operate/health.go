@@ -103,5 +103,5 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 			}
 		}
 	}
-	return append(faults, s.rivalNotes(m, true)...)
+	return slices.Concat(faults, s.rivalNotes(m, true), s.lockouts(m))
 }

@@ -22,9 +22,10 @@ const visitTime = 5 * time.Second
 
 // Report is what one bridge says of itself, or why it says nothing.
 type Report struct {
-	Name   string         `json:"name"`
-	Error  string         `json:"error,omitempty"`
-	Status *bridge.Status `json:"status,omitempty"`
+	Name   string             `json:"name"`
+	Error  string             `json:"error,omitempty"`
+	Status *bridge.Status     `json:"status,omitempty"`
+	User   *bridge.UserStatus `json:"user,omitempty"`
 
 	key identity.Key
 	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
@@ -58,9 +59,18 @@ func (s Survey) Of(name string) Report {
 // Survey asks every bridge how it is, and about a channel if one is named. A newer map that any of
 // them holds replaces the folder's.
 func (n *Network) Survey(ctx context.Context, channel string) (Survey, error) {
+	return n.survey(ctx, visit{channel: channel})
+}
+
+// SurveyUser is Survey, about a user.
+func (n *Network) SurveyUser(ctx context.Context, user string) (Survey, error) {
+	return n.survey(ctx, visit{user: user})
+}
+
+func (n *Network) survey(ctx context.Context, v visit) (Survey, error) {
 	for {
 		asked := n.Map
-		survey, err := n.visitAll(ctx, asked.Bridges, visit{channel: channel})
+		survey, err := n.visitAll(ctx, asked.Bridges, v)
 		if err = cmp.Or(err, n.learnFrom(survey)); err != nil || n.Map == asked {
 			return survey, err
 		}
@@ -79,8 +89,8 @@ func (n *Network) learnFrom(survey Survey) (err error) {
 
 // visit is one guest link to a bridge.
 type visit struct {
-	channel string
-	publish bool
+	channel, user string
+	publish       bool
 	// giveUp, if set, makes the visit reserve its bridge until the context ends. It is called if another has.
 	giveUp context.CancelCauseFunc
 
@@ -124,7 +134,7 @@ func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) 
 	if v.publish {
 		l.Queue(wire.SignedMap(v.own.Signed))
 	}
-	l.Send(&wire.Inspect{Channel: v.channel, Reserve: v.giveUp != nil})
+	l.Send(&wire.Inspect{Channel: v.channel, User: v.user, Reserve: v.giveUp != nil})
 	for {
 		frame, err := l.Read()
 		switch {
@@ -152,7 +162,7 @@ func (v visit) read(text []byte, report *Report) error {
 	if err := json.Unmarshal(text, &answer); err != nil {
 		return err
 	}
-	if report.Status = &answer.Status; answer.Taken && v.giveUp != nil {
+	if report.Status, report.User = &answer.Status, answer.User; answer.Taken && v.giveUp != nil {
 		v.giveUp(errReserved)
 	}
 	for _, signed := range answer.Rivals {

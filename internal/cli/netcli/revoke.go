@@ -1,0 +1,37 @@
+package netcli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/cli"
+	"github.com/shardline/shardline/internal/cli/operate"
+)
+
+func revokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke USER",
+		Short: "Void the grants that a user has been issued until now",
+		Long:  "Void the grants that a user has been issued until now. A later grant lets the user back in, so stop the backend's first.",
+		Args:  cli.Arguments(1, 1),
+	}
+	channel := cmd.Flags().String("channel", "", "void them in this channel only")
+	lifetime := cmd.Flags().Duration("lifetime", 0, "the longest that any of them lasts, after which bridges forget the revocation (default: never)")
+	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		now := time.Now()
+		revoked, err := network.Revoke(cmd.Context(), args[0], cli.IfSet(cmd, "channel", channel), now, *lifetime)
+		if err != nil {
+			return err
+		}
+		// A grant's time has whole seconds, and one that is issued after this command must count.
+		time.Sleep(time.Until(now.Truncate(time.Second).Add(time.Second)))
+		if len(revoked.Missed) > 0 {
+			warn([]string{"these bridges get it when they are back in touch: " + strings.Join(revoked.Missed, " ")})
+		}
+		say(fmt.Sprintf("revoked the grants of %q, on %d bridges", args[0], len(revoked.SavedBy)))
+		return nil
+	})
+}

@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func wantRevoked(t *testing.T, what string, err error) {
+	t.Helper()
+	problem, _ := errors.AsType[*httpapi.Problem](err)
+	if problem == nil || problem.Code != httpapi.CodeDenied || !strings.Contains(problem.Detail, "revoked") {
+		t.Errorf("%s gave %v", what, err)
+	}
+}
+
+func readAll(t *testing.T, peer *cluster.Node, channel string) error {
+	_, err := peer.Client.History(patient(t), url.Values{"channel": {channel}}, func([]byte) error { return nil })
+	return err
+}
+
+// hammer posts without a pause until ctx ends.
+func hammer(ctx context.Context, peer *cluster.Node, channel string) {
+	for n := 0; ctx.Err() == nil; n++ {
+		if _, err := peer.Client.Send(ctx, channel, fmt.Sprint("spam-", n), []byte("spam")); err != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+func TestABanStopsPostsReadsAndDeliveriesWhileABridgeDies(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 4, Peers: 8})
+	banned, others, ledger := c.Peers[6], slices.Delete(slices.Clone(c.Peers), 6, 7), cluster.NewLedger(t)
+	subscribeAll(ledger, others, "private")
+	reader := cluster.NewReader(t, banned, url.Values{"channel": {"private"}})
+	stop := ledger.Load(others[:2], []string{"private"}, 10*time.Millisecond)
+	ctx, stopHammer := context.WithCancel(t.Context())
+	defer stopHammer()
+	go hammer(ctx, banned, "square")
+	awaitDeliveries(t, reader, 100)
+
+	victim := c.Node(statusOf(t, banned).Bridge)
+	victim.Kill()
+	began := time.Now()
+	c.Operate("revoke", banned.Name)
+	returned := time.Now()
+	_, err := banned.Client.Send(patient(t), "square", "", []byte("still here"))
+	wantRevoked(t, "a post", err)
+	wantRevoked(t, "history", readAll(t, banned, "private"))
+	answered := time.Now()
+	cluster.Eventually(t, func() error { return containing(fmt.Sprint(reader.Notices(httpapi.EventDenied)), "revoked") })
+
+	// The bridge that missed it comes back with an empty disk.
+	victim.Wipe()
+	victim.Start()
+	wantText(t, c.Operate("status", "--user", banned.Name), "revoked in all channels")
+	ledger.AwaitPosts(len(ledger.Posts()) + 400)
+	stop()
+	stopHammer()
+	ledger.Check(others...)
+	posts, _ := cluster.History(t, others[0], url.Values{"channel": {"square"}})
+	deliveries := reader.Deliveries()
+	lastPost, lastDelivery := posts[len(posts)-1].Time, deliveries[len(deliveries)-1].At
+	t.Logf("from the command's start: it returned after %v, the last post was saved after %v, the last delivery came after %v; both denials took %v",
+		returned.Sub(began), lastPost.Sub(began), lastDelivery.Sub(began), answered.Sub(returned))
+	if lastPost.Sub(returned) > 2*time.Second || lastDelivery.Sub(returned) > 2*time.Second {
+		t.Error("the ban took over 2 s")
+	}
+}
+
+func TestABanInOneChannelOutlastsRestartsAndEndsWithANewGrant(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2})
+	backend, member := c.Peers[0], c.Peers[1]
+	revocation := cluster.Must(access.Revoke(cluster.Must(keyfile.Read(filepath.Join(c.Dir, "issuer.pem"))), member.Name, new("club"), time.Now(), 0))
+	for token, want := range map[string]int{revocation: http.StatusOK, revocation[:len(revocation)-9]: http.StatusForbidden,
+		string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, "config", "peer-0.grant")))): http.StatusForbidden} {
+		newContract(t, backend).call(want, "POST /v1/revocations", token)
+	}
+	check := func() {
+		t.Helper()
+		cluster.NewLedger(t).Post(member, "lobby")
+		_, err := member.Client.Send(patient(t), "club", "", []byte("hello"))
+		wantRevoked(t, "a post", err)
+		wantRevoked(t, "history", readAll(t, member, "club"))
+	}
+	check()
+	for _, node := range append(slices.Clone(c.Bridges), member) {
+		node.Kill()
+	}
+	for _, bridge := range c.Bridges {
+		bridge.Launch()
+	}
+	member.Start()
+	check()
+	c.Operate("revoke", "somebody else")
+	grant := c.Operate("grant", member.Name, "--identity", statusOf(t, member).Identity.String(), "--read", "*", "--post", "*")
+	cluster.WriteFile(filepath.Join(c.Dir, "config", "peer-1.grant"), grant)
+	cluster.Eventually(t, func() error { return readAll(t, member, "club") })
+}
+
+func TestABridgeThatWasCutOffGetsTheBanThatItMissed(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	c.AllowCuts(cluster.Build(t, cluster.AuditProgram))
+	options, cut := c.Options("ada"), c.Bridges[1]
+	c.Cut(cut, cluster.Cut{Mute: true, Deaf: true, Bridges: 2, Peers: true})
+	var grant string
+	issue := options.Grant
+	options.Grant = func(ctx context.Context, identity string) (_ string, err error) {
+		if grant == "" {
+			grant, err = issue(ctx, identity)
+		}
+		return grant, err
+	}
+	peer := c.Open(options)
+	wantText(t, c.Operate("revoke", "ada"), "back in touch: "+cut.Name)
+	c.Cut(cut, cluster.Cut{Bridges: 2})
+	cluster.Eventually(t, func() error {
+		if known := strings.Count(c.Operate("status", "--user", "ada", "--json"), "issued_until"); known != 3 {
+			return fmt.Errorf("%d bridges know of the ban", known)
+		}
+		return nil
+	})
+	_, err := peer.Send(patient(t), "club", nil)
+	if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+		t.Errorf("a post gave %v", err)
+	}
+}
