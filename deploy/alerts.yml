@@ -62,9 +62,9 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} takes over 100 ms to sync its log." }
       - alert: ShardlineDamagedData
-        expr: shardline_group_damage_total > 0
+        expr: shardline_group_damage_total + shardline_group_mended_tables_total > 0
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} has set damaged data aside. Check its disk." }
+        annotations: { summary: "{{ $labels.instance }} has found damaged data. Check its disk." }
       - alert: ShardlineLeadersFlap
         expr: increase(shardline_group_leader_changes_total[15m]) > 20
         labels: { severity: ticket }
