@@ -177,9 +177,12 @@ func (d *Desk) fillEntry() (more bool, err error) {
 	return len(d.queue.waiting) > 0, nil
 }
 
-func (d *Desk) budgetFor(u *user) int {
-	return d.budget.at(d.now, max(u.use.value(d.now)-float64(u.unansweredBytes-u.queuedBytes), 0))
+// saved is a user's use without what is still in the log.
+func (d *Desk) saved(u *user) float64 {
+	return max(u.use.value(d.now)-float64(u.unansweredBytes-u.queuedBytes), 0)
 }
+
+func (d *Desk) budgetFor(u *user) int { return d.budget.at(d.now, d.saved(u)) }
 
 func (d *Desk) hasRoom(u *user, standing float64) bool {
 	budget, full := d.budgetFor(u), d.budget.full(d.now)
@@ -248,13 +251,13 @@ func (d *Desk) tellHeld() {
 }
 
 // window shares out half as much again as the log holds, so that the queue is short and never empty.
-// A user may add whatever would go before those who fill the log.
+// A lighter user than those who fill the log gets more, so that its burst does not wait at home.
 func (d *Desk) window(u *user) uint32 {
 	if !d.budget.full(d.now) {
 		return 0
 	}
-	share := d.budget.bytes * 3 / 2 / max(d.senders, 1)
-	return uint32(min(1+share+int(max(float64(d.queue.level)-u.use.value(d.now), 0)), wire.MaxWindow))
+	share := min(d.budget.bytes*3/2, wire.MaxWindow) / max(d.senders, 1)
+	return uint32(min(1+share+int(2*max(float64(d.queue.level)-d.saved(u), 0)), wire.MaxWindow))
 }
 
 // Replies returns the acks that are ready.

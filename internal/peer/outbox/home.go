@@ -230,7 +230,7 @@ func (h *home) hear(now time.Duration, made *attempt, ack *wire.Ack) {
 		h.progressAt = now
 	}
 	if primary, standby := h.uplink.Links(); h.stall != nil && (made.link == primary || made.link == standby) {
-		h.stall, h.flowsSince, h.stalledBy = nil, now, h.lastAttempt
+		h.stall, h.flowsSince = nil, now
 		h.restart(made.link, made.number)
 	}
 	h.note(now, made, ack, now-made.at-h.pathTime(now, made.ahead))

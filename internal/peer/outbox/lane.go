@@ -98,12 +98,12 @@ func (h *home) review(now time.Duration, l *lane) {
 	}
 }
 
-// firstLate returns a send that has waited too long for room, and can still be refused. Where the home
-// is not full it may wait twice as long, and the wait for a fault to pass does not count.
+// firstLate returns a send that has waited too long for room, and can still be refused. Unless the home's
+// window holds it back it may wait twice as long, and the wait for a fault to pass or the flight to widen does not count.
 func (h *home) firstLate(now time.Duration, l *lane) *Send {
 	madeBy := now - lineTime
-	if now >= h.grantedUntil {
-		if madeBy -= lineTime + h.pathTime(now, h.allFlying); now >= h.limitedUntil && (!l.inTurn || h.flowsSince >= madeBy) {
+	if now >= h.grantedUntil || h.granted > h.limit {
+		if madeBy -= lineTime + h.pathTime(now, h.allFlying); now >= h.limitedUntil && (!l.inTurn || max(h.flowsSince, h.widenedAt) >= madeBy) {
 			return nil
 		}
 	}

@@ -134,7 +134,7 @@ func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
 	at := o.homeOf(channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
-		h = &home{Outbox: o, Home: at, pace: pace{limit: firstFlightBytes, quickest: farBridges}, ghosts: map[string]ghost{}}
+		h = &home{Outbox: o, Home: at, pace: newPace(o.uplink.RTT()), ghosts: map[string]ghost{}}
 		o.homes[at.Shard] = h
 	}
 	l := h.lanes.Get(channel)

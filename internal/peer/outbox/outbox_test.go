@@ -112,7 +112,14 @@ func TestOutcomes(t *testing.T) {
 func TestSlowAcksDoNotShrinkThePipeline(t *testing.T) {
 	const ackTime = 800 * time.Millisecond
 	r := newRig(4*1024, true)
-	r.play(ackTime, func(sentAttempt) (*wire.Problem, bool) { return nil, true })
+	for held, saved := 0, 0; r.sends > 0; r.pass(time.Millisecond) {
+		for ; held < len(r.sent) && r.sent[held].at+200*time.Millisecond <= r.now; held++ {
+			r.Ack(r.now, &wire.Ack{Attempt: r.sent[held].Attempt, Held: true})
+		}
+		for ; saved < held && r.sent[saved].at+ackTime <= r.now; saved++ {
+			r.Ack(r.now, &wire.Ack{Attempt: r.sent[saved].Attempt})
+		}
+	}
 	if r.now > 5*ackTime {
 		t.Errorf("four windows took %v, with acks that take %v", r.now, ackTime)
 	}

@@ -9,8 +9,10 @@ import (
 const (
 	// ackRoundTrips lead to the bridge, the leader and its quorum.
 	ackRoundTrips = 3
-	// firstFlightBytes holds a phone's backlog of a hundred posts.
-	firstFlightBytes = 256 << 10
+	// A first flight is small, since a crowd's may all come at once. A far peer widens it more slowly,
+	// so its holds a hundred posts.
+	firstFlightBytes    = 8 << 10
+	farFirstFlightBytes = 160 << 10
 	// leastFlightBytes leaves a sender a few posts in a queue that may be all others' doing.
 	leastFlightBytes = 6 << 10
 	// farBridges is the most that the way between bridges adds, however near a peer is to its own.
@@ -29,13 +31,21 @@ const (
 type pace struct {
 	granted      int
 	grantedUntil time.Duration
-	// limit is the sender's own bound, which was last lowered paceMemory before limitedUntil.
-	limit        int
+	// limit is the sender's own bound. Words have come late since lateSince, and lately until lateUntil.
+	limit                int
+	lateSince, lateUntil time.Duration
+	// limitedUntil is set once that has lasted. After a stall they come all at once.
 	limitedUntil time.Duration
+	// widenedAt is when limit last grew.
+	widenedAt time.Duration
 	// quickest is the least that a first word has taken, and slowest the most lately.
 	quickest, slowest, slowestUntil time.Duration
-	// reached is the last attempt of which a leader has spoken, and stalledBy the last before a stall ended.
-	reached, stalledBy uint64
+	// reached is the last attempt of which a leader has spoken.
+	reached uint64
+}
+
+func newPace(rtt time.Duration) pace {
+	return pace{limit: max(firstFlightBytes, int(farFirstFlightBytes*min(rtt, farthest)/farthest)), quickest: farBridges}
 }
 
 // note takes a leader's word, which came after a wait beyond the path's own time.
@@ -53,13 +63,22 @@ func (p *pace) note(now time.Duration, made *attempt, ack *wire.Ack, waited time
 	// So many bytes took that long, so these would be prompt. Words from a slow home are few, so they count for more.
 	prompt, growth := p.quickest+promptTime, time.Duration(2)
 	if ack.Held {
-		growth = 4
+		growth = 3
 	}
 	fitting := int(int64(made.ahead) * prompt.Milliseconds() / max(waited, prompt/growth).Milliseconds())
-	if waited <= prompt {
-		p.limit = min(max(p.limit, fitting), wire.MaxWindow)
-	} else if made.number > p.stalledBy {
-		p.limit, p.limitedUntil = max(min(p.limit, fitting), leastFlightBytes), now+paceMemory
+	if waited > prompt {
+		p.narrow(now, fitting)
+	} else if wider := min(fitting, wire.MaxWindow); wider > p.limit {
+		p.limit, p.widenedAt = wider, now
+	}
+}
+
+func (p *pace) narrow(now time.Duration, bytes int) {
+	if now >= p.lateUntil {
+		p.lateSince = now
+	}
+	if p.limit, p.lateUntil = max(min(p.limit, bytes), leastFlightBytes), now+paceMemory; now-p.lateSince >= promptTime {
+		p.limitedUntil = p.lateUntil
 	}
 }
 

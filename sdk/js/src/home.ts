@@ -1,7 +1,7 @@
 import { fromProblem, ShardlineError } from "./errors.js";
 import { type Ack, Code, type Problem } from "./gen/wire_pb.js";
 import { type Attempt, inDoubt, type Lane, oldest, type Slot } from "./lane.js";
-import { ACK_ROUND_TRIPS, bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES, Pace } from "./pace.js";
+import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES, Pace } from "./pace.js";
 import type { Moment, Sender } from "./sender.js";
 import type { Draft } from "./statements.js";
 
@@ -16,7 +16,6 @@ const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
  * A far client has up to this, since the others would lose a round trip of up to FARTHEST_MS.
  */
 const SCOUT_BYTES = 8 << 10;
-const FARTHEST_MS = 300;
 /** How long an attempt that a leader holds is waited for. A bridge reports that leader's loss. */
 const HELD_PATIENCE_MS = 3000;
 /** What repeats to silent homes may take of a phone's link. */
@@ -47,7 +46,7 @@ const slowdown = ({ since }: { since: number }, now: number) =>
  */
 export class Home<T extends Draft, L> {
   readonly lanes = new Map<string, Lane<T>>();
-  private readonly pace: Pace;
+  private readonly pace = new Pace();
   private link?: unknown;
   private stall?: { since: number; scoutAt: number };
   /** The lanes that wait for room: those whose next post is in doubt, and the rest. */
@@ -67,9 +66,7 @@ export class Home<T extends Draft, L> {
   constructor(
     private readonly sender: Sender<T, L>,
     readonly epoch: number,
-  ) {
-    this.pace = new Pace(sender.firstFlightBytes);
-  }
+  ) {}
 
   get scouting(): number {
     return this.stall ? this.flying : 0;
@@ -121,6 +118,7 @@ export class Home<T extends Draft, L> {
       this.pace.expectCrowd(now);
       return;
     }
+    this.pace.start(moment.rttMs);
     if (now >= this.reviewAt) {
       this.reviewAt = now + REVIEW_MS;
       for (const lane of this.lanes.values()) this.review(lane, moment);
@@ -238,7 +236,7 @@ export class Home<T extends Draft, L> {
   private hear(made: Attempt<T>, ack: Ack, { now, rttMs, primary, standby, uploadingUntil }: Moment<L>): void {
     if (this.stall || made.number <= (oldest(this.unheld, this.held)?.number ?? Infinity)) this.progressAt = now;
     if (this.stall && (made.link === primary || made.link === standby)) {
-      [this.stall, this.pace.stalledBy] = [undefined, this.sender.lastAttempt];
+      this.stall = undefined;
       this.restart(made.link, made.number);
     }
     this.pace.note(now, made, ack, now - Math.max(made.at, uploadingUntil) - ACK_ROUND_TRIPS * rttMs);

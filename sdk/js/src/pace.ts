@@ -3,8 +3,11 @@ import type { Ack } from "./gen/wire_pb.js";
 /** To the bridge, the leader and its quorum. */
 export const ACK_ROUND_TRIPS = 3;
 export const MAX_WINDOW_BYTES = 2 << 20;
-/** Less than a Go peer's, since a bridge checks the signature of each of these posts. */
-export const FIRST_FLIGHT_BYTES = 8 << 10;
+/** A first flight is small, since a crowd's may all come at once. A far client's is larger, since it widens more slowly. */
+const FIRST_FLIGHT_BYTES = 8 << 10;
+const FAR_FIRST_FLIGHT_BYTES = 160 << 10;
+/** The longest round trip that is allowed for. */
+export const FARTHEST_MS = 300;
 /** Leaves a sender a few posts in a queue that may be all others' doing. */
 export const LEAST_FLIGHT_BYTES = 6 << 10;
 /** The most that the way between bridges adds, however near a client is to its own. */
@@ -25,8 +28,8 @@ export const bytesOf = ({ payload }: { payload: Uint8Array }) => payload.length 
  * the way to it, such as a slow link's or a starved bridge's, so the sender bounds them.
  */
 export class Pace {
-  /** The last attempt before a stall ended. */
-  stalledBy = 0;
+  /** The sender's own bound, once there has been a link. */
+  limit = 0;
   private granted = 0;
   private grantedUntil = 0;
   /** The least that a first word has taken, and the most lately. */
@@ -36,8 +39,9 @@ export class Pace {
   /** The last attempt of which a leader has spoken. */
   private reached = 0;
 
-  /** `limit` is the sender's own bound. */
-  constructor(public limit: number) {}
+  start(rttMs: number): void {
+    this.limit ||= Math.max(FIRST_FLIGHT_BYTES, (FAR_FIRST_FLIGHT_BYTES * Math.min(rttMs, FARTHEST_MS)) / FARTHEST_MS);
+  }
 
   /** For posts that have waited for a link. A crowd's may have come back with them. */
   expectCrowd(now: number): void {
@@ -60,9 +64,9 @@ export class Pace {
     this.quickestMs = Math.max(Math.min(this.quickestMs, waitedMs), 0);
     // So many bytes took that long, so these would be prompt. Words from a slow home are few, so they count for more.
     const promptMs = this.quickestMs + PROMPT_MS;
-    const fitting = Math.floor((ahead * promptMs) / Math.max(waitedMs, promptMs / (held ? 4 : 2)));
+    const fitting = Math.floor((ahead * promptMs) / Math.max(waitedMs, promptMs / (held ? 3 : 2)));
     if (waitedMs <= promptMs) this.limit = Math.min(Math.max(this.limit, fitting), MAX_WINDOW_BYTES);
-    else if (number > this.stalledBy) this.limit = Math.max(Math.min(this.limit, fitting), LEAST_FLIGHT_BYTES);
+    else this.limit = Math.max(Math.min(this.limit, fitting), LEAST_FLIGHT_BYTES);
   }
 
   /** The bytes in flight at which no further attempt is made. */

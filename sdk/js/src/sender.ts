@@ -3,7 +3,6 @@ import type { ShardlineError } from "./errors.js";
 import type { Ack } from "./gen/wire_pb.js";
 import { Home } from "./home.js";
 import { type Attempt, type Behind, Lane } from "./lane.js";
-import { FIRST_FLIGHT_BYTES } from "./pace.js";
 import type { Draft } from "./statements.js";
 
 /** The terms on which the home may save an attempt. */
@@ -55,7 +54,6 @@ export class Sender<T extends Draft, L> {
   constructor(
     readonly out: Decisions<T, L>,
     private readonly homeOf: HomeOf,
-    readonly firstFlightBytes = FIRST_FLIGHT_BYTES,
   ) {}
 
   /** `restored`: an earlier run of the program may have sent it. */

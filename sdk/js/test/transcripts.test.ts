@@ -5,7 +5,6 @@ import { Sending } from "./support/sending.js";
 
 const FOLDER = new URL("../../../internal/peer/outbox/testdata/", import.meta.url);
 const STEP_MS = 10;
-const GO_FIRST_FLIGHT_BYTES = 256 << 10;
 
 function follow(s: Sending, [command = "", ...words]: string[]): void {
   const [first = 0, second = 0] = words.map(Number);
@@ -35,18 +34,15 @@ test.each(readdirSync(FOLDER).filter((name) => name.endsWith(".txt")))(
   (name) => {
     const lines: string[] = [];
     const say = (text: string) => void lines.push(`  ${s.now} ${text}`);
-    const s: Sending = new Sending(
-      {
-        attempt: ({ key }, { attempt, behind, inDoubt }, link) =>
-          say(
-            `attempt ${attempt} on link ${link}: ${key}${behind ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}`,
-          ),
-        saved: ({ key }) => say(`saved ${key}`),
-        waiting: ({ key }) => say(`refused ${key}`),
-        failed: ({ key }) => say(`failed ${key}`),
-      },
-      GO_FIRST_FLIGHT_BYTES,
-    );
+    const s: Sending = new Sending({
+      attempt: ({ key }, { attempt, behind, inDoubt }, link) =>
+        say(
+          `attempt ${attempt} on link ${link}: ${key}${behind ? `, behind ${behind.key}` : ""}${inDoubt ? ", in doubt" : ""}`,
+        ),
+      saved: ({ key }) => say(`saved ${key}`),
+      waiting: ({ key }) => say(`refused ${key}`),
+      failed: ({ key }) => say(`failed ${key}`),
+    });
     const transcript = readFileSync(new URL(name, FOLDER), "utf8");
     for (const line of transcript.split("\n").filter((line) => !line.startsWith(" "))) {
       lines.push(line);

@@ -16,14 +16,14 @@ export class Sending {
   links: (number | undefined)[] = [1, 2];
   readonly sender: Sender<Draft, number>;
 
-  constructor(hooks: Hooks, firstFlightBytes?: number) {
+  constructor(hooks: Hooks) {
     const attempt = (post: Draft, terms: Terms, link: number) => {
       hooks.attempt(post, terms, link);
       return <P>(problem: P) => problem;
     };
     const homeOf = (channel: string) =>
       channel.startsWith("elsewhere") ? { shard: 1, epoch: 0 } : { shard: 0, epoch: this.epoch };
-    this.sender = new Sender({ saved() {}, waiting() {}, failed() {}, ...hooks, attempt }, homeOf, firstFlightBytes);
+    this.sender = new Sender({ saved() {}, waiting() {}, failed() {}, ...hooks, attempt }, homeOf);
   }
 
   get moment(): Moment<number> {
