@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,27 +23,40 @@ var errAllEnded = errors.New("no channel is left to follow")
 
 func tailCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "tail CHANNEL...",
+		Use:   "tail {CHANNEL... | --all}",
 		Short: "Print channels' messages as they arrive",
 		Long:  "Print channels' messages as they arrive. If the peer restarts, tail goes on from where it was.",
-		Args:  Arguments(1, -1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flag("all").Value.String() == "true" {
+				return Arguments(0, 0)(cmd, args)
+			}
+			return Arguments(1, -1)(cmd, args)
+		},
 	}
 	flags := cmd.Flags()
 	flags.String("after", "", "first catch up from this message `ID`, or from \"start\"")
 	flags.Int("last", 0, "first print this many of each channel's newest messages")
+	flags.Bool("all", false, "follow every channel that there is or will be; --after then takes \"start\" or a cursor")
 	asJSON := flags.Bool("json", false, "print JSON Lines")
 	cmd.MarkFlagsMutuallyExclusive("after", "last")
+	cmd.MarkFlagsMutuallyExclusive("all", "last")
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
 		t := &tail{peerDir: cmd.Flag("peer").Value.String(), peer: peer, query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
 		t.query["channel"] = slices.Compact(slices.Sorted(slices.Values(channels)))
-		return UnlessSignalled(cmd, unlessStuck(ctx, outputGrace, func() error { return t.run(ctx) }))
+		return UnlessSignalled(cmd, unlessStuck(ctx, outputGrace, func() error {
+			err := t.run(ctx)
+			if len(channels) == 0 && t.place != "" {
+				t.note("to go on from here: --after=%s", t.place)
+			}
+			return err
+		}))
 	})
 }
 
 type tail struct {
 	peerDir string
 	peer    apiclient.Client
-	// query names its channels in sorted order, and once each.
+	// query names its channels in sorted order, and once each. One of the whole network names none.
 	query url.Values
 	// place is the id of the last event that had one.
 	place string
@@ -88,7 +102,11 @@ func (t *tail) run(ctx context.Context) error {
 }
 
 func (t *tail) follow(ctx context.Context) error {
-	events, err := t.peer.Events(ctx, t.query, t.place)
+	open := t.peer.Events
+	if len(t.query["channel"]) == 0 {
+		open = t.peer.Tail
+	}
+	events, err := open(ctx, t.query, t.place)
 	if err != nil {
 		return err
 	}
@@ -126,6 +144,10 @@ func (t *tail) show(event apiclient.Event) error {
 	if err := json.Unmarshal(event.Data, &notice); err != nil {
 		return err
 	}
+	if notice.Shard != nil {
+		t.noteShard(event.Kind, notice)
+		return nil
+	}
 	switch event.Kind {
 	case httpapi.EventProgress:
 		if t.bar.due(*notice.Progress) {
@@ -141,12 +163,23 @@ func (t *tail) show(event apiclient.Event) error {
 	case httpapi.EventStalled:
 		t.note("waiting for %s: %s", notice.Channel, notice.Detail)
 	case httpapi.EventDenied:
-		t.note("%s has ended: %s", notice.Channel, notice.Detail)
-		if t.live--; t.live == 0 {
+		t.note("%s has ended: %s", cmp.Or(notice.Channel, "the tail"), notice.Detail)
+		if t.live--; t.live <= 0 {
 			return errAllEnded
 		}
 	}
 	return nil
+}
+
+func (t *tail) noteShard(kind string, notice httpapi.Notice) {
+	switch kind {
+	case httpapi.EventReset:
+		t.note("shard %d was reset: its messages after %s are gone", *notice.Shard, notice.Through)
+	case httpapi.EventExpired:
+		t.note("retention has removed messages of shard %d before %s", *notice.Shard, notice.Through)
+	case httpapi.EventStalled:
+		t.note("waiting for shard %d: %s", *notice.Shard, notice.Detail)
+	}
 }
 
 func (t *tail) note(format string, args ...any) {

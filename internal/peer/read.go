@@ -35,7 +35,7 @@ var (
 	errBadPage  = errors.New("the bridge sent a page that does not verify")
 )
 
-// read is one Read request on one link. The peer's lock guards it.
+// read is one Read or Tail request on one link. The peer's lock guards it.
 type read struct {
 	id      uint64
 	link    wire.LinkID
@@ -43,11 +43,14 @@ type read struct {
 	arrived chan struct{}
 	unread  *time.Timer
 	credit  credit
+	// placed is whether it holds one of the places for reads of history.
+	placed bool
 	// headroom is atomic so that it is not allocated under the lock.
 	headroom atomic.Pointer[[headroomBytes]byte]
 
-	spans []*wire.Span
-	pages []*page
+	spans  []*wire.Span
+	pages  []*page
+	tailed *wire.Tailed
 	// ended is io.EOF after a whole answer.
 	ended error
 }
@@ -125,15 +128,21 @@ func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <
 	if !p.hub.Has(via) {
 		return nil, p.changed
 	}
-	p.lastRead++
-	r := &read{id: p.lastRead, link: via, queries: request.Queries, arrived: make(chan struct{}, 1), credit: newCredit()}
-	r.unread = time.AfterFunc(wire.Never, func() { p.shelve(r) })
+	r := p.newRead(via)
+	r.queries, r.placed = request.Queries, true
 	if request.Id = r.id; paged {
 		request.Window = uint32(r.credit.window)
 	}
-	p.reads[r.id] = r
 	p.hub.Send(via, request)
 	return r, nil
+}
+
+func (p *Peer) newRead(via wire.LinkID) *read {
+	p.lastRead++
+	r := &read{id: p.lastRead, link: via, arrived: make(chan struct{}, 1), credit: newCredit()}
+	r.unread = time.AfterFunc(wire.Never, func() { p.shelve(r) })
+	p.reads[r.id] = r
+	return r
 }
 
 func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
@@ -148,6 +157,9 @@ func (p *Peer) answerRead(from wire.LinkID, frame *wire.Frame) {
 		g := &page{query: int(kind.Page.Query), bytes: len(kind.Page.Run.GetRecords()), checked: make(chan struct{})}
 		r.pages = append(r.pages, g)
 		go g.check(p.checker, p.core.Map, kind.Page.Run)
+	case *wire.Frame_Tailed:
+		r.tailed = kind.Tailed
+		p.endRead(r, io.EOF)
 	case *wire.Frame_ReadEnd:
 		if problem := kind.ReadEnd.Problem; problem != nil {
 			p.endRead(r, problem)
@@ -169,7 +181,9 @@ func (p *Peer) endRead(r *read, reason error) {
 	if r.ended == nil {
 		r.ended = reason
 		delete(p.reads, r.id)
-		<-p.readSlots
+		if r.placed {
+			<-p.readSlots
+		}
 		r.notify()
 	}
 }

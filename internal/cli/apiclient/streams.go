@@ -69,7 +69,16 @@ type Events struct {
 
 // Events opens a stream. With a lastEventID it resumes one of the same channels.
 func (c Client) Events(ctx context.Context, query url.Values, lastEventID string) (*Events, error) {
-	body, err := c.open(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil, "Last-Event-ID", lastEventID)
+	return c.stream(ctx, "/v1/events?"+query.Encode(), lastEventID)
+}
+
+// Tail opens a stream of every channel. With a lastEventID it resumes one.
+func (c Client) Tail(ctx context.Context, query url.Values, lastEventID string) (*Events, error) {
+	return c.stream(ctx, "/v1/tail?"+query.Encode(), lastEventID)
+}
+
+func (c Client) stream(ctx context.Context, path, lastEventID string) (*Events, error) {
+	body, err := c.open(ctx, http.MethodGet, path, nil, "Last-Event-ID", lastEventID)
 	if err != nil {
 		return nil, err
 	}

@@ -109,6 +109,9 @@ type Notice struct {
 	Cursors map[string]shardline.Cursor `json:"cursors,omitempty"`
 	Cursor  *shardline.Cursor           `json:"cursor,omitempty"`
 	Skipped uint64                      `json:"skipped,omitempty"`
+	// Shard and Through are a tail's.
+	Shard   *int         `json:"shard,omitempty"`
+	Through shardline.ID `json:"through,omitzero"`
 	*shardline.Progress
 	State  shardline.State `json:"state,omitempty"`
 	Detail string          `json:"detail,omitempty"`

@@ -15,9 +15,9 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// appendMessage appends a Message and a newline. A catch-up is gigabytes of these, and
+// AppendMessage appends a Message and a newline. A catch-up is gigabytes of these, and
 // encoding/json took longer to write them than the peer to fetch and verify them.
-func appendMessage(dst []byte, m shardline.Message) []byte {
+func AppendMessage(dst []byte, m shardline.Message) []byte {
 	dst = append(append(dst, `{"id":"`...), m.ID.String()...)
 	dst = appendString(append(dst, `","channel":`...), []byte(m.Channel))
 	dst = strconv.AppendUint(append(dst, `,"seq":`...), m.Seq, 10)

@@ -15,7 +15,7 @@ import (
 
 func checkEncoding(t rapid.TB, name string, payload []byte) {
 	id := chain.NewID(1<<56+12345, 3, 1, 77)
-	line := appendMessage(nil, shardline.Message{
+	line := AppendMessage(nil, shardline.Message{
 		ID: id, Channel: name, Seq: 77, Time: id.Time(), Sender: shardline.Identity{0xff, 1}, User: name, Key: name, Payload: payload,
 	})
 	want := Message{ID: id, Channel: name, Seq: 77, Time: id.Time(), Sender: shardline.Identity{0xff, 1}, User: name, Key: name, Base64: payload}

@@ -128,7 +128,8 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	if id, shared := request.sharedAfter(); shared && !mark.resumed && len(positions) > fewChannels {
 		mark.startAfter(id, s.peer.Home)
 	}
-	out := openStream(w, mark, s.OnFullBatch)
+	out := openStream(w, mark.appendText, s.OnFullBatch)
+	out.mark = mark
 	defer out.close()
 	out.ready(subscription.Cursors(), subscription.Starts())
 	open := len(positions)

@@ -87,7 +87,7 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) error {
 			_ = http.NewResponseController(w).Flush()
 			panic(http.ErrAbortHandler)
 		}
-		if batch.Write(appendMessage(batch.AvailableBuffer(), message)); batch.Len() >= batchBytes {
+		if batch.Write(AppendMessage(batch.AvailableBuffer(), message)); batch.Len() >= batchBytes {
 			if reset := history.End().Reset; reset != nil {
 				// A client that loses the end line asks again after a message that is not lost.
 				w.Header().Set("Shardline-Reset", strconv.FormatUint(reset.Seq, 10))

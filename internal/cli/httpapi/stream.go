@@ -15,9 +15,11 @@ const keepAliveTime = 15 * time.Second
 // stream writes server-sent events. A failed write cancels the request's context, which ends them.
 type stream struct {
 	// mu is shared with the keep-alive timer.
-	mu          sync.Mutex
-	w           http.ResponseWriter
-	batch       *bytes.Buffer
+	mu       sync.Mutex
+	w        http.ResponseWriter
+	batch    *bytes.Buffer
+	appendID func([]byte) []byte
+	// mark is nil in a tail.
 	mark        *bookmark
 	keepAlive   *time.Timer
 	onFullBatch func()
@@ -26,9 +28,9 @@ type stream struct {
 	lookedAt time.Time
 }
 
-func openStream(w http.ResponseWriter, mark *bookmark, onFullBatch func()) *stream {
+func openStream(w http.ResponseWriter, appendID func([]byte) []byte, onFullBatch func()) *stream {
 	beginEvents(w)
-	s := &stream{w: w, mark: mark, onFullBatch: onFullBatch}
+	s := &stream{w: w, appendID: appendID, onFullBatch: onFullBatch}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.keepAlive = time.AfterFunc(keepAliveTime, s.comment)
@@ -69,11 +71,7 @@ func (s *stream) event(event shardline.Event, more bool) {
 	switch channel := event.Channel; event.Kind {
 	case shardline.EventMessage:
 		s.mark.set(channel, event.Message.Cursor())
-		kind := EventMessage
-		if !event.Message.Deletes.IsZero() {
-			kind = EventDeleted
-		}
-		s.pending().Write(append(appendMessage(s.head(kind, true), event.Message), '\n'))
+		s.message(event.Message)
 	case shardline.EventReset:
 		s.mark.set(channel, event.Cursor)
 		s.write(EventReset, true, Notice{Channel: channel, Cursor: new(event.Cursor)})
@@ -102,11 +100,19 @@ func (s *stream) event(event shardline.Event, more bool) {
 	}
 }
 
+func (s *stream) message(message shardline.Message) {
+	kind := EventMessage
+	if !message.Deletes.IsZero() {
+		kind = EventDeleted
+	}
+	s.pending().Write(append(AppendMessage(s.head(kind, true), message), '\n'))
+}
+
 // head returns an event up to its data, in the batch's spare room.
 func (s *stream) head(kind string, moved bool) []byte {
 	head := append(append(s.pending().AvailableBuffer(), "event: "...), kind...)
 	if moved {
-		head = s.mark.appendText(append(head, "\nid: "...))
+		head = s.appendID(append(head, "\nid: "...))
 	}
 	return append(head, "\ndata: "...)
 }

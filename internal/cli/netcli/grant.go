@@ -30,10 +30,11 @@ func grantCommand() *cobra.Command {
 	post := flags.StringArray("post", nil, "a `channel` to post to; a final * makes it a prefix")
 	moderate := flags.StringArray("moderate", nil, "a `channel` in which to delete anyone's messages; a final * makes it a prefix")
 	members := flags.StringArray("member", nil, "a `prefix` under which to read and post in each channel that has the user as a /-separated part")
+	flags.BoolVar(&grant.Tail, "tail", false, "allow tailing the network, which reads every channel")
 	flags.BoolVar(&grant.Operator, "operator", false, "allow inspecting bridges")
 	lifetime := flags.Duration("lifetime", 24*time.Hour, "how long the grant lasts")
 	cli.Require(cmd, "identity")
-	cmd.MarkFlagsOneRequired("read", "post", "moderate", "member", "operator")
+	cmd.MarkFlagsOneRequired("read", "post", "moderate", "member", "tail", "operator")
 	return withNetwork(cmd, func(network *operate.Network, args []string) (err error) {
 		if *lifetime < time.Second {
 			return errors.New("--lifetime must be at least 1s")

@@ -10,17 +10,19 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
+const revisionSlots = 1024
+
 // revisions count the erasures in each channel, so that a page that was cached before one is not served
 // after it. Channels share the counts, which only costs a page now and then.
 type revisions struct {
 	// base is random, so that no count repeats one of an earlier start.
 	base   uint64
-	counts [1024]atomic.Uint64
+	counts [revisionSlots]atomic.Uint64
 }
 
-func (r *revisions) count(channel string) *atomic.Uint64 {
-	return &r.counts[crc32.ChecksumIEEE([]byte(channel))%uint32(len(r.counts))]
-}
+func revisionSlot(channel string) uint32 { return crc32.ChecksumIEEE([]byte(channel)) % revisionSlots }
+
+func (r *revisions) count(channel string) *atomic.Uint64 { return &r.counts[revisionSlot(channel)] }
 
 func (r *revisions) of(channel string) uint64 { return r.base + r.count(channel).Load() }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // Shard is one seat's part of a Store. One goroutine calls Write, and any number the rest.
@@ -25,6 +26,7 @@ type Shard struct {
 	number uint32
 
 	base, last uint64
+	tails      tails
 
 	// changing is held for any change of the state, and guards the rest.
 	changing sync.Mutex
@@ -49,6 +51,7 @@ func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	}
 	shard.base, shard.last = saved.Hard.BaseIndex, saved.Hard.BaseIndex
 	shard.progress, shard.gaps, shard.epoch = saved.Progress, gaps, saved.Hard.Epoch
+	shard.tails.restart(shard.epoch, chain.Stamp(saved.Progress.Stamp))
 	err = s.scan(s.db, shard.logKey(shard.base+1), shard.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
 		if shard.last++; !slices.Equal(key, shard.logKey(shard.last)) || len(value) < 8 {
 			return false, damaged("the log of shard %d lacks entry %d", number, shard.last)

@@ -73,6 +73,7 @@ func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
 		return nil, err
 	}
 	s.putProgress(batch, changes.Progress)
+	defer s.tails.note(changes)
 	return changes, s.commitState(batch, pebble.NoSync)
 }
 
@@ -197,5 +198,6 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	s.noteResidue(batch, periodOf(chain.Stamp(progress.Stamp)))
 	s.base, s.last, s.epoch = w.Hard.BaseIndex, w.Hard.BaseIndex, w.Hard.Epoch
 	s.putWrite(batch, w)
+	defer s.tails.restart(s.epoch, chain.Stamp(progress.Stamp))
 	return progress, s.commitState(batch, pebble.Sync)
 }

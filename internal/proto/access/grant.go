@@ -23,6 +23,8 @@ type Grant struct {
 	Post     Scope        `json:"post,omitzero"`
 	// Moderate is where the holder may delete anyone's messages.
 	Moderate Scope `json:"moderate,omitzero"`
+	// Tail lets the holder read every message of the network, as one stream.
+	Tail bool `json:"tail,omitempty"`
 	// Operator lets the holder inspect bridges.
 	Operator bool `json:"operator,omitempty"`
 

@@ -57,7 +57,7 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 	}
 	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
 		touches := func(ban *wire.Ban) bool {
-			return (g.MayRead(ban.Channel) || g.MayPost(ban.Channel)) && r.voids(g, ban.Channel)
+			return (g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel)) && r.voids(g, ban.Channel)
 		}
 		whole := r.voids(g, "")
 		if whole {

@@ -1,0 +1,65 @@
+package bridge
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// startTail passes a peer's request on to a seat of the shard, and its answer back.
+func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
+	problem := s.checkTail(id)
+	if problem == nil && int(request.Shard) >= len(s.netmap.Load().Shards) {
+		problem = wire.Problemf(wire.Code_CODE_INVALID, "there is no shard %d", request.Shard)
+	}
+	if problem == nil && s.running.Load() >= maxRunning {
+		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has too many requests at once").WithRetry(startingWait)
+	}
+	if problem != nil {
+		s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+		return
+	}
+	s.running.Add(1)
+	go func() {
+		defer s.running.Add(-1)
+		frame, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
+			return s.call(ctx, request.Shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(call uint64) wire.Message {
+				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: request.Bytes}
+			})
+		})
+		if problem == nil {
+			// The right may have ended meanwhile.
+			problem = s.checkTail(id)
+		}
+		if answer := frame.GetTailed(); problem == nil && answer != nil {
+			answer.Id = request.Id
+			s.link.Send(answer)
+		} else {
+			s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+		}
+	}()
+}
+
+func (s *session) checkTail(id wire.LinkID) *wire.Problem {
+	now := s.hub.LockBehind()
+	defer s.hub.Unlock()
+	rights, attached := s.roster.Rights(id)
+	if !attached {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link is closing")
+	}
+	problem := rights.CheckTail(s.feeds.NetworkMs(now))
+	s.roster.Note(id, "tail", "", problem)
+	return problem
+}
+
+func (a *asker) tail(request *wire.Tail) {
+	ctx, cancel := context.WithTimeout(a.ctx, feed.CallTime)
+	defer cancel()
+	if answer, problem := a.host.Tail(ctx, request); problem != nil {
+		a.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
+	} else {
+		answer.Id = request.Id
+		a.link.Send(answer)
+	}
+}

@@ -1,0 +1,246 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// maxLatest is some seconds of a busy shard. A tail that is further behind looks through all the channels.
+	maxLatest = 1 << 14
+	maxWalks  = 4
+	// walkLife is how long a walk waits for its tail's next request.
+	walkLife = 30 * time.Second
+)
+
+// tails is what a shard keeps in memory for those who tail it. None of it is needed for a right answer.
+type tails struct {
+	// surveying is held while all the channels are looked through.
+	surveying sync.Mutex
+
+	mu sync.Mutex
+	// latest are all the messages of the epoch that were stamped later than after, and no later than through.
+	latest         []Post
+	epoch          uint32
+	after, through chain.Stamp
+	walks          []parked
+}
+
+type parked struct {
+	*walk
+	expiry *time.Timer
+}
+
+// note takes what an Apply has added once that shows.
+func (t *tails) note(changes *apply.Changes) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.latest) >= maxLatest {
+		// A channel's messages are in order, but those of one Apply are not.
+		t.after = max(t.after, slices.MaxFunc(t.latest[:maxLatest/2], func(a, b Post) int { return a.ID.Compare(b.ID) }).ID.Stamp())
+		t.latest = slices.Delete(t.latest, 0, maxLatest/2)
+	}
+	for _, added := range changes.Runs {
+		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
+			t.latest = append(t.latest, Post{added.Channel, added.Run.Record(seq).ID()})
+		}
+	}
+	t.through = chain.Stamp(changes.Progress.Stamp)
+}
+
+// recent returns a walk over what follows a place, if latest reaches back to it.
+func (t *tails) recent(epoch uint32, after chain.Stamp) *walk {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.epoch != epoch || after < t.after || after > t.through {
+		return nil
+	}
+	byName := map[string]*strand{}
+	for _, post := range t.latest {
+		if post.ID.Stamp() <= after {
+			continue
+		}
+		if byName[post.Channel] == nil {
+			byName[post.Channel] = &strand{name: post.Channel, next: post.ID}
+		}
+		byName[post.Channel].through = post.ID.Seq()
+	}
+	w := &walk{epoch: epoch, at: after, horizon: t.through}
+	for _, st := range byName {
+		w.add(st)
+	}
+	return w
+}
+
+// restart is for a state that did not come from Apply.
+func (t *tails) restart(epoch uint32, at chain.Stamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.latest, t.epoch, t.after, t.through = nil, epoch, at, at
+}
+
+func (t *tails) park(w *walk) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.walks) == maxWalks {
+		t.walks[0].expiry.Stop()
+		t.walks = slices.Delete(t.walks, 0, 1)
+	}
+	epoch, at := w.epoch, w.at
+	t.walks = append(t.walks, parked{w, time.AfterFunc(walkLife, func() { t.resume(epoch, at) })})
+}
+
+// resume takes out the walk that stands at a place, if there is one.
+func (t *tails) resume(epoch uint32, at chain.Stamp) *walk {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := slices.IndexFunc(t.walks, func(p parked) bool { return p.epoch == epoch && p.at == at })
+	if i < 0 {
+		return nil
+	}
+	found := t.walks[i]
+	found.expiry.Stop()
+	t.walks = slices.Delete(t.walks, i, i+1)
+	return found.walk
+}
+
+// tailView is a View with the channels' revisions from just before it, so that what it reads is no older than they say.
+type tailView struct {
+	*View
+	counts *[revisionSlots]uint64
+}
+
+func (v tailView) revision(channel string) uint64 { return v.counts[revisionSlot(channel)] }
+
+func (s *Shard) tailView() (v tailView, err error) {
+	v.counts = new([revisionSlots]uint64)
+	for i := range v.counts {
+		v.counts[i] = s.revisions.counts[i].Load()
+	}
+	v.View, err = s.View()
+	return v, err
+}
+
+// Tail answers a request with what has been applied. The request's place must be of this epoch or an earlier one.
+func (s *Shard) Tail(epoch uint32, request *wire.Tail) (*wire.Tailed, error) {
+	after := chain.Stamp(request.After.GetStamp())
+	w := s.tails.resume(epoch, after)
+	resumed := w != nil
+	if !resumed {
+		// Before the view, which must hold all that the walk names.
+		w = s.tails.recent(epoch, after)
+	}
+	v, err := s.tailView()
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	if request.After == nil {
+		return &wire.Tailed{Next: v.place(chain.Stamp(v.Progress.Stamp))}, nil
+	}
+	if shared, err := v.sharedWith(request.After); err != nil || shared < after {
+		return &wire.Tailed{Next: v.place(shared), More: true, Undone: true}, err
+	}
+	if w != nil {
+		messages, err := w.take(v, int(min(request.Bytes, wire.MaxTailBytes)))
+		if err == nil && w.left > 0 {
+			s.tails.park(w)
+		}
+		if !errors.Is(err, errExpired) {
+			return &wire.Tailed{Messages: messages, Next: v.place(w.at), More: resumed || w.left > 0, Left: w.left}, err
+		}
+	}
+	return v.survey(after)
+}
+
+func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
+	return &wire.TailPlace{Stamp: uint64(stamp), Epoch: v.Epoch}
+}
+
+// sharedWith returns how far the shard is known to have what a tail has seen. That is less than the tail's
+// stamp after a force, or after its hosts were rolled back.
+func (v *View) sharedWith(place *wire.TailPlace) (chain.Stamp, error) {
+	shared := chain.Stamp(place.Stamp)
+	if place.Epoch < v.Epoch {
+		var kept uint64
+		for _, end := range v.Progress.Ends {
+			if end.Epoch <= place.Epoch {
+				kept = end.Stamp
+			}
+		}
+		shared = min(shared, chain.Stamp(kept))
+	}
+	gaps, err := v.shard.readGaps(v.moment)
+	if i := slices.IndexFunc(gaps, func(gap apply.Gap) bool { return gap.After < shared && shared < gap.Until }); i >= 0 {
+		return gaps[i].After, err
+	}
+	if shared > chain.Stamp(v.Progress.Stamp) {
+		// The clocks went back too, and nothing says how far.
+		return 0, err
+	}
+	return shared, err
+}
+
+// survey prepares a walk from every channel's state, and answers with no messages. It may outlast the
+// request, whose repeat then finds the walk waiting.
+func (v *View) survey(after chain.Stamp) (*wire.Tailed, error) {
+	t := &v.shard.tails
+	t.surveying.Lock()
+	defer t.surveying.Unlock()
+	w, expired := t.resume(v.Epoch, after), false
+	resumed := w != nil
+	if !resumed {
+		var err error
+		if w, err = v.walkFrom(after); err != nil {
+			return nil, v.shard.store.events.check(err)
+		}
+		expired = w.at > after && after > 0
+	}
+	answer := &wire.Tailed{Next: v.place(w.at), More: true, Left: w.left, Expired: expired}
+	if w.left > 0 {
+		t.park(w)
+	} else if !expired {
+		answer.Next, answer.More = v.place(w.horizon), resumed
+	}
+	return answer, nil
+}
+
+// walkFrom begins after a stamp or, if that is later, after the last message that retention has removed.
+func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
+	var finders []finder
+	w := &walk{epoch: v.Epoch, at: after, horizon: chain.Stamp(v.Progress.Stamp)}
+	err := v.shard.eachChannel(v.moment, func(name string, c channel) error {
+		if c.head.ID.Stamp() > after {
+			finders, w.at = append(finders, finder{channel: c, name: name, view: v}), max(w.at, c.gone.ID.Stamp())
+		}
+		return nil
+	})
+	lower, upper := v.shard.bounds(kindRecord)
+	iterator, opening := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if opening != nil {
+		return nil, opening
+	}
+	defer iterator.Close()
+	for _, f := range finders {
+		if err != nil || f.head.ID.Stamp() <= w.at {
+			continue
+		}
+		f.iterator = iterator
+		next := f.idAt(f.gone.ID.Seq() + 1)
+		if next.Stamp() <= w.at {
+			next = f.idAt(f.count(func(id chain.ID) bool { return id.Stamp() <= w.at }) + 1)
+		}
+		w.add(&strand{name: f.name, next: next, through: f.head.ID.Seq()})
+		err = cmp.Or(err, f.err)
+	}
+	return w, err
+}

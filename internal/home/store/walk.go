@@ -1,0 +1,105 @@
+package store
+
+import (
+	"container/heap"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// walkBytes bounds what a walk reads ahead, over all its channels.
+const walkBytes = 32 << 20
+
+// walk merges a shard's channels into the order of their stamps, from at to horizon. The store sorts records by
+// channel, so it reads ahead in each. An index by time would cost every post a write: see journal/tail.md.
+type walk struct {
+	epoch       uint32
+	at, horizon chain.Stamp
+	strands     strands
+	left        uint64
+	held        int
+}
+
+// strand is what a walk has yet to yield of one channel.
+type strand struct {
+	name    string
+	next    chain.ID
+	through uint64
+	// ahead has the next record, or is empty. It was read at the channel's revision.
+	ahead    chain.Run
+	revision uint64
+}
+
+type strands []*strand
+
+func (s strands) Len() int           { return len(s) }
+func (s strands) Less(i, j int) bool { return s[i].next.Stamp() < s[j].next.Stamp() }
+func (s strands) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
+func (s *strands) Push(x any)        { *s = append(*s, x.(*strand)) }
+
+func (s *strands) Pop() any {
+	last := (*s)[len(*s)-1]
+	(*s)[len(*s)-1], *s = nil, (*s)[:len(*s)-1]
+	return last
+}
+
+func (w *walk) add(st *strand) {
+	w.left += st.through + 1 - st.next.Seq()
+	heap.Push(&w.strands, st)
+}
+
+// take returns the next messages, up to the one that reaches a size. After an error the walk is spent.
+func (w *walk) take(v tailView, size int) (messages []byte, err error) {
+	const slack = 8 << 10
+	messages = make([]byte, 0, min(uint64(size), w.left<<10)+slack)
+	for len(w.strands) > 0 && len(messages) < size {
+		st := w.strands[0]
+		seq := st.next.Seq()
+		if st.ahead.Len() == 0 || st.revision != v.revision(st.name) {
+			if err := w.readAhead(v, st, seq-1, 1); err != nil {
+				return nil, err
+			}
+		}
+		record := st.ahead.Record(seq)
+		messages = chain.AppendNamed(messages, st.name, record)
+		w.at, w.left = st.next.Stamp(), w.left-1
+		if err := w.step(v, st, len(record)); err != nil {
+			return nil, err
+		}
+	}
+	if len(w.strands) == 0 {
+		w.at = w.horizon
+	}
+	return messages, nil
+}
+
+// step moves the first strand past its next record, whose size stands for those that follow.
+func (w *walk) step(v tailView, st *strand, recordBytes int) error {
+	seq := st.next.Seq()
+	if seq == st.through {
+		w.hold(st, chain.Run{})
+		heap.Pop(&w.strands)
+		return nil
+	}
+	if seq == st.ahead.Through() {
+		if err := w.readAhead(v, st, seq, uint64(walkBytes/len(w.strands)/recordBytes)); err != nil {
+			return err
+		}
+	}
+	if st.next = st.ahead.Record(seq + 1).ID(); w.held > 2*walkBytes {
+		w.hold(st, chain.Run{})
+	}
+	heap.Fix(&w.strands, 0)
+	return nil
+}
+
+func (w *walk) readAhead(v tailView, st *strand, after, count uint64) error {
+	run, err := v.shard.page(v.moment, st.name, after, min(after+max(count, 1), st.through))
+	st.revision = v.revision(st.name)
+	w.hold(st, run)
+	return err
+}
+
+func (w *walk) hold(st *strand, run chain.Run) {
+	w.held += run.Bytes() - st.ahead.Bytes()
+	st.ahead = run
+}

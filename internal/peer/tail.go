@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/peer/uplink"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// tailPause is how long a tail that has caught up with a shard waits before it asks again.
+	tailPause     = 200 * time.Millisecond
+	liveTailBytes = 64 << 10
+	// tailRoomBytes bounds the answers that all of a peer's tails wait for, well within a link's queue.
+	tailRoomBytes = 4 << 20
+)
+
+// Shards returns the number of shards, once the peer has a map.
+func (p *Peer) Shards() int {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	if p.core.Map == nil {
+		return 0
+	}
+	return len(p.core.Map.Shards)
+}
+
+// Tail follows a shard from a place, or from now if that is nil. It hands each answer to take, and each failure that
+// is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
+func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
+	var wait uplink.ReadWait
+	for size, failures, standby := uint32(liveTailBytes), 0, false; ; {
+		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, standby)
+		problem, _ := errors.AsType[*wire.Problem](err)
+		pause := tailPause
+		switch size = liveTailBytes; {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail()):
+			return problem
+		case err != nil:
+			pause = problem.Retry() + rand.N(min(firstRetry<<min(failures, 10), maxRetry))
+			// It stays with the bridge that answers.
+			standby, failures = !standby && failures > 0, failures+1
+		case answer.More:
+			size, pause = wire.MaxTailBytes, 0
+			fallthrough
+		default:
+			after, failures, wait = answer.Next, 0, uplink.ReadWait{}
+		}
+		take(answer, err)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *Peer) denialEndsTail() bool {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	mayTail := func(g *access.Grant, _ string) bool { return g.Tail }
+	return p.lockedOut(now) != nil || p.renewal.RequestDenied(now, p.grants.allow(mayTail, "", p.networkTime(now)))
+}
+
+func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
+	if denial := p.denialOfReads(); denial != nil {
+		return nil, denial
+	}
+	room := int64(request.Bytes) + chain.MaxPayloadBytes
+	if err := p.tailRoom.Acquire(ctx, room); err != nil {
+		return nil, err
+	}
+	defer p.tailRoom.Release(room)
+	r, err := p.sendTail(request, standby)
+	if err != nil {
+		return nil, err
+	}
+	defer p.stopRead(r, context.Canceled)
+	limit := spansTime
+	if request.Bytes > liveTailBytes {
+		limit = pageTime
+	}
+	if err := p.await(ctx, r, wait, limit, func() bool { answer = r.tailed; return answer != nil }); err != nil {
+		return nil, err
+	}
+	return answer, checkTailed(request, answer)
+}
+
+func (p *Peer) sendTail(request *wire.Tail, preferStandby bool) (*read, error) {
+	p.hub.Lock()
+	defer p.hub.Unlock()
+	via := p.core.Uplink.ReadLink(preferStandby)
+	if !p.hub.Has(via) {
+		return nil, errLinkLost
+	}
+	r := p.newRead(via)
+	request.Id = r.id
+	p.hub.Send(via, request)
+	return r, nil
+}
+
+// checkTailed makes sure that an answer goes on from the request's place, in order.
+func checkTailed(request *wire.Tail, answer *wire.Tailed) error {
+	last := chain.Stamp(request.After.GetStamp())
+	for rest := answer.Messages; len(rest) > 0; {
+		_, record, next, err := chain.NextNamed(rest)
+		if err != nil || record.ID().Stamp() <= last || record.ID().Shard() != request.Shard {
+			return errBadPage
+		}
+		last, rest = record.ID().Stamp(), next
+	}
+	if answer.Next == nil || chain.Stamp(answer.Next.Stamp) < last && !answer.Undone {
+		return errBadPage
+	}
+	return nil
+}
