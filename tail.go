@@ -196,7 +196,7 @@ func (t *Tail) take(answer tailAnswer) {
 		shard.failingSince = time.Now()
 	case !shard.stalled && time.Since(shard.failingSince) > tailStallTime:
 		shard.stalled = true
-		t.told = append(t.told, TailEvent{Kind: EventStalled, Shard: answer.shard, Err: publicError(answer.err)})
+		t.told = append(t.told, TailEvent{Kind: EventStalled, Shard: answer.shard, Err: fmt.Errorf("%w: %v", ErrUnavailable, answer.err)}) //nolint:errorlint // The cause is only for people to read.
 	}
 }
 

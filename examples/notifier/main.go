@@ -1,0 +1,99 @@
+// Notifier tails the network, and queues a notification for each message that has an @mention.
+//
+// The queue is a file of JSON Lines, standing in for a table of the app's database. Each line holds the tail's cursor
+// too, so a crash at any moment neither loses nor repeats a notification.
+//
+//	shardline grant notifier --tail --identity "$(shardline key notifier/identity.pem)" > notifier/grant
+//	go run ./examples/notifier -dir notifier -network KEY -bridge HOST:PORT
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/shardline/shardline"
+)
+
+var mention = regexp.MustCompile(`@([\pL\pN_-]+)`)
+
+type entry struct {
+	Notify  []string             `json:"notify,omitempty"`
+	Channel string               `json:"channel,omitempty"`
+	Message shardline.ID         `json:"message,omitzero"`
+	Cursor  shardline.TailCursor `json:"cursor"`
+}
+
+// openQueue drops a line that a crash has left half written, and returns the last cursor.
+func openQueue(path string) (*os.File, shardline.TailCursor, error) {
+	queue, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0o600)
+	if err != nil {
+		return nil, "", err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, "", err
+	}
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	last := entry{Cursor: shardline.TailNow}
+	if len(text) > 0 {
+		if err := json.Unmarshal(text[bytes.LastIndexByte(text[:len(text)-1], '\n')+1:], &last); err != nil {
+			return nil, "", err
+		}
+	}
+	return queue, last.Cursor, queue.Truncate(int64(len(text)))
+}
+
+func run(ctx context.Context, options shardline.Options) error {
+	peer, err := shardline.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	file, cursor, err := openQueue(filepath.Join(options.Dir, "queue.jsonl"))
+	if err != nil {
+		return err
+	}
+	tail, err := peer.Tail(ctx, cursor)
+	if err != nil {
+		return err
+	}
+	queue := json.NewEncoder(file)
+	if err := queue.Encode(entry{Cursor: tail.Cursor()}); err != nil {
+		return err
+	}
+	for event, err := range tail.Events(ctx) {
+		next := entry{Channel: event.Message.Channel, Message: event.Message.ID}
+		for _, match := range mention.FindAllSubmatch(event.Message.Payload, -1) {
+			// A real app first checks that the user may read the channel.
+			next.Notify = append(next.Notify, string(match[1]))
+		}
+		if len(next.Notify) > 0 {
+			next.Cursor = tail.Cursor()
+			err = queue.Encode(next)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func main() {
+	dir := flag.String("dir", "notifier", "the folder of its key, grant and queue")
+	network := flag.String("network", "", "the network's key")
+	bridge := flag.String("bridge", "", "a bridge's address")
+	flag.Parse()
+	log.Fatal(run(context.Background(), shardline.Options{
+		Dir: *dir, Network: *network, Bridges: []string{*bridge},
+		Grant: func(context.Context, string) (string, error) {
+			grant, err := os.ReadFile(filepath.Join(*dir, "grant"))
+			return string(bytes.TrimSpace(grant)), err
+		},
+	}))
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// tailer is a client of Tail.
+type tailer struct {
+	place           *wire.TailPlace
+	ids             []chain.ID
+	erased          int
+	undone, expired int
+}
+
+func (c *tailer) ask(s *seat, bytes int) (more bool) {
+	answer := must(s.Tail(s.epoch, &wire.Tail{After: c.place, Bytes: uint32(bytes)}))
+	for rest := answer.Messages; len(rest) > 0; {
+		_, record, next, err := chain.NextNamed(rest)
+		if ok(err); record.Erased() {
+			c.erased++
+		}
+		c.ids, rest = append(c.ids, record.ID()), next
+	}
+	if answer.Undone {
+		c.undone++
+	}
+	if answer.Expired {
+		c.expired++
+	}
+	c.place = answer.Next
+	return answer.More
+}
+
+func (c *tailer) catchUp(s *seat) *tailer {
+	for c.ask(s, 1000) { //nolint:revive // The condition does the work.
+	}
+	return c
+}
+
+func tailFrom(stamp chain.Stamp) *tailer { return &tailer{place: &wire.TailPlace{Stamp: uint64(stamp)}} }
+
+// postBatch applies some posts at once, in random channels.
+func (s *seat) postBatch(random *rand.Rand, count int) (ids []chain.ID) {
+	var entries []*raftpb.Entry
+	for i := range uint64(count) {
+		entries = append(entries, s.entry(1, s.last+1+i, fmt.Sprint(random.IntN(1+random.IntN(300))), fmt.Sprint(s.last+i), nil))
+	}
+	ok(s.Write([]*replica.Write{{Entries: entries}}))
+	outcomes := must(s.Apply(replica.Apply{Entries: entries})).Outcomes
+	for _, entry := range entries {
+		ids = append(ids, outcomes[entry.GetIndex()][0].ID)
+	}
+	return ids
+}
+
+func TestATailHasEachMessageOnceWhateverItsPaceAndSeat(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 1))
+	seats := []*seat{open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")}
+	brisk, slow := tailFrom(0), tailFrom(0)
+	var all []chain.ID
+	for round := uint64(0); len(all) < maxLatest*5/4; round++ {
+		count := 1 + random.IntN(400)
+		seats[0].postBatch(rand.New(rand.NewPCG(round, 0)), count)
+		all = append(all, seats[1].postBatch(rand.New(rand.NewPCG(round, 0)), count)...)
+		if !brisk.ask(seats[random.IntN(2)], random.IntN(60_000)) && len(brisk.ids) != len(all) {
+			t.Fatalf("a tail was caught up with %d messages of %d", len(brisk.ids), len(all))
+		}
+		slow.ask(seats[round/10%2], random.IntN(2000))
+	}
+	for name, c := range map[string]*tailer{"brisk": brisk, "slow": slow, "late": tailFrom(0)} {
+		if c.catchUp(seats[0]); !slices.Equal(c.ids, all) || c.undone+c.expired > 0 {
+			t.Errorf("the %s tail has %d messages of %d, and %d notices", name, len(c.ids), len(all), c.undone+c.expired)
+		}
+	}
+}
+
+func TestATailThatHasReadAheadServesNoDeletedPayload(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	var last chain.ID
+	for index := uint64(1); index <= 5; index++ {
+		last = s.commit(slowEntry(index, "club", 0)).ID
+	}
+	c := tailFrom(0)
+	c.ask(s, 1)
+	s.commit(deletion(6, "ada", false, last))
+	if c.catchUp(s); len(c.ids) != 6 || c.erased != 1 {
+		t.Errorf("it has %d records, of which %d are erased", len(c.ids), c.erased)
+	}
+}
+
+func TestATailIsToldWhatRetentionHasRemoved(t *testing.T) {
+	s := open(t, vfs.Default, copyOf(t, agedFixture))
+	var kept []chain.ID
+	for name, ids := range agedHistory(open(t, vfs.NewMem(), "/data"), 30) {
+		kept = append(kept, ids[must(s.channel(s.store.db, name)).gone.ID.Seq():]...)
+	}
+	slices.SortFunc(kept, chain.ID.Compare)
+	for from, notices := range map[chain.Stamp]int{0: 0, slowStamp(2): 1, kept[0].Stamp() - 1: 0} {
+		if c := tailFrom(from).catchUp(s); len(kept) != 21 || !slices.Equal(c.ids, kept) || c.expired != notices {
+			t.Errorf("from %d it has %d messages of %d, and %d notices", from, len(c.ids), len(kept), c.expired)
+		}
+	}
+}
+
+func TestATailIsTakenBackToWhereItsShardForked(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	if c := tailFrom(stampOf(4)).catchUp(s); c.undone != 1 || len(c.ids) != 2 {
+		t.Errorf("after a rollback: %+v", c)
+	}
+	whole := tailFrom(0).catchUp(s)
+	if whole.undone != 0 || len(whole.ids) != 5 {
+		t.Errorf("across a rollback: %+v", whole)
+	}
+	s.found(1)
+	s.saveInTerm()
+	s.saveInTerm()
+	// It has seen messages of the old epoch that were later than the first of the new one.
+	if c := tailFrom(stampOf(s.last)).catchUp(s); c.undone != 1 || len(c.ids) != 2 {
+		t.Errorf("after a force: %+v", c)
+	}
+	if whole.catchUp(s); whole.undone != 0 || len(whole.ids) != 7 {
+		t.Errorf("after a force that lost nothing: %+v", whole)
+	}
+}
