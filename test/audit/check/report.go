@@ -20,12 +20,15 @@ type Report struct {
 	Saved              int
 	Attempts           map[record.Outcome]int
 	Deliveries, Resets int
+	Deletions, Bans    int
 
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
 	delays []delay
 	// slowestReturn is the longest that a peer took to be connected after a cut.
 	slowestReturn time.Duration
+	// slowestDeletion and slowestTail are from an ack to a steady reader, excused or not.
+	slowestDeletion, slowestTail time.Duration
 }
 
 type delay struct {
@@ -84,6 +87,9 @@ func (r *Report) String() string {
 	}
 	if r.slowestReturn > 0 {
 		fmt.Fprintf(&text, "  the slowest return from a cut took %v\n", r.slowestReturn)
+	}
+	if r.Deletions > 0 {
+		fmt.Fprintf(&text, "  %d deletions, heard within %v; %d revocations; the tail was at most %v behind\n", r.Deletions, r.slowestDeletion, r.Bans, r.slowestTail)
 	}
 	for _, promise := range slices.Sorted(maps.Keys(r.Broken)) {
 		breaches := r.Broken[promise]

@@ -76,6 +76,9 @@ type Record struct {
 	Windows []*Window
 	// Notices are in the order they came from each phone.
 	Notices []*Notice
+	Acts    []*Act
+	// Sights are in the order they came to each reader.
+	Sights []*Sight
 }
 
 // Add takes in an entry.
@@ -93,6 +96,10 @@ func (r *Record) Add(entry Entry) {
 		r.Windows = append(r.Windows, entry.Window)
 	case entry.Notice != nil:
 		r.Notices = append(r.Notices, entry.Notice)
+	case entry.Act != nil:
+		r.Acts = append(r.Acts, entry.Act)
+	case entry.Sight != nil:
+		r.Sights = append(r.Sights, entry.Sight)
 	case entry.Event != nil:
 		if r.Events == nil {
 			r.Events = map[string][]*Event{}

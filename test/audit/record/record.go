@@ -44,6 +44,8 @@ type Entry struct {
 	Event  *Event  `json:"event,omitempty"`
 	Window *Window `json:"window,omitempty"`
 	Notice *Notice `json:"notice,omitempty"`
+	Act    *Act    `json:"act,omitempty"`
+	Sight  *Sight  `json:"sight,omitempty"`
 }
 
 // Outcome is how a call ended.

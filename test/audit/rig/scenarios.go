@@ -79,6 +79,7 @@ var Scenarios = []Scenario{
 	{Name: "returns-far", About: "the same over 300 ms round trips", play: returns, conditions: true, deviceCount: 12, lurkerCount: 24, Phones: 4, roundTrip: 300 * time.Millisecond},
 	{Name: "grants", About: "grants renewed, expired and given back while bridges fail and clocks are wrong", play: grants, conditions: true, lapses: true, Phones: 2},
 	{Name: "offline-grants", About: "peers cut off with their backends until their grants have expired", play: offlineGrants, tethered: true, lurkerCount: 6},
+	{Name: "moderation", About: "posts deleted, users revoked and the network tailed, while bridges fail and lose power", play: moderation, conditions: true, peerCount: 4, deviceCount: 4},
 	{Name: "issuers", About: "the grants' issuer changed while bridges fail", play: issuers, conditions: true, Phones: 2},
 	{Name: "phones", About: "TypeScript clients killed in mid-send and suspended, while bridges fail", play: phones, conditions: true, Phones: 4},
 	{Name: "phones-flooded", About: "TypeScript clients that post in the channels of floods", play: floods, Phones: 4},

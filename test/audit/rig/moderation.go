@@ -1,0 +1,85 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/test/audit/fault"
+	"github.com/shardline/shardline/test/audit/load"
+	"github.com/shardline/shardline/test/audit/record"
+)
+
+// moderation deletes posts and tails the network throughout, and revokes a user in each fault.
+func moderation(r *rig) {
+	faults := []func(b *node){
+		func(b *node) { r.down(b, "disk kept", outage, func() {}) },
+		func(b *node) { r.freeze(b, outage) },
+		func(b *node) { r.down(b, "disk emptied", outage, b.wipe) },
+		func(b *node) { r.cut(b, kindsOfCut[0], outage) },
+	}
+	m := &load.Moderation{Out: r.out}
+	for shard := range uint32(shards) {
+		m.Channels = append(m.Channels, localnet.ChannelIn(r.netmap(), shard, "moderated/"))
+		m.Members = append(m.Members, r.openModerated(fmt.Sprint("member-", shard), int(shard), false))
+	}
+	m.Backends = []*shardline.Peer{r.openModerated("backend-0", 0, true), r.openModerated("backend-1", 1, true)}
+	for i := range faults {
+		m.Outlaws = append(m.Outlaws, r.openModerated(fmt.Sprint("outlaw-", i), i, false))
+	}
+	m.Start(r.Seed)
+	defer m.Finish()
+	r.rest(outage / 2)
+	for i, harm := range faults {
+		// The outlaw's own bridge misses the revocation, and must learn of it when it is back.
+		outlaw := m.Outlaws[i].Status()
+		revoked := make(chan error)
+		go func() {
+			time.Sleep(time.Second)
+			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i]}[i%2]) })
+		}()
+		harm(r.bridges[slices.IndexFunc(r.bridges, func(b *node) bool { return b.Name == outlaw.Bridge })])
+		must(<-revoked)
+		r.rest(outage / 2)
+	}
+	r.blackout(func() {})
+	r.rest(outage)
+}
+
+func (r *rig) revoke(user, channel string) {
+	act, args := record.Act{Kind: record.Revoked, User: user, Channel: channel}, []string{"revoke", user}
+	if channel != "" {
+		args = append(args, "--channel", channel)
+	}
+	act.Began = record.Now()
+	r.operate(args...)
+	act.Ended, act.Outcome = record.Now(), record.OK
+	r.out.Write(record.Entry{Act: &act})
+}
+
+// openModerated starts a relay whose backend gives it one grant, again and again, so that a revocation lasts.
+func (r *rig) openModerated(user string, shard int, backend bool) *shardline.Peer {
+	issuer, issued := *r.issuer.Load(), time.Now()
+	scope := map[string]any{"prefixes": []string{"moderated/"}}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	peer := need(shardline.Open(ctx, shardline.Options{
+		Network: r.netmap().Network.String(), Bridges: []string{r.bridges[0].Address}, Shard: new(shard % 2), Dial: new(fault.Node).DialAsPeer,
+		Listener: need(net.Listen("tcp", "127.0.0.1:0")),
+		Grant: func(_ context.Context, identity string) (string, error) {
+			claims := jwt.MapClaims{"sub": user, "identity": identity, "iat": issued.Unix(), "exp": issued.Add(time.Hour).Unix(), "read": scope, "post": scope}
+			if backend {
+				claims["moderate"], claims["tail"] = scope, true
+			}
+			return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer)
+		},
+	}))
+	r.closers = append(r.closers, peer)
+	return peer
+}
