@@ -19,7 +19,8 @@ const (
 	maxLatest = 1 << 14
 	maxWalks  = 4
 	// walkLife is how long a walk waits for its tail's next request.
-	walkLife = 30 * time.Second
+	walkLife   = 30 * time.Second
+	slowSurvey = time.Second
 )
 
 // tails is what a shard keeps in memory for those who tail it. None of it is needed for a right answer.
@@ -150,16 +151,26 @@ func (s *Shard) Tail(epoch uint32, request *wire.Tail) (*wire.Tailed, error) {
 	if shared, err := v.sharedWith(request.After); err != nil || shared < after {
 		return &wire.Tailed{Next: v.place(shared), More: true, Undone: true}, err
 	}
+	size := int(min(request.Bytes, wire.MaxTailBytes))
 	if w != nil {
-		messages, err := w.take(v, int(min(request.Bytes, wire.MaxTailBytes)))
-		if err == nil && w.left > 0 {
-			s.tails.park(w)
-		}
-		if !errors.Is(err, errExpired) {
-			return &wire.Tailed{Messages: messages, Next: v.place(w.at), More: resumed || w.left > 0, Left: w.left}, err
+		if answer, err := v.answer(w, size, resumed); !errors.Is(err, errExpired) {
+			return answer, err
 		}
 	}
-	return v.survey(after)
+	return v.survey(after, size)
+}
+
+// answer takes some of a walk, and parks the rest. An old walk ends short of what has been saved since it began.
+func (v tailView) answer(w *walk, size int, old bool) (*wire.Tailed, error) {
+	messages, err := w.take(v, size)
+	if err != nil {
+		return nil, err
+	}
+	answer := &wire.Tailed{Messages: messages, Next: v.place(w.at), More: old || w.left > 0, Left: w.left}
+	if w.left > 0 {
+		v.shard.tails.park(w)
+	}
+	return answer, nil
 }
 
 func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
@@ -190,28 +201,25 @@ func (v *View) sharedWith(place *wire.TailPlace) (chain.Stamp, error) {
 	return shared, err
 }
 
-// survey prepares a walk from every channel's state, and answers with no messages. It may outlast the
-// request, whose repeat then finds the walk waiting.
-func (v *View) survey(after chain.Stamp) (*wire.Tailed, error) {
-	t := &v.shard.tails
+// survey begins a walk from every channel's state. If that is slow it may outlast the request, so the walk then
+// stays at the request's place, where a repeat finds it.
+func (v tailView) survey(after chain.Stamp, size int) (*wire.Tailed, error) {
+	t, began := &v.shard.tails, time.Now()
 	t.surveying.Lock()
 	defer t.surveying.Unlock()
-	w, expired := t.resume(v.Epoch, after), false
-	resumed := w != nil
-	if !resumed {
-		var err error
-		if w, err = v.walkFrom(after); err != nil {
-			return nil, v.shard.store.events.check(err)
-		}
-		expired = w.at > after && after > 0
+	if w := t.resume(v.Epoch, after); w != nil {
+		return v.answer(w, 0, true)
 	}
-	answer := &wire.Tailed{Next: v.place(w.at), More: true, Left: w.left, Expired: expired}
-	if w.left > 0 {
+	w, err := v.walkFrom(after)
+	if err != nil {
+		return nil, v.shard.store.events.check(err)
+	}
+	if expired := w.at > after && after > 0; expired || time.Since(began) > slowSurvey && w.left > 0 {
+		answer := &wire.Tailed{Next: v.place(w.at), More: true, Left: w.left, Expired: expired}
 		t.park(w)
-	} else if !expired {
-		answer.Next, answer.More = v.place(w.horizon), resumed
+		return answer, nil
 	}
-	return answer, nil
+	return v.answer(w, size, false)
 }
 
 // walkFrom begins after a stamp or, if that is later, after the last message that retention has removed.

@@ -47,7 +47,9 @@ func (c *tailer) catchUp(s *seat) *tailer {
 	return c
 }
 
-func tailFrom(stamp chain.Stamp) *tailer { return &tailer{place: &wire.TailPlace{Stamp: uint64(stamp)}} }
+func tailFrom(stamp chain.Stamp) *tailer {
+	return &tailer{place: &wire.TailPlace{Stamp: uint64(stamp)}}
+}
 
 // postBatch applies some posts at once, in random channels.
 func (s *seat) postBatch(random *rand.Rand, count int) (ids []chain.ID) {
