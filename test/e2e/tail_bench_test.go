@@ -144,3 +144,19 @@ func timeCatchUps(b *testing.B, c *cluster.Cluster, peer *shardline.Peer, total 
 		return total
 	})
 }
+
+// BenchmarkExport reads one large channel with both commands.
+func BenchmarkExport(b *testing.B) {
+	const large = 200_000
+	c := cluster.Up(b, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	liftBudgets(c)
+	fill(b, c.Open(c.Options("writer")), "text", large, prose)
+	for _, args := range [][]string{{"history", "text", "--json", "--peer", c.Peers[0].Dir}, {"export", "--dir", c.Dir}} {
+		b.Run(args[0], func(b *testing.B) {
+			for b.Loop() {
+				must(exec.Command(cluster.Binary(b), args...).Run())
+			}
+			b.ReportMetric(float64(large*b.N)/b.Elapsed().Seconds(), "messages/s")
+		})
+	}
+}

@@ -135,3 +135,25 @@ func TestATailIsTakenBackToWhereItsShardForked(t *testing.T) {
 		t.Errorf("after a force that lost nothing: %+v", whole)
 	}
 }
+
+// BenchmarkTail catches up on one shard's part of the target load, and reports the time for a message.
+func BenchmarkTail(b *testing.B) {
+	const count = 100_000
+	s, random := open(b, vfs.Default, b.TempDir()), rand.New(rand.NewPCG(1, 1))
+	zipf, payload := rand.NewZipf(random, 1.01, 3, 10_000), make([]byte, 1000)
+	for s.progress.Index < count {
+		var entries []*raftpb.Entry
+		for index := s.progress.Index + 1; len(entries) < 500; index++ {
+			for i := range payload {
+				payload[i] = 'a' + byte(random.IntN(26))
+			}
+			entries = append(entries, s.entry(1, index, fmt.Sprint(zipf.Uint64()), fmt.Sprint(index), payload))
+		}
+		must(s.Apply(replica.Apply{Entries: entries}))
+	}
+	for b.Loop() {
+		for c := tailFrom(0); c.ask(s, wire.MaxTailBytes); { //nolint:revive // The condition does the work.
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/count, "ns/message")
+}

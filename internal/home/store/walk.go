@@ -55,14 +55,14 @@ func (w *walk) take(v tailView, size int) (messages []byte, err error) {
 		st := w.strands[0]
 		seq := st.next.Seq()
 		if st.ahead.Len() == 0 || st.revision != v.revision(st.name) {
-			if err := w.readAhead(v, st, seq-1, 1); err != nil {
+			if err := w.readAhead(v, st, seq-1); err != nil {
 				return nil, err
 			}
 		}
 		record := st.ahead.Record(seq)
 		messages = chain.AppendNamed(messages, st.name, record)
 		w.at, w.left = st.next.Stamp(), w.left-1
-		if err := w.step(v, st, len(record)); err != nil {
+		if err := w.step(v, st); err != nil {
 			return nil, err
 		}
 	}
@@ -72,8 +72,8 @@ func (w *walk) take(v tailView, size int) (messages []byte, err error) {
 	return messages, nil
 }
 
-// step moves the first strand past its next record, whose size stands for those that follow.
-func (w *walk) step(v tailView, st *strand, recordBytes int) error {
+// step moves the first strand past its next record.
+func (w *walk) step(v tailView, st *strand) error {
 	seq := st.next.Seq()
 	if seq == st.through {
 		w.hold(st, chain.Run{})
@@ -81,19 +81,26 @@ func (w *walk) step(v tailView, st *strand, recordBytes int) error {
 		return nil
 	}
 	if seq == st.ahead.Through() {
-		if err := w.readAhead(v, st, seq, uint64(walkBytes/len(w.strands)/recordBytes)); err != nil {
+		if err := w.readAhead(v, st, seq); err != nil {
 			return err
 		}
 	}
-	if st.next = st.ahead.Record(seq + 1).ID(); w.held > 2*walkBytes {
+	if st.next = st.ahead.Record(seq + 1).ID(); w.held > walkBytes {
 		w.hold(st, chain.Run{})
 	}
 	heap.Fix(&w.strands, 0)
 	return nil
 }
 
-func (w *walk) readAhead(v tailView, st *strand, after, count uint64) error {
-	run, err := v.shard.page(v.moment, st.name, after, min(after+max(count, 1), st.through))
+// readAhead gives each channel an equal part of the room, and a second by what it has left.
+func (w *walk) readAhead(v tailView, st *strand, after uint64) error {
+	const usualRecordBytes = 1 << 10
+	count := uint64(1)
+	if w.held <= walkBytes {
+		const room = walkBytes / usualRecordBytes / 2
+		count += room/uint64(len(w.strands)) + room*(st.through-after)/w.left
+	}
+	run, err := v.shard.page(v.moment, st.name, after, min(after+count, st.through))
 	st.revision = v.revision(st.name)
 	w.hold(st, run)
 	return err
