@@ -121,6 +121,19 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unsettled" }
+  /v1/tail:
+    get:
+      operationId: tail
+      summary: Follow every channel that there is or will be
+      parameters:
+        - { name: after, in: query, description: "`start`, or an event's id.", schema: { type: string } }
+        - $ref: "#/components/parameters/lastEventID"
+      responses:
+        "200": { $ref: "#/components/responses/Events" }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Unsettled" }
   /v1/heads:
     post:
       operationId: heads
@@ -352,6 +365,8 @@ components:
         channel: { $ref: "#/components/schemas/Channel" }
         cursors: { type: object, additionalProperties: { $ref: "#/components/schemas/Cursor" }, description: "ready: where each channel starts." }
         cursor: { $ref: "#/components/schemas/Cursor" }
+        shard: { $ref: "#/components/schemas/Count" }
+        through: { $ref: "#/components/schemas/ID" }
         skipped: { $ref: "#/components/schemas/Count" }
         done: { $ref: "#/components/schemas/Count" }
         total: { $ref: "#/components/schemas/Count" }

@@ -76,6 +76,8 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 		a.hub.Go(func() { a.fetch(kind.Fetch) })
 	case *wire.Frame_BanQuery:
 		a.hub.Go(func() { a.link.Send(a.answerBans(kind.BanQuery)) })
+	case *wire.Frame_Tail:
+		a.hub.Go(func() { a.tail(kind.Tail) })
 	case *wire.Frame_Census:
 		if from := a.netmap.Load().WithKey(a.link.Remote); from != nil {
 			now := a.hub.Lock()

@@ -109,6 +109,8 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		} else {
 			s.startRead(id, kind.Read)
 		}
+	case *wire.Frame_Tail:
+		s.startTail(id, kind.Tail)
 	case *wire.Frame_Credit:
 		s.withRead(kind.Credit.Id, func(r reading) { r.credit.Add(kind.Credit.Bytes) })
 	case *wire.Frame_ReadEnd:

@@ -13,6 +13,8 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/peer/mesh"
@@ -52,6 +54,7 @@ type Peer struct {
 	endpoint  *link.Endpoint
 	checker   access.Checker
 	readSlots chan struct{}
+	tailRoom  *semaphore.Weighted
 	// callers is for the frames of all who dial the peer, which anyone can.
 	callers *link.Allowance
 	started time.Time
@@ -85,7 +88,8 @@ func Start(config Config) (*Peer, error) {
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
-		callers: link.NewAllowance(wire.MaxFrameBytes),
+		tailRoom: semaphore.NewWeighted(tailRoomBytes),
+		callers:  link.NewAllowance(wire.MaxFrameBytes),
 	}
 	attach := uplink.Config{
 		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,

@@ -88,8 +88,8 @@ func BenchmarkTail(b *testing.B) {
 	var delivered, tailed ages
 	subscription := cluster.Must(c.Open(c.Options("reader")).Subscribe(b.Context(), map[string]shardline.Position{"c0": {}, "c1": {}, "c2": {}, "c3": {}, "c4": {}}))
 	go func() {
-		for event := range subscription.Events(b.Context()) {
-			if event.Kind == shardline.EventMessage {
+		for event, err := range subscription.Events(b.Context()) {
+			if err == nil && event.Kind == shardline.EventMessage {
 				delivered.note(event.Message)
 			}
 		}
@@ -109,8 +109,8 @@ func BenchmarkTail(b *testing.B) {
 	backend, late := tailing(), tailing()
 	tail := cluster.Must(backend.Tail(b.Context(), shardline.TailNow))
 	go func() {
-		for event := range tail.Events(b.Context()) {
-			if event.Kind == shardline.EventMessage {
+		for event, err := range tail.Events(b.Context()) {
+			if err == nil && event.Kind == shardline.EventMessage {
 				tailed.note(event.Message)
 			}
 		}

@@ -26,6 +26,7 @@ type handler func(*Server, http.ResponseWriter, *http.Request) error
 var routes = map[string]map[string]handler{
 	"/v1/messages":    {http.MethodPost: (*Server).send, http.MethodGet: (*Server).history, http.MethodDelete: (*Server).delete},
 	"/v1/events":      {http.MethodGet: (*Server).eventsByQuery, http.MethodPost: withoutParams((*Server).eventsByBody)},
+	"/v1/tail":        {http.MethodGet: (*Server).tail},
 	"/v1/heads":       {http.MethodPost: withoutParams((*Server).heads)},
 	"/v1/grants":      {http.MethodPost: withoutParams((*Server).addGrant)},
 	"/v1/revocations": {http.MethodPost: withoutParams((*Server).revoke)},

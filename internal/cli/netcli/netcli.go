@@ -10,6 +10,6 @@ import (
 // Commands returns them, for cli.Main.
 func Commands() cli.Group {
 	return cli.Group{Title: "Run and operate a network", Commands: []*cobra.Command{
-		upCommand(), bridgeCommand(), statusCommand(), networkCommand(), grantCommand(), revokeCommand(), backupCommand(), eraseCommand(),
+		upCommand(), bridgeCommand(), statusCommand(), networkCommand(), grantCommand(), revokeCommand(), backupCommand(), exportCommand(), eraseCommand(),
 	}}
 }

@@ -148,8 +148,8 @@ func (m *Moderation) listen(name string, peer *shardline.Peer) {
 		return
 	}
 	defer subscription.Close()
-	for event := range subscription.Events(m.listening) {
-		if event.Kind == shardline.EventMessage {
+	for event, err := range subscription.Events(m.listening) {
+		if err == nil && event.Kind == shardline.EventMessage {
 			m.see(sight, event.Message)
 		}
 	}
@@ -163,8 +163,8 @@ func (m *Moderation) tail(ctx context.Context, name string, peer *shardline.Peer
 		return from
 	}
 	defer tail.Close()
-	for event := range tail.Events(ctx) {
-		if event.Kind == shardline.EventMessage {
+	for event, err := range tail.Events(ctx) {
+		if err == nil && event.Kind == shardline.EventMessage {
 			m.see(sight, event.Message)
 		} else if event.Kind == shardline.EventCaughtUp && once {
 			break
