@@ -161,7 +161,7 @@ func (d *Door) call() {
 			d.turnAway(c, &d.counts.GaveUp)
 			continue
 		}
-		time.Sleep(d.pace.Reserve().Delay())
+		time.Sleep(d.pace.ReserveN(time.Now(), min(c.lane.cost(), d.limits.Burst)).Delay())
 		if d.calls++; d.calls%callsPerTurn == 0 && d.limits.Behind != nil {
 			d.limits.Behind()
 		}

@@ -17,16 +17,28 @@ const (
 	// LaneUrgent is for a peer that has lost its bridge, or has something to send.
 	LaneUrgent
 	LaneOrdinary
+	// LaneReturning is for a member that has been away, and has nothing to send.
+	LaneReturning
 	// LaneSpare is for a standby that nothing waits for.
 	LaneSpare
 	Lanes
 )
 
 var (
-	laneNames = [Lanes]string{"bridge", "urgent", "ordinary", "spare"}
+	laneNames = [Lanes]string{"bridge", "urgent", "ordinary", "returning", "spare"}
 	// A caller is let in as if it had come this much later, so that no lane can starve another.
-	handicaps = [Lanes]time.Duration{LaneOrdinary: 10 * time.Second, LaneSpare: 40 * time.Second}
+	handicaps = [Lanes]time.Duration{LaneOrdinary: 10 * time.Second, LaneReturning: 30 * time.Second, LaneSpare: 40 * time.Second}
 )
+
+// cost is a caller's share of the door's pace, in handshakes. A returning member also fetches what it
+// missed, and is pushed to until it has parents. Let in as fast as newcomers, a crowd of those fills the
+// machines at both ends, and everyone else's messages wait.
+func (l Lane) cost() int {
+	if l == LaneReturning {
+		return 7
+	}
+	return 1
+}
 
 func (l Lane) String() string { return laneNames[l] }
 
@@ -54,10 +66,13 @@ type callKey struct{}
 // inLine each time the other end says that it is waiting there.
 func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Context {
 	lane := LaneOrdinary
-	if hello.GetUrgent() {
+	switch {
+	case hello.GetUrgent():
 		lane = LaneUrgent
-	} else if hello.GetRole() == wire.Role_ROLE_STANDBY {
+	case hello.GetRole() == wire.Role_ROLE_STANDBY:
 		lane = LaneSpare
+	case hello.GetPass() != nil:
+		lane = LaneReturning
 	}
 	return context.WithValue(ctx, callKey{}, call{lane, inLine})
 }

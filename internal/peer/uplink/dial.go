@@ -51,6 +51,9 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		return 0
 	case c.link != 0 && c.inLineUntil != 0 && c == &u.standby && !c.urgent:
 		return min(c.inLineUntil, u.neededAt())
+	case c.link != 0 && c.inLineUntil != 0 && c == &u.primary && c.hadPass && !c.urgent && u.Effects.Sending():
+		// It now has something to send, and so a quicker line.
+		return 0
 	case c.link != 0 && c.inLineUntil != 0:
 		return max(c.inLineUntil, c.opened+welcomeTime)
 	case c.link != 0 && c == &u.guest && c.failures < len(u.Seeds)-1:
