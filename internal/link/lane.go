@@ -35,7 +35,7 @@ var (
 // machines at both ends, and everyone else's messages wait.
 func (l Lane) cost() int {
 	if l == LaneReturning {
-		return 7
+		return 4
 	}
 	return 1
 }

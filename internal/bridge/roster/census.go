@@ -31,8 +31,9 @@ type headcount struct {
 	failovers []time.Duration
 	told      report
 	// drawn counts the newcomers that each channel has brought here.
-	drawn  map[string]int
-	booked turns
+	drawn map[string]int
+	// booked is how far ahead arrivals have taken turns to settle.
+	booked time.Duration
 	// byUser counts each user's members here.
 	byUser map[string]int
 }

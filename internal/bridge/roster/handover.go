@@ -22,7 +22,7 @@ const (
 
 // atEase reports whether this seat has time for members that could stay where they are.
 func (r *Roster) atEase(now time.Duration, count *headcount) bool {
-	crowded := max(count.booked.newcomers, count.booked.returners) > now+backlogTime
+	crowded := count.booked > now+backlogTime
 	return !r.draining && !crowded && len(r.stale) == 0 && len(r.members) < r.netmap.Limits.BridgeLinks*15/16
 }
 
