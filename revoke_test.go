@@ -33,11 +33,6 @@ func TestARelayStopsServingABannedUser(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
 	var deaf atomic.Bool
-	var relays []*shardline.Peer
-	for range 9 {
-		relays = append(relays, network.Peer(t, asRelay(t)))
-		subscribe(t, relays[len(relays)-1], "club", shardline.Now())
-	}
 	banned := network.Peer(t, func(o *shardline.Options) {
 		o.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -47,6 +42,12 @@ func TestARelayStopsServingABannedUser(t *testing.T) {
 			return conn, err
 		}
 	})
+	// A bridge introduces only its own peers to each other.
+	var relays []*shardline.Peer
+	for len(relays) < 9 || relays[len(relays)-1].Status().Bridge != banned.Status().Bridge {
+		relays = append(relays, network.Peer(t, asRelay(t)))
+		subscribe(t, relays[len(relays)-1], "club", shardline.Now())
+	}
 	s, posted := subscribe(t, banned, "club", shardline.Now()), 0
 	testnet.Eventually(t, "it gets messages from a relay", func() bool {
 		posted++

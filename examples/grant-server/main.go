@@ -18,7 +18,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// issue lets one device act as a user. Removing the user from a channel takes effect at the expiry.
+// issue lets one device act as a user. Removing the user from a channel takes effect at the expiry,
+// unless the backend revokes the grant.
 func issue(issuer crypto.PrivateKey, user, identity string) (string, error) {
 	now := time.Now()
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{

@@ -42,8 +42,17 @@ func hammer(ctx context.Context, peer *cluster.Node, channel string) {
 	}
 }
 
-func TestABanStopsPostsReadsAndDeliveriesWhileABridgeDies(t *testing.T) {
+func TestABanStopsPostsReadsAndDeliveriesWhileABridgeFails(t *testing.T) {
 	t.Parallel()
+	for name, fault := range map[string]func(*cluster.Node){"killed": (*cluster.Node).Kill, "frozen": (*cluster.Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			banDuring(t, fault)
+		})
+	}
+}
+
+func banDuring(t *testing.T, fault func(*cluster.Node)) {
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 4, Peers: 8})
 	banned, others, ledger := c.Peers[6], slices.Delete(slices.Clone(c.Peers), 6, 7), cluster.NewLedger(t)
 	subscribeAll(ledger, others, "private")
@@ -54,8 +63,9 @@ func TestABanStopsPostsReadsAndDeliveriesWhileABridgeDies(t *testing.T) {
 	go hammer(ctx, banned, "square")
 	awaitDeliveries(t, reader, 100)
 
+	cluster.Eventually(t, func() error { return containing(statusOf(t, banned).Standby, "bridge") })
 	victim := c.Node(statusOf(t, banned).Bridge)
-	victim.Kill()
+	fault(victim)
 	began := time.Now()
 	c.Operate("revoke", banned.Name)
 	returned := time.Now()
@@ -66,6 +76,9 @@ func TestABanStopsPostsReadsAndDeliveriesWhileABridgeDies(t *testing.T) {
 	cluster.Eventually(t, func() error { return containing(fmt.Sprint(reader.Notices(httpapi.EventDenied)), "revoked") })
 
 	// The bridge that missed it comes back with an empty disk.
+	if victim.Running() {
+		victim.Kill()
+	}
 	victim.Wipe()
 	victim.Start()
 	wantText(t, c.Operate("status", "--user", banned.Name), "revoked in all channels")
