@@ -17,7 +17,7 @@ import (
 
 const (
 	// strangerBytes bounds the large frames that are arriving on all links that have shown no grant.
-	strangerBytes = 32 << 20
+	strangerBytes = 16 << 20
 	// peekBytes is a token that is cheap to decode, whoever has made it.
 	peekBytes = 4 << 10
 )

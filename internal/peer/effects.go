@@ -23,6 +23,9 @@ func (d driver) Tick(now time.Duration) {
 		d.setTrouble(refusal, true)
 	}
 	d.review(now)
+	if denial := d.lockedOut(now); denial != nil {
+		d.core.Outbox.Deny(denial)
+	}
 	d.renewal.Tick(now)
 }
 

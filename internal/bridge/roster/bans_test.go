@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -83,5 +84,20 @@ func TestRelaysHearOfEachBanOnceAndSoon(t *testing.T) {
 	r.wait(wire.BanLife)
 	if r.admitUser(503, "late", 7400); len(r.banned[1])+len(r.banned[503]) > 0 {
 		t.Error("a leaf was told, or a relay that came after all tickets had ended")
+	}
+}
+
+func TestChannelsEndWithinASecondOfTheirGrants(t *testing.T) {
+	r := newBanRig()
+	for link := range wire.LinkID(200) {
+		r.admitUser(1+link, fmt.Sprint(link), 0)
+		r.members[1+link].Rights, _ = access.Rights{}.With(grant("brief", 5), 0)
+		r.join(1+link, "brief")
+	}
+	if r.wait(4900 * time.Millisecond); r.Subscribers("brief") != 200 {
+		t.Fatalf("only %d are left before the end", r.Subscribers("brief"))
+	}
+	if r.wait(1100 * time.Millisecond); r.Subscribers("brief") != 0 {
+		t.Errorf("%d are left a second after the end", r.Subscribers("brief"))
 	}
 }

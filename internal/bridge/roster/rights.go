@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
 	}
 }
 
-// setIssuers ends the grants of all other issuers. The next beats end the channels and links that rested on them.
+// setIssuers ends the grants of all other issuers. The sweep and the next beats end the channels and links that rested on them.
 func (r *Roster) setIssuers(issuers []identity.Key) {
 	if slices.Equal(issuers, r.netmap.Issuers) {
 		return
@@ -55,13 +56,31 @@ func (r *Roster) setIssuers(issuers []identity.Key) {
 }
 
 func (r *Roster) narrow(peer *member, rights access.Rights, withdrawn []*wire.Rejected) {
-	peer.Rights = rights
+	peer.Rights, peer.allowedMs = rights, 0
 	for _, one := range withdrawn {
 		one.Withdrawn = true
 		r.Reject(peer.link, one)
 	}
 	for m := range peer.joined.All {
 		m.untilMs = 0
+	}
+}
+
+// sweepRights goes round the wheel twice as fast as the beats, so that a channel ends within a second of its grant.
+func (r *Roster) sweepRights(now time.Duration) {
+	networkMs := r.Feeds.NetworkMs(now)
+	for i := range 2 {
+		for peer := range r.slots[(2*r.turns+i)%beatSlots].All {
+			if peer.allowedMs > networkMs {
+				continue
+			}
+			peer.allowedMs = math.MaxInt64
+			for m := range peer.joined.All {
+				if r.stillAllowed(m, networkMs) {
+					peer.allowedMs = min(peer.allowedMs, m.untilMs)
+				}
+			}
+		}
 	}
 }
 

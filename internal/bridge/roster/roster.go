@@ -113,6 +113,8 @@ type member struct {
 	reachable, calling bool
 	calls              int
 	callAt             time.Duration
+	// allowedMs is a time until which it may read all its channels.
+	allowedMs int64
 	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
 	toldBans int
 	untold   bool
@@ -179,6 +181,7 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 		r.failOver(now, peer, kind.Promote.MapVersion)
 	case *wire.Frame_Join:
 		r.tellBans(peer)
+		peer.allowedMs = 0
 		r.join(now, peer, kind.Join.Wants)
 	case *wire.Frame_Leave:
 		for _, channel := range kind.Leave.Channels {
@@ -226,6 +229,7 @@ func (r *Roster) Tick(now time.Duration) {
 	if now >= r.slotAt() {
 		r.beatNextSlot(now)
 		r.sweepBans(now)
+		r.sweepRights(now)
 	}
 }
 
