@@ -16,6 +16,8 @@ type crowding struct {
 	// turnedAway is set while the wait for the next standby binds only a spare one.
 	turnedAway bool
 	yieldUntil time.Duration
+	// freshAt is when a stale primary last recovered or was left, and flappingUntil follows two such times.
+	freshAt, flappingUntil time.Duration
 }
 
 // noteCrowding takes a bridge's word that it has no room for the standby.

@@ -17,6 +17,11 @@ const (
 	handoverTime = 5 * time.Second
 	// promptTime is the longest queue that a bridge in good health has, even in a failover.
 	promptTime = 500 * time.Millisecond
+	// calmQueue is what the pings of all its standbys at once cost such a bridge.
+	calmQueue = 100 * time.Millisecond
+	// longestPatience still leaves a delivery on time.
+	longestPatience = 2500 * time.Millisecond
+	flapMemory      = 20 * time.Second
 )
 
 // handover is the primary's request that the peer move to a lighter seat.
@@ -31,30 +36,67 @@ func (h handover) holds(now time.Duration) bool { return h.to != "" && now-h.at 
 // slow, a move only adds to their work.
 func (u *Uplink) slowness() time.Duration { return 2 * max(u.standby.queued-promptTime, 0) }
 
-// recheckAt returns when both bridges are asked whether a joined channel's home has stayed stale past an election.
+// stalePatience is how long a joined channel's home must stay stale before that counts against the
+// primary. Overloaded bridges all turn stale and fresh again, each at its own moment, and they show it
+// by their queues and by having done so before.
+func (u *Uplink) stalePatience() time.Duration {
+	switch {
+	case !u.primary.staleForChannels:
+		return 0
+	case u.primary.staleSince < u.crowding.flappingUntil:
+		return longestPatience
+	}
+	return min(8*max(max(u.standby.queued, u.Lag())-calmQueue, 0), longestPatience)
+}
+
+// staleForLong reports whether the standby was last asked after the primary had been stale for some time.
+func (u *Uplink) staleForLong(least time.Duration) bool {
+	wait := max(least, u.stalePatience())
+	return wait == 0 || u.standby.pinged >= u.primary.staleSince+wait
+}
+
+// noteFresh takes the end of a primary's staleness. One such end is an election.
+func (u *Uplink) noteFresh(now time.Duration) {
+	if u.crowding.freshAt != 0 && now-u.crowding.freshAt < flapMemory {
+		u.crowding.flappingUntil = now + flapMemory
+	}
+	u.crowding.freshAt = now
+}
+
+// recheckAt returns when both bridges are asked whether a joined channel's home has stayed stale.
 func (u *Uplink) recheckAt() time.Duration {
-	due := u.primary.staleSince + electionTime
-	if !u.primary.staleForChannels || !u.standby.welcomed || u.standby.awaited || u.standby.pinged >= due {
+	if !u.primary.staleForChannels || !u.standby.welcomed || u.standby.awaited || u.staleForLong(electionTime) {
 		return wire.Never
 	}
-	return due
+	if !u.staleForLong(0) {
+		return u.primary.staleSince + u.stalePatience()
+	}
+	return u.primary.staleSince + electionTime
 }
 
 // thirdAt returns when the third seat is to be dialled.
 func (u *Uplink) thirdAt() time.Duration {
 	primary, standby := &u.primary, &u.standby
+	earliest := max(u.third.dialAt, u.thirdRestUntil)
 	switch {
 	case !primary.welcomed || !standby.welcomed:
 		return wire.Never
 	case primary.staleForChannels && standby.staleForChannels && !standby.awaited && !primary.awaited &&
-		standby.pinged >= primary.staleSince+electionTime && u.slowness() == 0:
-		return max(u.third.dialAt, u.thirdRestUntil)
+		u.staleForLong(electionTime) && u.stalePatience() == 0:
+		return earliest
+	case u.doubtAt() == wire.Never:
+		return wire.Never
 	}
-	needed := u.doubtAt()
-	if primary.staleForChannels {
-		needed = min(needed, max(primary.staleSince+electionTime, u.thirdRestUntil))
+	needed := u.doubtAt() + u.slowness() + 2*u.Lag()
+	if primary.staleForChannels && u.stalePatience() == 0 {
+		needed = min(needed, primary.staleSince+electionTime)
 	}
-	return max(u.third.dialAt, needed, u.overdueAt(standby))
+	return max(earliest, needed, u.overdueAt(standby))
+}
+
+// restThird follows a try that was answered, or that turned out needless.
+func (u *Uplink) restThird(now time.Duration) {
+	u.thirdRestUntil = now + thirdRest + u.jitter(thirdRest)
 }
 
 // takeThird makes the third seat the standby.
@@ -62,7 +104,7 @@ func (u *Uplink) takeThird(now time.Duration) {
 	u.hangUp(&u.standby)
 	u.standby, u.third = u.third, conn{}
 	if u.standby.urgent {
-		u.thirdRestUntil = now + thirdRest + u.jitter(thirdRest)
+		u.restThird(now)
 	}
 }
 

@@ -76,3 +76,37 @@ func TestAmongBridgesThatAreAllSlowAPeerStays(t *testing.T) {
 		t.Errorf("with the primary frozen: %+v", tally)
 	}
 }
+
+// follower has joined a channel, and answers a dial at once.
+type follower struct{ pinger }
+
+func (*follower) Follows(uint32) bool { return true }
+
+func TestAmongBridgesThatTurnStaleInTurnAPeerSoonStays(t *testing.T) {
+	p := &follower{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	// Each is stale for 1 s in every 3, at its own time.
+	beat := func(link wire.LinkID, echo uint64) {
+		frame := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds())}
+		if c := u.find(link); c != nil && p.now > 3*time.Second && int(p.now/time.Second)%3 == int(c.bridge.Name[0]-'a') {
+			frame.Stale = []uint32{0}
+		}
+		u.Receive(p.now, link, wire.Wrap(frame))
+	}
+	for p.now = step; p.now < time.Minute; p.now += step {
+		dialled := p.last
+		if u.Tick(p.now); p.last > dialled {
+			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+		}
+		if primary, _ := u.Links(); p.now%time.Second == step {
+			beat(primary, 0)
+		}
+		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+			beat(p.waiting[0].link, 1)
+		}
+	}
+	if u.Tally.MovesStale > 2 || p.last > 4 {
+		t.Errorf("in a minute: %+v", u.Tally)
+	}
+}

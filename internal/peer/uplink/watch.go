@@ -78,7 +78,7 @@ func (u *Uplink) outdoneAt() time.Duration {
 	switch {
 	case primary.hinted > primary.heard && standby.answeredAt > primary.hinted:
 		return u.doubtAt() + slowness
-	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0:
+	case standby.answeredAt == 0 || standby.awaited || standby.pinged < primary.pinged || primary.stale == 0 || !u.staleForLong(0):
 	case primary.awaited && standby.stale <= primary.stale:
 		return standby.answeredAt + graceTime + slowness
 	case standby.stale < primary.stale:
@@ -90,6 +90,9 @@ func (u *Uplink) outdoneAt() time.Duration {
 // Tick acts on the deadlines that have passed.
 func (u *Uplink) Tick(now time.Duration) {
 	if now >= u.outdoneAt() {
+		if u.primary.staleForChannels {
+			u.noteFresh(now)
+		}
 		// The new primary may be the one that has failed, and not have noticed yet.
 		u.drop(now, &u.primary, 0)
 		u.hastenStandby(now)
@@ -114,6 +117,9 @@ func (u *Uplink) Tick(now time.Duration) {
 	if now >= u.recheckAt() {
 		u.ping(now, &u.primary)
 		u.ping(now, &u.standby)
+	}
+	if u.third.urgent && now >= u.dialAt(&u.third) {
+		u.restThird(now)
 	}
 	u.tickDenial(now)
 	u.dialDue(now)
@@ -204,7 +210,8 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 	if c == &u.primary {
 		u.judgedAt = now
 	}
-	if !c.staleForChannels {
+	wasStale := c.staleForChannels
+	if !wasStale {
 		c.staleSince = now
 	}
 	c.stale, c.staleForChannels, c.staleForReads = 0, false, false
@@ -214,6 +221,9 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 			c.stale++
 		}
 		c.staleForChannels, c.staleForReads = c.staleForChannels || joined, c.staleForReads || read
+	}
+	if c == &u.primary && wasStale && !c.staleForChannels {
+		u.noteFresh(now)
 	}
 }
 
