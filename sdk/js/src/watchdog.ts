@@ -19,6 +19,9 @@ const ELECTION_MS = 1000;
 const THIRD_SEAT_REST_MS = 8000;
 /** The longest queue that a bridge in good health has, even in a failover. */
 const PROMPT_MS = 500;
+/** Overloaded bridges all turn stale and fresh again, each at its own moment. After two such times, staleness must last. */
+const FLAP_MEMORY_MS = 20_000;
+const FLAP_PATIENCE_MS = 2500;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -30,6 +33,8 @@ export class Watchdog {
   hintedAt = -Infinity;
   private switchedAt = -Infinity;
   private staleSince = 0;
+  private freshAt = -Infinity;
+  private flappingUntil = -Infinity;
   private thirdSeatAt = -Infinity;
   /** How much longer the primary is given because the standby is slow too. Where all are slow, a move only adds to their work. */
   private slownessMs = 0;
@@ -68,6 +73,7 @@ export class Watchdog {
     const bothStale = standbyStale.some((home) => this.staleHomes.includes(home));
     if (!bothStale || now - this.staleSince < ELECTION_MS || this.slownessMs > 0 || now < this.thirdSeatAt)
       return false;
+    if (this.flapping(now)) return false;
     this.thirdSeatAt = now + THIRD_SEAT_REST_MS * (1 + Math.random());
     return true;
   }
@@ -75,6 +81,7 @@ export class Watchdog {
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.silent(primary, now - this.slownessMs)) return true;
+    if (this.flapping(now)) return false;
     const fresher =
       standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
@@ -83,10 +90,22 @@ export class Watchdog {
   /** The primary has said which of this client's homes are stale there. */
   primaryReported(stale: number[], now: number): void {
     if (this.staleHomes.length === 0) this.staleSince = now;
+    else if (stale.length === 0) this.noteFresh(now);
     this.staleHomes = stale;
   }
 
   gaveUp(now: number): void {
-    if (this.staleHomes.length > 0) this.switchedAt = now;
+    if (this.staleHomes.length === 0) return;
+    this.switchedAt = now;
+    this.noteFresh(now);
+  }
+
+  private noteFresh(now: number): void {
+    if (now - this.freshAt < FLAP_MEMORY_MS) this.flappingUntil = now + FLAP_MEMORY_MS;
+    this.freshAt = now;
+  }
+
+  private flapping(now: number): boolean {
+    return this.staleSince < this.flappingUntil && now - this.staleSince < FLAP_PATIENCE_MS;
   }
 }

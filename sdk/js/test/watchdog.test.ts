@@ -37,3 +37,13 @@ test("a ping that waits behind a large frame is overdue only once that has stopp
   expect(verdicts(-Infinity)).toEqual([false, true, true]);
   expect(verdicts(4000)).toEqual([false, false, true]);
 });
+
+test("once a primary has been stale and fresh twice, only staleness that lasts moves the client", () => {
+  const watchdog = new Watchdog();
+  for (const now of [1000, 4000]) {
+    watchdog.primaryReported([2], now);
+    watchdog.primaryReported([], now + 1000);
+  }
+  watchdog.primaryReported([2], 7000);
+  expect([8000, 9600].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
+});
