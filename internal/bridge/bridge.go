@@ -117,6 +117,7 @@ func Start(config Config) (*Bridge, error) {
 	b.netmap.Store(config.Map)
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
+	b.history.LimitCache(config.Memory.Pages())
 	b.door, b.peerLinks = b.newDoor(shares), shares.peerLinks
 	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
 	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})

@@ -15,6 +15,7 @@ const (
 	Ample Budget = 4 << 30
 
 	linkBytes = 64 << 10
+	codeBytes = 48 << 20
 )
 
 // Budget is all the memory that a bridge may use, in bytes. Zero stands for Ample.
@@ -44,10 +45,11 @@ func (b Budget) Keep() error {
 	if b < Least {
 		return fmt.Errorf("a bridge needs %d MiB of memory, and has %d", Least>>20, b>>20)
 	}
-	// A tenth is for the program's code, its threads and the kernel's buffers.
-	heap := int64(min(b, math.MaxInt64) / 10 * 9)
+	// The rest is for the program's code, its threads and the kernel's buffers.
+	heap := int64(min(b, math.MaxInt64)/10*9) - codeBytes
 	if storeIsOffHeap {
-		heap -= int64(b.Store())
+		// The allocator keeps much of what the cache has freed.
+		heap -= 2 * int64(b.Store())
 	}
 	debug.SetMemoryLimit(min(heap, debug.SetMemoryLimit(-1)))
 	return nil

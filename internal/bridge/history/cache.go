@@ -82,8 +82,9 @@ type page struct {
 }
 
 type cache struct {
-	home  Home
-	loads chan struct{}
+	mostBytes int
+	home      Home
+	loads     chan struct{}
 	// readers counts the reads that are taking pages.
 	readers atomic.Int32
 
@@ -95,7 +96,7 @@ type cache struct {
 }
 
 func newCache(home Home) *cache {
-	c := &cache{home: home, loads: make(chan struct{}, maxLoads)}
+	c := &cache{home: home, mostBytes: cacheBytes, loads: make(chan struct{}, maxLoads)}
 	// The size is positive, so there is no error.
 	c.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ pageKey, evicted *page) { c.bytes -= evicted.bytes })
 	return c
@@ -136,9 +137,9 @@ func (c *cache) load(key pageKey, p *page) {
 	if cached, _ := c.pages.Peek(key); cached != p {
 		return
 	}
-	limit := cacheBytes
+	limit := c.mostBytes
 	if c.readers.Load() <= 1 {
-		limit = max(c.bytes, loneBytes)
+		limit = min(limit, max(c.bytes, loneBytes))
 	}
 	p.bytes = p.Bytes() + pageOverhead
 	if c.bytes += p.bytes; p.problem != nil {

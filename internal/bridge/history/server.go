@@ -38,6 +38,9 @@ type Server struct {
 // NewServer returns a server with an empty cache.
 func NewServer(home Home) *Server { return &Server{newCache(home), newTraffic()} }
 
+// LimitCache bounds the shared pages. Call it before the first read.
+func (s *Server) LimitCache(bytes int) { s.cache.mostBytes = bytes }
+
 // Request is a read in progress.
 type Request struct {
 	*wire.Read
