@@ -20,6 +20,9 @@ func peakResidentMiB(node *cluster.Node) int {
 // The posts fill the channels' windows and the store's cache, and two readers of them the cache of pages.
 func TestABridgeKeepsToItsMemoryBudget(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("it saves and reads hundreds of megabytes")
+	}
 	const budgetMiB, channels, posts = 256, 128, 10
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
 	c.Operate("network", "set", "--user-byte-burst", "1000000000")

@@ -228,7 +228,7 @@ func (b *bridge) save(from *end, send *wire.Send) {
 	})
 }
 
-// Deliver, Undo, Members and Backlog complete feed.Effects.
+// Deliver, Undo and Members complete feed.Effects.
 func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
 	b.roster.Deliver(now, channel, run, held)
 }
@@ -238,8 +238,6 @@ func (b *bridge) Undo(channel string) {
 }
 
 func (b *bridge) Members(channel string) int { return b.roster.Subscribers(channel) }
-
-func (b *bridge) Backlog(home uint32) time.Duration { return b.roster.Backlog(home) }
 
 // CallBack completes roster.Effects.
 func (b *bridge) CallBack(link wire.LinkID, address string, _ identity.Key) {

@@ -84,10 +84,8 @@ type Roster struct {
 	sealAt   time.Duration
 	memory   follow.Budget
 	// offerPace paces introductions, on a clock that begins at the zero time.
-	offerPace *rate.Limiter
-	// swampedUntil is, by home, how long a swamped channel counts.
-	swampedUntil map[uint32]time.Duration
-	chasedUntil  time.Duration
+	offerPace   *rate.Limiter
+	chasedUntil time.Duration
 
 	beats
 	handout
@@ -128,7 +126,7 @@ func (peer *member) answering(now time.Duration) bool { return now-peer.heard < 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: cmp.Or(config.WindowBytes, memoryBytes)}, swampedUntil: map[uint32]time.Duration{},
+		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: cmp.Or(config.WindowBytes, memoryBytes)},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 		lockouts: map[uint32]*lockouts{},
 	}

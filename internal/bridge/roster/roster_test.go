@@ -147,19 +147,19 @@ func TestAFeedOutlastsItsLastMembersLinkButNotForLong(t *testing.T) {
 	}
 }
 
-func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
+func TestOnlyAFloodThatSomeRepairIsChased(t *testing.T) {
 	const peers = 30
 	for name, c := range map[string]struct {
 		perSecond []uint64
 		repairing wire.LinkID
-		swamped   bool
+		chased    bool
 	}{
 		"most repair a flood":             {[]uint64{1500, 1500}, 16, true},
-		"a third repair a flood":          {[]uint64{5000, 5000, 5000}, 10, false},
+		"three repair a flood":            {[]uint64{5000, 5000, 5000}, 3, false},
 		"all repair at an ordinary rate":  {slices.Repeat([]uint64{40}, 100), peers, false},
 		"all repair some ordinary bursts": {[]uint64{500, 500, 20, 1000, 20, 1000}, peers, false},
 	} {
-		r, head, swamped := newRig(netmap.DefaultLimits()), uint64(0), false
+		r, head, chased := newRig(netmap.DefaultLimits()), uint64(0), false
 		for link := range wire.LinkID(peers) {
 			r.admit(link+1, true, false)
 			r.join(link+1, "club")
@@ -173,12 +173,10 @@ func TestOnlyASwampedChannelIsABacklog(t *testing.T) {
 				r.Receive(r.now, link+1, wire.Wrap(&wire.Ping{}))
 				r.Reading(link+1, "club")
 			}
-			if swamped = swamped || r.Backlog(0) > time.Second; r.Backlog(1) > time.Millisecond {
-				t.Errorf("%s: another home is told of a backlog", name)
-			}
+			chased = chased || r.Chased()
 		}
-		if r.wait(time.Second); swamped != c.swamped || r.Backlog(0) > time.Millisecond {
-			t.Errorf("%s: swamped is %v, and %v is left afterwards", name, swamped, r.Backlog(0))
+		if r.wait(time.Second); chased != c.chased || r.Chased() {
+			t.Errorf("%s: chased is %v, and %v afterwards", name, chased, r.Chased())
 		}
 	}
 }

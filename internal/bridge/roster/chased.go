@@ -1,41 +1,27 @@
 package roster
 
 import (
-	"time"
-
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
-	// busyRate is the messages a second below which refusing some would not help anyone catch up.
+	// busyRate is the messages a second below which anyone catches up unaided.
 	busyRate = 100
 	// burstMessages is more than an ordinary burst adds to a channel.
 	burstMessages = 2000
-	// minChasing and minSwamped keep a few peers from speaking for a channel.
+	// minChasing keeps a few peers from speaking for a channel.
 	minChasing = 4
-	minSwamped = 8
-	// swampedBacklog is reported for a swamped channel. How far behind its members are is not known.
-	swampedBacklog = 2 * time.Second
 )
 
-// repairs finds a swamped channel: one that stays busy while most of its members here are pulling
-// it or reading it as history. Failed relays and returning crowds cause repairs too, but not for
-// long in a channel that fast, and slow peers are not most.
+// repairs finds a chased channel: one that stays busy while some of its members here are pulling it or
+// reading it as history. Failed relays and returning crowds cause repairs too, but not for long in a channel that fast.
 type repairs struct {
 	// round counts the reviews, and repairing the members that have needed a repair since the last.
 	round, repairing int
 	reviewed         follow.Head
 	// missed counts the messages of the busy rounds in a row in which some did.
 	missed uint64
-}
-
-// Backlog returns how far the bridge's peers are behind in a home's channels. Its own lateness is no home's doing.
-func (r *Roster) Backlog(home uint32) time.Duration {
-	if r.tickedAt < r.swampedUntil[home] {
-		return swampedBacklog
-	}
-	return 0
 }
 
 // Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.
@@ -56,11 +42,8 @@ func (r *Roster) noteRepair(m *membership) {
 		m.repairedIn = t.round + 1
 		t.repairing++
 	}
-	if t.missedNow() <= burstMessages {
-		return
-	}
-	if r.chasedUntil = r.tickedAt + wire.BeatEvery/2; t.repairing >= max(minSwamped, t.members/2+1) {
-		r.swampedUntil[t.home] = r.chasedUntil
+	if t.missedNow() > burstMessages {
+		r.chasedUntil = r.tickedAt + wire.BeatEvery/2
 	}
 }
 
