@@ -63,7 +63,6 @@ test("the chat page deletes a message, also offline, and no other tab or reload 
   const afterwards = ["This message was deleted.", "kept"];
   for (const page of [author, reader]) await shown(page).toEqual(afterwards);
   expect(await reader.textContent("#summary")).toBe("2 messages");
-  if (process.env.SHOT) await author.screenshot({ path: process.env.SHOT });
   const inDatabases = await reader.evaluate(async () => {
     const result = <T>(request: IDBRequest<T>) =>
       new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));

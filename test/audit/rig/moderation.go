@@ -22,7 +22,9 @@ func moderation(r *rig) {
 		func(b *node) { r.down(b, "disk kept", outage, func() {}) },
 		func(b *node) { r.freeze(b, outage) },
 		func(b *node) { r.down(b, "disk emptied", outage, b.wipe) },
-		func(b *node) { r.cut(b, kindsOfCut[0], outage) },
+	}
+	for _, c := range kindsOfCut {
+		faults = append(faults, func(b *node) { r.cut(b, c, outage) })
 	}
 	m := &load.Moderation{Out: r.out}
 	for shard := range uint32(shards) {
@@ -31,7 +33,7 @@ func moderation(r *rig) {
 	}
 	m.Backends = []*shardline.Peer{r.openModerated("backend-0", 0, true), r.openModerated("backend-1", 1, true)}
 	for i := range faults {
-		m.Outlaws = append(m.Outlaws, r.openModerated(fmt.Sprint("outlaw-", i), i, false))
+		m.Outlaws = append(m.Outlaws, r.openModerated(fmt.Sprint("outlaw-", i), i/2, false))
 	}
 	m.Start(r.Seed)
 	defer m.Finish()
@@ -42,7 +44,7 @@ func moderation(r *rig) {
 		revoked := make(chan error)
 		go func() {
 			time.Sleep(time.Second)
-			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i]}[i%2]) })
+			revoked <- attempt(func() { r.revoke(outlaw.User, []string{"", m.Channels[i%shards]}[i%2]) })
 		}()
 		harm(r.bridges[slices.IndexFunc(r.bridges, func(b *node) bool { return b.Name == outlaw.Bridge })])
 		must(<-revoked)
