@@ -65,7 +65,7 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 		return l, nil
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
 	b.trunks.byName[name], b.trunks.byLink[t.link] = t, t
-	b.hub.Send(t.link, &wire.Hello{Version: wire.Version, Network: m.Network[:], Role: role, MapVersion: m.Version})
+	b.hub.Send(t.link, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: role, MapVersion: m.Version})
 	b.hub.Send(t.link, &wire.Ping{})
 	return t.link
 }

@@ -135,7 +135,7 @@ func totalsOf(members []*member) (sum totals) {
 		status := m.Status()
 		sum.received += int(status.Counters.Received)
 		sum.fromPeers += int(status.Counters.FromPeers)
-		sum.repairs += int(status.Counters.RepairsFromPeers)
+		sum.repairs += int(status.Counters.RepairsFromPeers + status.Counters.RepairsFromBridge)
 		sum.deepest = max(sum.deepest, status.Channels[0].Depth)
 		sum.mostChildren = max(sum.mostChildren, status.Channels[0].Children)
 		sum.mostLinks = max(sum.mostLinks, status.Links)
@@ -177,7 +177,7 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 		options := c.Options(fmt.Sprint("user-", i))
 		if i%5 < 2 {
 			cables[i].Listener = cluster.Listen()
-			options.Listener, options.Dial = &cables[i], cables[i].dial
+			options.Listener, options.Dial, options.MaxChildren = &cables[i], cables[i].dial, maxChildren
 		}
 		members = append(members, join(t, c, options, crier.channel))
 	}

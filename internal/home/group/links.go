@@ -114,7 +114,7 @@ func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*l
 	}
 	m := ls.host.netmap.Load()
 	l.SetQueueLimit(queueBytes)
-	l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GROUP, MapVersion: m.Version})
+	l.Send(&wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: wire.Role_ROLE_GROUP, MapVersion: m.Version})
 	return l, nil
 }
 

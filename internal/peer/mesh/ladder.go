@@ -60,7 +60,8 @@ func (n *Node) startLadder(now time.Duration, ch *channel) {
 		l.step, l.target = awaitingParent, l.newest
 		l.next = now + parentTime + time.Duration(ch.depth())*(hopTime+n.Uplink.RTT()/2)
 		if n.congested() {
-			l.next = min(l.next, now+congestedParentTime)
+			// What the parent has sent may be in the node's own queue, and asking again would only lengthen that.
+			l.next = max(min(l.next, now+congestedParentTime), now+n.Uplink.Lag())
 		}
 		n.waiting.Put(ch, ch)
 	}

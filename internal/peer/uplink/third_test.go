@@ -110,3 +110,35 @@ func TestAmongBridgesThatTurnStaleInTurnAPeerSoonStays(t *testing.T) {
 		t.Errorf("in a minute: %+v", u.Tally)
 	}
 }
+
+// sender has something to send from some time on, and notes whether its last Hello was urgent.
+type sender struct {
+	dialler
+	sending, urgent bool
+}
+
+func (s *sender) Sending() bool { return s.sending }
+
+func (s *sender) Send(_ wire.LinkID, message wire.Message) {
+	if hello, ok := message.(*wire.Hello); ok {
+		s.urgent = hello.Urgent
+	}
+}
+
+func TestAReturningMemberThatBeginsToSendTakesTheQuickerLine(t *testing.T) {
+	s := &sender{}
+	u := onThreeBridges(s)
+	u.Membership.Pass = &wire.Ticket{}
+	u.SetGrants([]string{"grant"})
+	for now := step; now < 3*time.Second; now += step {
+		if u.Tick(now); now%(400*time.Millisecond) == 0 {
+			u.Receive(now, s.last, wire.Arriving())
+		}
+		if s.sending = now >= time.Second; !s.sending && (s.urgent || s.last != 1) {
+			t.Fatalf("with nothing to send it made %d dials, urgent: %v", s.last, s.urgent)
+		}
+	}
+	if !s.urgent || s.last != 2 {
+		t.Errorf("it made %d dials, the last urgent: %v", s.last, s.urgent)
+	}
+}

@@ -10,8 +10,10 @@ import (
 //go:generate sh -c "cd ../../.. && go tool -modfile=tools/go.mod buf generate"
 
 const (
-	// Version is the protocol version that Hello carries.
-	Version = 2
+	// Version is the protocol version in a peer's Hello, and BridgeVersion that in a bridge's. Either can
+	// change without the other.
+	Version       = 2
+	BridgeVersion = 2
 	// MaxFrameBytes bounds an encoded frame.
 	MaxFrameBytes = 2 << 20
 	// MaxChannels bounds the channels that a peer joins, and those that one request names.
@@ -19,6 +21,14 @@ const (
 	// MaxReads bounds the Reads in progress on one link.
 	MaxReads = 32
 )
+
+// Version returns the protocol version that a link in this role must speak.
+func (r Role) Version() uint32 {
+	if r == Role_ROLE_FEED || r == Role_ROLE_PAGES || r == Role_ROLE_GROUP {
+		return BridgeVersion
+	}
+	return Version
+}
 
 // Problemf builds a Problem without a retry hint.
 func Problemf(code Code, format string, args ...any) *Problem {
