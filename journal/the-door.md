@@ -29,12 +29,16 @@ caller that it is waiting, so it can tell a crowded bridge from a frozen one, an
 | Peers heed the notice; one channel draws only its share of a shard | 1,600 | 47.9 s | 4.2 |
 | The same, later | 200 | **2,900 not in 80 s** | 5.9 |
 | A waiting standby is redialled as urgent only once its primary is really in doubt | 80 to 550 | 26.0 s | 3.9 |
+| The same, later | 106 | 43.6 s | 5.1 |
 
 The fourth row was a loop that the lanes had made. Starved peers doubted their primaries, and redialled their waiting standbys as urgent (31,017 dials). Those
 passed the newcomers, moved their peers at the welcome (12,127 moves), and so called for new standbys. After the change there were 1,130 and 1,839. The same
 commit has a timer that fires very late sleep a moment first: yielding is not enough, since Go's scheduler looks at its own queue before the network.
 The two were not measured apart. Of the 3.9, three are the map, the primary and the standby, 0.38 are refusals (this trace has only a few, very large channels), and
 most of the rest are first dials that a starved peer gave up after 2 s.
+
+In the last row 14,559 dials failed, for a cause not traced. Over WebSockets, 20,761 of 22,500 TypeScript clients in 15 Node processes had joined after 60 s, with 3.1 dials
+each. Nobody waited at a door when we looked, and each Node process had used 22 to 26 s of processor, so the clients' side probably set that pace.
 
 **Descriptors.** The door also bounds them, from the process's limit less the store's share. With 150 and 300 clients a bridge had 147 open before, and now stays
 under 113. When they run out it closes the last in line, because the next caller may be a bridge.
@@ -69,7 +73,17 @@ newcomers up to its own third, which needs no count. Shares alone would leave a 
 **The third seat** is dialled beside the two links, not in place of the standby: when all are slow, a dropped standby is one more handshake for nothing. TypeScript still drops it first.
 
 With 10,000 peers in one shard and a bridge killed, restarted and frozen in turn, the slowest deliveries took 1.5, 0.8 and 2.4 s, on a machine so busy that calm had 1.7 s.
-The prototype's 66 s did not show, so its cause is still a guess: failovers and bridges' redials behind a crowd in the kernel's queue.
+A second run, 25 minutes of commits later and at a load of 90, **collapsed before the first fault**: 863,111 late, by up to 60 s, and none lost. Starved bridges turned stale and fresh again,
+each at its own moment, and answered pings soon enough to pass for healthy. Peers made 23,293 moves for staleness and 37,870 dials of the third seat, since a dial that was
+cancelled earned no rest. This may be the prototype's 66 s too. Staleness now has to last up to 2.5 s where queues show or it has come twice before. With 2,500 peers and their bridges
+on two shared cores, which is too little for them, before and after side by side:
+
+| | moves for staleness | for silence | third-seat dials | p99 | slowest |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3,016 | 2,212 | 2,393 | 36 s | 73 s |
+| After | 227 | 3,130 | 257 | 21 s | 60 s |
+
+Moves for silence are not damped, and why single peers wait so much longer than the rest is not traced. The 10,000 have not been run since.
 
 ## A join
 
