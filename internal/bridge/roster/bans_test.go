@@ -101,3 +101,16 @@ func TestChannelsEndWithinASecondOfTheirGrants(t *testing.T) {
 		t.Errorf("%d are left a second after the end", r.Subscribers("brief"))
 	}
 }
+
+func TestADeviceThatHangsIsReportedUnderItsUser(t *testing.T) {
+	r := newBanRig()
+	var reported []Incident
+	r.OnIncident = func(incident Incident) { reported = append(reported, incident) }
+	r.admitUser(1, "ada", 0)
+	if r.wait(20 * time.Second); r.LinksOf(r.now, "ada")[0].SilentMs < 19_000 {
+		t.Errorf("its link is shown as %+v", r.LinksOf(r.now, "ada"))
+	}
+	if r.wait(wire.PeerSilence); len(reported) != 1 || reported[0].User != "ada" || reported[0].Reason != "the device fell silent" {
+		t.Errorf("the incidents are %+v", reported)
+	}
+}

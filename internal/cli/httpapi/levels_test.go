@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -75,4 +77,18 @@ func FuzzLevelledBookmark(f *testing.F) {
 			t.Errorf("%q gives %v, and then %v", text, first.cursors, second.cursors)
 		}
 	})
+}
+
+func TestAnIDWithoutLevelsStillResumesManyChannels(t *testing.T) {
+	mark := newBookmark(manyChannels())
+	raw := slices.Clone(mark.digest)
+	for range mark.channels {
+		raw = append(raw, 3<<1)
+	}
+	for range mark.channels {
+		raw = binary.AppendVarint(raw, 1000)
+	}
+	if err := mark.parse(base64.RawURLEncoding.EncodeToString(raw)); err != nil || mark.cursors[39] != (shardline.Cursor{Seq: 3, TimeMs: 40_000}) || mark.levelOf(39) != nil {
+		t.Errorf("the last channel resumes at %+v: %v", mark.cursors[39], err)
+	}
 }

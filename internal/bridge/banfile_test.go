@@ -1,0 +1,39 @@
+package bridge
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// format1 has a ban of ada everywhere, and one of bob in "club".
+const format1 = "\n644900e2 0a03616461188090b5c5ae34288590b5c5ae34\n251278e1 0a03626f621204636c7562188090b5c5ae34288990b5c5ae34"
+
+func TestStoredBansOutlastATornLineAndDamage(t *testing.T) {
+	for want, text := range map[string]string{
+		"ada/ bob/club cat/ ": format1,
+		"ada/ cat/ ":          format1[:len(format1)-4],
+		"bob/club cat/ ":      strings.Replace(format1, "616461", "616462", 1),
+	} {
+		file, backup := &banFile{fs: vfs.Default, dir: t.TempDir()}, t.TempDir()
+		if err := os.WriteFile(filepath.Join(file.dir, banFileName), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if file.add([]*wire.Ban{{User: "cat"}}) != nil || file.copyTo(backup) != nil {
+			t.Fatal("the file cannot be written")
+		}
+		bans, err := (&banFile{fs: vfs.Default, dir: backup}).read()
+		got := ""
+		for _, ban := range bans {
+			got += ban.User + "/" + ban.Channel + " "
+		}
+		if err != nil || got != want {
+			t.Errorf("want %q, got %q: %v", want, got, err)
+		}
+	}
+}
