@@ -28,6 +28,8 @@ refuses all of that user's tickets for 12 minutes. A user who is banned in one c
 ## Measured
 
 On one busy machine, with every node its own process and 200 posts a second in the channel (`TestABanStopsPostsReadsAndDeliveriesWhileABridgeFails`):
-with the user's bridge killed just before, the last post was saved 54 ms after the command began, and nothing more was delivered.
+with the user's bridge killed just before, the last post was saved 13 to 54 ms after the command began, and the last delivery came within 23 ms (four runs).
+With it frozen, nothing was saved or delivered after the command began. A post that the peer had handed to the frozen bridge ends as unknown after 12 s.
+That run also showed that sends which no bridge would answer ended as refused, and they are now denied.
 A relay dropped a banned child that no longer heard its bridges after 16 to 130 ms, in 22 runs of ten peers in one process. With thousands of relays on a
 bridge the sweep takes its full 600 ms, which only the roster's own test has shown.

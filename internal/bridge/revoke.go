@@ -65,7 +65,7 @@ func (b *Bridge) compareBans() {
 }
 
 // nextToCompare gives a fellow seat and a seat that feeds the bridge by turns. A bridge that is starting
-// asks all its fellows and some other shard's seats, and soon again.
+// asks all its fellows, and soon again. Now and then it tries another shard, in case its own are stalled.
 func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 	m, seats := b.netmap.Load(), []group.Status(nil)
 	if !b.bans.inStep.Load() {
@@ -86,7 +86,10 @@ func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 				b.bans.inStep.Store(true)
 			}
 		}
-		return append(others, m.Shards[someShard].Seats[:]...), compareGap / 10
+		if len(others) == 0 || turn%20 == 19 {
+			others = append(others, m.Shards[someShard].Seats[:]...)
+		}
+		return others, compareGap / 10
 	}
 	if turn%3 == 0 || len(others) == 0 {
 		return []string{b.feeds.Source(someShard)}, compareGap

@@ -167,19 +167,32 @@ func TestARelayServesOnlyAgainstATicket(t *testing.T) {
 	key := identity.Generate()
 	me, soon := identity.Of(key), time.Now().Add(time.Minute).UnixMilli()
 	bridge := access.Notary{Network: c.Map().Network, Key: cluster.Must(keyfile.Read(filepath.Join(c.Dir, "config", "bridge-0.pem")))}
+	issue := func(by access.Notary, channel string, holder identity.Key, expiresMs int64) *wire.Ticket {
+		ticket := by.Ticket(channel, 0, access.Bearer(holder, access.UserHash("ada")), expiresMs)
+		ticket.User = access.UserHash("ada")
+		return ticket
+	}
+	renamed := issue(bridge, "secret", me, soon)
+	renamed.User = access.UserHash("bob")
 	for what, ticket := range map[string]*wire.Ticket{
-		"no ticket":                nil,
-		"its own ticket":           access.Notary{Network: bridge.Network, Key: key}.Ticket("secret", 0, me, soon),
-		"another channel's ticket": bridge.Ticket("public", 0, me, soon),
-		"another peer's ticket":    bridge.Ticket("secret", 0, statusOf(t, relay).Identity, soon),
-		"an expired ticket":        bridge.Ticket("secret", 0, me, time.Now().Add(-time.Minute).UnixMilli()),
+		"no ticket":                  nil,
+		"its own ticket":             issue(access.Notary{Network: bridge.Network, Key: key}, "secret", me, soon),
+		"a ticket with another user": renamed,
+		"another channel's ticket":   issue(bridge, "public", me, soon),
+		"another peer's ticket":      issue(bridge, "secret", statusOf(t, relay).Identity, soon),
+		"an expired ticket":          issue(bridge, "secret", me, time.Now().Add(-time.Minute).UnixMilli()),
 	} {
 		if askRelay(t, c, relay, key, ticket, post) {
 			t.Errorf("the relay served a peer with %s", what)
 		}
 	}
-	if !askRelay(t, c, relay, key, bridge.Ticket("secret", 0, me, soon), post) {
+	if !askRelay(t, c, relay, key, issue(bridge, "secret", me, soon), post) {
 		t.Error("the relay does not serve a good ticket either, so this test shows nothing")
+	}
+	c.Operate("revoke", "ada")
+	time.Sleep(2 * time.Second)
+	if askRelay(t, c, relay, key, issue(bridge, "secret", me, soon), post) {
+		t.Error("the relay served a ticket of a user who has since been banned")
 	}
 }
 
