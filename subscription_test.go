@@ -222,6 +222,8 @@ func TestAChannelWhoseHomeIsBackDoesNotWaitForAnothersDownload(t *testing.T) {
 		for range backlog {
 			must(peer.Send(t.Context(), large, make([]byte, shardline.MaxPayloadBytes)))(t)
 		}
+		// With fewer in all, the first pages would come with the Subscribe, before the cut.
+		post(t, peer, large, backlog+1, backlog+1000)
 		s := must(peer.Subscribe(t.Context(), map[string]shardline.Position{small: shardline.Start(), large: shardline.Start()}))(t)
 		network.Cables.Cut(func(from, to string) bool { return slices.Contains(down, from) || slices.Contains(down, to) })
 		time.Sleep(5 * time.Second)
