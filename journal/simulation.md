@@ -105,7 +105,7 @@ at once. In none of these did the gate's 1,024 places fill, so only its unit tes
 one and 300 ms for a force.
 
 **Budgets follow the run's own calm.** The shared link had 17 packets a second for each peer. Rounds cut the need, so it was no longer
-tight. With the budget measured in each run, 2 to 4 of 8 seeds fail with a peer's holding still switched off, and none with it on.
+tight. With the budget measured in each run, 2 or 3 of 8 seeds fail with a peer's holding still switched off, and none with it on.
 Switching off the lagging relay's rule changes no result, not even on a starved machine, so only its unit test and real processes speak for it.
 Bridges are 35% busy and not 70%, since two seats at 70% cannot carry the third's members whatever they do.
 
