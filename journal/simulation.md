@@ -126,3 +126,16 @@ Bridges are 35% busy and not 70%, since two seats at 70% cannot carry the third'
 | A peer lost its parent with the leader, and heard of the late messages only at its next beat | 5.1 to 5.6 s at 300 ms | A beat when the feed has caught up: 4.3 to 5.4 s in the same eight seeds |
 
 A beat as the home stopped being stale gained nothing: a new seat is trusted a round trip before its runs come.
+
+**Sweeps of `mixed`,** with 600 peers on four bridges. The second was cut short.
+
+| Seeds | Round trip | Over 5 s | Slowest |
+| --- | --- | --- | --- |
+| 1001–1500 | 2 ms | 3 of 500. One more had refusals, and one more a member too deep for 2 s. | 6.6 s |
+| 179 from 1501 on | 300 ms | 51 | 7.7 s |
+| 116 from 2001 on, with the beat after catching up | 300 ms | 22 | 6.6 s |
+
+At 2 ms, one was an idle peer that did not hedge a dial to a frozen bridge after a partition. That rule has gone. The other two remain:
+a busy sender returns with a crowd as a bridge fails, and its queued posts leave a few at a time, behind a machine's queue of half a second.
+At 300 ms, those that I traced were sums. An election takes 2.5 s and a feed's move 0.9 s, and a peer that has lost its parent too then waits
+out the ladder and pulls. A sender that returns into an election adds its reconnection instead.

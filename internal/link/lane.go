@@ -65,17 +65,24 @@ type callKey struct{}
 // ForHello has a dial under the returned context take the lane that suits its Hello, and tell
 // inLine each time the other end says that it is waiting there.
 func ForHello(ctx context.Context, hello *wire.Hello, inLine func()) context.Context {
-	lane := LaneOrdinary
+	return context.WithValue(ctx, callKey{}, call{LaneFor(hello), inLine})
+}
+
+// LaneFor returns the lane that suits a Hello.
+func LaneFor(hello *wire.Hello) Lane {
 	switch {
 	case hello.GetUrgent():
-		lane = LaneUrgent
+		return LaneUrgent
 	case hello.GetRole() == wire.Role_ROLE_STANDBY:
-		lane = LaneSpare
+		return LaneSpare
 	case hello.GetPass() != nil:
-		lane = LaneReturning
+		return LaneReturning
 	}
-	return context.WithValue(ctx, callKey{}, call{lane, inLine})
+	return LaneOrdinary
 }
+
+// Handicap is how much later than it came a caller takes its place in line.
+func (l Lane) Handicap() time.Duration { return handicaps[l] }
 
 func callOf(ctx context.Context) call {
 	if c, ok := ctx.Value(callKey{}).(call); ok {

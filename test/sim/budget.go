@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
+	"sort"
 	"time"
 
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/lab/trace"
 )
@@ -53,7 +56,13 @@ type machine struct {
 	packets, cpu budget
 	hosts        int
 	// callers wait at a bridge's gate.
-	callers []func()
+	callers []caller
+}
+
+type caller struct {
+	// place orders the line.
+	place time.Duration
+	admit func()
 }
 
 // Load says how tight the machines' budgets are. Each share is of the budget, in steady load.
@@ -172,12 +181,21 @@ func (e *end) enter(event event) {
 	r.frames.add(event)
 }
 
-// atGate runs admit when a caller's turn has come. Each waits behind the work that the bridge has already.
-func (h *host) atGate(admit func()) {
-	m := h.machine
-	if !h.isBridge || m.cpu.perUnit == 0 {
+// atGate runs admit when a caller's turn has come. Each waits behind the work that the bridge has
+// already, in the order of the product's lanes.
+func (e *end) atGate(admit func()) {
+	h, m := e.host, e.host.machine
+	if !h.isBridge || m.cpu.perUnit == 0 || e.far.host.isBridge {
 		admit()
-	} else if m.callers = append(m.callers, admit); len(m.callers) == 1 {
+		return
+	}
+	var hello *wire.Hello
+	if len(e.held) > 0 {
+		hello, _ = e.held[0].(*wire.Hello)
+	}
+	place := h.region.now + link.LaneFor(hello).Handicap()
+	behind := sort.Search(len(m.callers), func(i int) bool { return m.callers[i].place > place })
+	if m.callers = slices.Insert(m.callers, behind, caller{place, admit}); len(m.callers) == 1 {
 		h.openGate()
 	}
 }
@@ -185,7 +203,7 @@ func (h *host) atGate(admit func()) {
 func (h *host) openGate() {
 	m := h.machine
 	h.region.timers.add(event{at: max(h.region.now, m.cpu.busyUntil), host: h, task: func() {
-		m.callers[0]()
+		m.callers[0].admit()
 		if m.callers = m.callers[1:]; len(m.callers) > 0 {
 			h.openGate()
 		}

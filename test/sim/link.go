@@ -101,7 +101,7 @@ func (e *end) connect(try int) {
 	default:
 		life := h.life
 		e.later(min(h.door.wait(now)+4*h.oneWay(e.far.host), link.HandshakeTime), func() {
-			h.atGate(func() { e.handshake(life, now+link.HandshakeTime) })
+			e.atGate(func() { e.handshake(life, now+link.HandshakeTime) })
 		})
 	}
 }
