@@ -1,6 +1,6 @@
 # Overload: refusing in time
 
-Figures are from one shared 32-core machine, with its load average beside them. Most are single runs.
+This design has been replaced by [one queue](one-queue.md). Figures are from one shared 32-core machine, with its load average beside them. Most are single runs.
 
 ## The problem
 

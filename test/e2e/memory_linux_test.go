@@ -35,7 +35,7 @@ func TestABridgeKeepsToItsMemoryBudget(t *testing.T) {
 	rooms := roomsFromNow(0, channels)
 	live := cluster.Must(writer.Subscribe(ctx, rooms))
 	go func() {
-		for range live.Events(ctx) { //nolint:revive // Only the bridge's side of it matters.
+		for range live.Events(ctx) { //nolint:revive,errcheck // Only the bridge's side of it matters.
 		}
 	}()
 	for range posts {
