@@ -151,6 +151,43 @@ func TestAShardThatIsDownHoldsUpNoOtherInATail(t *testing.T) {
 	await(shardline.EventMessage, 0)
 }
 
+func TestATailIsResetByARestoreThatUndoesWhatItHasSeen(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer, backup := c.Peers[0], filepath.Join(t.TempDir(), "backup")
+	events := cluster.Must(peer.Client.Tail(patient(t), nil, ""))
+	defer events.Close()
+	next := func(kind string) string {
+		for {
+			if event := cluster.Must(events.Next()); event.Kind == kind {
+				return string(event.Data)
+			} else if event.Kind == httpapi.EventMessage || event.Kind == httpapi.EventReset {
+				t.Fatalf("want %s, got %s %s", kind, event.Kind, event.Data)
+			}
+		}
+	}
+	kept, survivor := sendSurely(t, peer, "talk", "kept", "kept"), c.Leader(0)
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+	lost := sendSurely(t, peer, "talk", "lost", "lost")
+	wantText(t, next(httpapi.EventMessage)+next(httpapi.EventMessage), `"text":"kept"`, `"text":"lost"`)
+	for _, bridge := range c.Bridges {
+		bridge.Kill()
+		bridge.Wipe()
+	}
+	must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+	for _, bridge := range c.Bridges {
+		bridge.Launch()
+	}
+	awaitStall(t, c, "new, empty or restored")
+	c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+	sendSurely(t, peer, "talk", "new", "new")
+	through := parseLines[httpapi.Notice](next(httpapi.EventReset))[0].Through
+	if through.Compare(kept.ID) < 0 || through.Compare(lost.ID) > 0 {
+		t.Errorf("the reset goes to %v, which is not between %v and %v", through, kept.ID, lost.ID)
+	}
+	wantText(t, next(httpapi.EventMessage), `"seq":2`, `"text":"new"`)
+}
+
 func TestTheNotifierNeitherLosesNorRepeatsAMentionWhenItIsKilled(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
