@@ -27,6 +27,8 @@ are about 200 writes a second by arithmetic, and guesses that a bridge has ten m
 Holding only the channels that wait for rounds would not have been enough: most runs are of channels of 100 to 1,500 members, which are cheap for peers and dear for bridges. Those
 leave every half tick, which their 300 ms allow. A channel that a seat feeds to fewer than eight bridges never waits for that, so small networks lose nothing.
 
+No figure comes from 192 real bridges. On one shared machine the old code never became ready, and the new code's run was cut off in its audit.
+
 Seats do not announce each other's failure to followers. A word is missed within 650 ms, which is sooner than the election that a frozen leader needs.
 
 ## What went wrong
@@ -42,6 +44,31 @@ The design had reads share the feed's confirmation, and be resolved from memory.
 same packets, and leaves resets, retention and time bounds to the home's code alone. A home's turn comes every 3 ms for each far home, so 5,000 reads in a second took under 420 requests.
 The price is that one reader who asks one thing at a time gets about 300 answers a second from a large network, and a third read of one home in a row waits up to a tick.
 
-Pages come from the feed's last two minutes if that holds the head that the home named. A returning peer with four channels now makes one read, not two, and gets spans, pages and end
-in one write, where it got six. The first form of that skipped messages after a lost ID's reset, which the audit found.
+Pages come from the feed's last two minutes if that holds the head that the home named. A returning leaf with four channels now makes one read, not two. From its dial until
+it has all, both ends write 7 times where they wrote 14, and the floor is 5. The first form of that skipped messages after a lost ID's reset, which the audit found.
 
+## Starved bridges
+
+Three bridges share one core, with 145 posts a second, and four fifths of the peers return to 1.1 MB each. One run a row, on a machine that others kept full.
+
+| returning | change | those who stayed: p99; slowest | all caught up | run queue |
+| --- | --- | --- | --- | --- |
+| 3,200 | None | 2.4; 3.9 s | 46 s | up to 280 ms |
+| 3,200 | Every paced page yields the processor while it holds the turn | 1.6; 4.7 s, and one returned peer waited 16 s | 45 s | up to 60 ms |
+| 3,200 | **Only a large read's pages yield, before the turn** | 1.7; 3.8 s | 42 s | up to 35 ms |
+| 6,000 | None, with the door sized for 32 cores | 21; 35 s | 205 s | not taken |
+| 6,000 | None | Collapsed, and was stopped | | 100 to 800 ms |
+
+The target of 2.5 s is missed. With 6,000, history is not the load: at most 21 large reads were ever inside. The first two seconds bring 1,500 callers to each door, the run
+queue passes 400 ms, quorum checks take seconds, and those who stayed begin to move and to dial. Both of those runs came before peers damped their moves.
+
+## A saved post
+
+At 3,000 posts a second on four bridges a post costs about 830 µs, with no hot spot: system calls 27%, the scheduler 14%, allocation 10%, the memtable's searches 10%.
+Three attempts, each side by side with its base on a full machine:
+
+| attempt | processor time | verdict |
+| --- | --- | --- |
+| No repeated answer to an append | −1% | Kept: it is eight lines, and a quiet machine gave the prototype 4 to 8%. |
+| Pings answered without a hand-off (4ec3ebe) | +1%, with 1,500 peers | Reverted. |
+| 3 ms between a leader's entries | 0 and −5%, with 15 to 23% fewer writes | Dropped: a shard of the million has 23 posts a second, so it would only add to the wait. |

@@ -114,7 +114,10 @@ func (t *traffic) admit(ctx context.Context, to Reader, bytes int, priority crow
 		now := t.lock()
 		wait := t.pace.Take(now, bytes, t.gate.Inside())
 		t.mu.Unlock()
-		time.Sleep(wait)
+		if time.Sleep(wait); priority == crowd.Large && t.places() > 1 {
+			// A crowd's page goes behind all that waits for a processor, so it gets only the time that is spare.
+			runtime.Gosched()
+		}
 	}
 	t.turns <- struct{}{}
 	defer func() { <-t.turns }()
