@@ -10,9 +10,9 @@ import (
 //go:generate sh -c "cd ../../.. && go tool -modfile=tools/go.mod buf generate"
 
 const (
-	// Version is the protocol version in a peer's Hello, and BridgeVersion that in a bridge's. Either can
-	// change without the other.
-	Version       = 2
+	// Version is the protocol version in a peer's Hello.
+	Version = 2
+	// BridgeVersion is that in a bridge's Hello. Either can change without the other.
 	BridgeVersion = 2
 	// MaxFrameBytes bounds an encoded frame.
 	MaxFrameBytes = 2 << 20
