@@ -20,22 +20,24 @@ The peer asks, and the seat does not push. That costs about 100 ms on average, a
 no rule for failover: the next request goes to whichever seat answers.
 
 **Numbers.** `BenchmarkTail` in `test/e2e`: 4 bridges, 4 shards, 3,000 posts of 1 KB a second over 40,000 channels, on 32 cores that
-other work kept at a load of about 100. One run, before the change of read-ahead below. Times are from a message's stamp, in ms.
+other work shared. One run. Times are from a message's stamp, in ms.
 
 | phase | a subscriber, p50 / p99 | the live tail, p50 / p99 / max |
 | --- | --- | --- |
-| No tail | 54 / 157 | |
-| A live tail | 52 / 134 | 175 / 347 / 412 |
-| A catch-up too, at 29,000 a second | 51 / 160 | 173 / 380 / 491 |
-| The tail's bridge killed | 33 / 81 | 136 / 253 / 305 |
+| No tail | 12 / 35 | |
+| A live tail | 14 / 42 | 109 / 210 / 227 |
+| A catch-up too, at 220,000 a second for 0.7 s | 13 / 36 | 107 / 207 / 222 |
+| The tail's bridge killed | 13 / 64 | 108 / 211 / 287 |
 
-With no posts meanwhile, a catch-up made 55,000 a second through the package, 68,000 over HTTP and 87,000 as an export.
+With no posts meanwhile, a catch-up made 253,000 a second through the package, 193,000 over HTTP and 211,000 as an export. An earlier run, at a
+machine load of 100 and before the change of read-ahead below, made 29,000 beside the posts and 55,000 to 87,000 without. All of it fits
+in the page cache: a store larger than memory has not been timed.
 
 At the seat a message costs 11 to 14 µs (`BenchmarkTail` in `store`), of which hashing is 1. The rest is Pebble's seeks, three for each
 read of a channel. Reading ahead by what a channel has left, and from its first read on, took it from 14.4 to 11.5 µs.
 
-**What is missed.** One large channel exports at 86,000 a second, where `history` makes 214,000 (`BenchmarkExport`). A shard's pages go one
-at a time, since each request names where the last ended, while history's are pipelined. Shards do run side by side.
+**What is missed.** One large channel exports at 113,000 a second, where `history` makes 543,000 (`BenchmarkExport`). A shard's pages go one
+at a time, since each request names where the last ended, while history's are pipelined. Shards do run side by side. `GOGC=1000` gave only 131,000.
 
 **A wrong guess.** A survey first always answered with no messages, so that a slow one would survive its request. With more tails than
 parked walks, each could then evict another's before it was used. Now only a survey of over a second does that.
