@@ -125,6 +125,7 @@ func showMap(m *netmap.Map) {
 	for _, budget := range budgetsOf(new(m.Limits.Filled().Budgets)) {
 		t.Row(budget.flag, *budget.value)
 	}
+	t.Row("tick-ms", m.Limits.Tick().Milliseconds())
 	t.Row("retention", describeRetention(m.Limits))
 	showChannelLimits(t, m.OwnLimits)
 	t.Row()

@@ -70,6 +70,8 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 	for _, budget := range budgetsOf(&given.Budgets) {
 		flags.Int64Var(budget.value, budget.flag, 0, "the limit on "+budget.usage)
 	}
+	tickMs := flags.Int("tick-ms", int(netmap.DefaultTick.Milliseconds()),
+		"milliseconds between a bridge's rounds: more costs fewer packets, and makes busy channels wait longer")
 	retention := flags.Duration("retention", 0, "delete messages older than this, such as 720h; 0 keeps them for ever")
 	ranges := flags.StringSlice("dial-range", nil, "every `CIDR` range in which nodes may dial peers")
 	return func(m *netmap.Map) (err error) {
@@ -82,6 +84,9 @@ func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
 			if flags.Changed(budget.flag) {
 				*budget.value = *budgetsOf(&given.Budgets)[i].value
 			}
+		}
+		if flags.Changed("tick-ms") {
+			m.Limits.TickMs = *tickMs
 		}
 		if flags.Changed("retention") {
 			if *retention != 0 && *retention < time.Second {
