@@ -1,0 +1,98 @@
+# A new seed for each audit
+
+**Decision.** Most faults need a coincidence, so each audit takes a new seed, and the proof of a mend is the unit test beside it. These are the findings, in order.
+
+## What it found
+
+No single fault lost, repeated or reordered a message. The findings came from state that one fault leaves for the next.
+
+| Finding | Scenario |
+| --- | --- |
+| A second restore left subscribers on a fork, without a word (187 cases in one run) | `wrong-backup` |
+| Catch-ups in a stalled shard held every slot, so a healthy channel never came | `stall_test.go` |
+| A leader with a stuck disk kept the lead for up to 30 s if both followers had lately been slow | `slow-disks` with seed 2, then `hiccups` |
+| `network replace` refused to end the stall that the manual says it ends | `replace-stall` |
+| A leader cut from two bridges: 5.6 s. Over 300 ms round trips: up to 6.5 s | `cuts`, `far` |
+| One nearly full disk refused polite sends; a flooder of large posts got its neighbours refused | `full-disks`, `floods` |
+| A send without a grant ended unknown after 12 s when its bridge failed | `freezes` |
+| A burst of 1,000 took 7 s once acks took over 300 ms | `throttled` |
+| Overloaded disks kept accepted sends waiting for 5 to 8 s | `overload` |
+
+## Seeds 41 and 42
+
+At 50298e9, 38 of the 41 scenarios held with seed 41: 496,992 posts and 11.7 million deliveries, none lost, repeated or out of order.
+
+| Finding | Scenario |
+| --- | --- |
+| A Go subscription gets no `denied` event if its primary fails as its grant ends. Other bridges only say goodbye, which subscriptions do not hear. | `grants`, seed 41 |
+| At most 11.7 s, with 364 unknowns (seed 41), and 9.0 s (42). A shard that kept its leader stalled too: the thawed bridge never catches up, and each of its seats may have 8 MiB in flight. With 1 MiB, one run each gave 6.0, 5.04 and (seed 24) 4.1 s, and no unknowns. | `overload-faults` |
+
+| Where the audit was wrong | Now |
+| --- | --- |
+| It dated a stream's break by when the reader noticed, which the one that dozes does up to 12 s after a kill (`peers`, seed 41; `issuers`, 42). | The rig notes each kill of a peer. Only a stream that was open then is dated by it. |
+| In `doubts`, a send that was acknowledged at once could still be delivered 11 s later. | Its ack ends the excuse. |
+
+## Seed 41 again
+
+At 17c695b, 40 of the 41 scenarios held: 499,156 posts and 11.8 million deliveries, none lost, repeated or out of order. At 8de4442
+`grants`, `issuers`, `returns`, `refills` and `far` held with seed 43.
+
+| Finding | Found by |
+| --- | --- |
+| 128 deliveries were late, by at most 0.42 s, and no send ended unknown. All fell in the freeze: the election took 1 s, and the new leader then saved a burst of the flood first. | `overload-faults` |
+| The fix for `denied` ended the subscriptions of a peer that was offline past its grant's end, since its callback was still backing off. No scenario cuts the backend off with the peer. Mended in e9e373b. | Reading, then a test |
+| The audit let a send take over 13 s on a peer that was only cut off. It no longer does in a timed cut, and `returns` and `returns-far` held with seed 44. | Reading |
+| `available` dates any later break of `tail` by the kill of its peer, which `tail` outlives. Its next run repeats messages, so `exactly-once` still fails. | Reading |
+
+## Seed 45
+
+At a41c556, 40 of the 41 scenarios held: 497,837 posts and 12.0 million deliveries, none lost, repeated or out of order. No check changed.
+
+| Finding | Found by |
+| --- | --- |
+| 1,136 deliveries were late: at most 5.4 s in the freeze, and 8.8 s after the kill. No send ended unknown, and no election took over 1.5 s. All 114 acks that took over 4.5 s after the kill needed the thawed bridge, so 1 MiB in flight has not ended that cause. | `overload-faults` |
+| A Go peer that was offline past its grant's end still loses its subscriptions if an earlier callback hangs, or the one on its return fails. | Reading e9e373b, then a test |
+| b160eb0 only takes an excuse away. The tests of b160eb0, e9e373b and 551ab12 each fail without their change. | Reading, then undoing each |
+
+## Seed 52
+
+At 2d8e126 all 47 scenarios held in one run: 558,692 posts and 13.1 million deliveries. No check changed. The slowest delivery
+took 3.92 s in `overload-faults`, 3.85 s in `far` and 2.40 s in `overload`.
+
+| Finding | Found by |
+| --- | --- |
+| A peer with sends in over four channels of a home stayed 2 s longer with a frozen primary, as if its standby were silent too, also when it had none. Just back from a long cut, its acks took up to 3.34 s over 2 ms round trips and 5.44 s over 300 ms. Counting only a standby that is there, as 32959cd does, gave 1.06 and 3.35 s. No scenario fails a bridge so soon after a return. | Reading 3872216, then a test on virtual time |
+| The TypeScript reads on real bridges had lost their limit of 2.5 s to a model, whose outages are written by hand. They got 5 s, as the Go test did, which was still looser. Both have their 2.5 s back. | Reading |
+
+## Seed 53
+
+At 3d1f735 all 47 scenarios held in one run: 560,277 posts and 13.1 million deliveries. No check changed. The slowest delivery
+took 4.62 s in `returns-far`, 4.24 s in `far`, 3.13 s in `overload-faults` and 2.40 s in `overload`.
+
+| Finding at that commit | Found by |
+| --- | --- |
+| A new leader forgets that subscribers caused the strain, and takes the ceiling's quick rise. From 419 the ceiling reached 1,586 in 2 s, and 488 without an election. | Reading 0f79557, then a test of the gate |
+| The quick rise needs sends to wait under 50 ms, the round trip between bridges included. A channel of 100 posts a second was refused for 2.2 s where they wait 49 ms, and for 15.9 s at 60 ms. | The same |
+| Sending entries once a tick also holds back the repair of a lost append. With one seat down and 1 ms links, that ack took at most 106 ms, where it had taken 12. With 5% of messages lost, the slowest took 555 ms, where it had taken 216. Reads, sends and handovers after a thaw or a restart were no slower. | The group simulator before and after 3d1f735: 40 seeds each at 1, 20 and 150 ms |
+
+On 8 real machines at 3d1f735, the documented faults held every promise over 5.0 million deliveries (seeds 101 to 103; the slowest 1.59 s). The
+overload run (104 to 106) still broke `on-time`, and nothing else. Two Go posts took 5.02 s. Phones' posts took up to 39.6 s, where they had taken 28.6 at
+2d8e126, all the slowest in one channel; that was not traced. Refusals outlasted the overload by 4.3 s, where they had by 17.6.
+
+## Seed 54
+
+At 164b342, 50 of 51 scenarios held in one run: 688,465 posts and 14.8 million deliveries in all. The slowest timed delivery took 3.94 s in `far`,
+3.63 s in `returns-far` and 3.06 s in `capped-disks`, where phones held 614 posts for up to 16.2 s. With the stale window mended, `rollbacks` and
+`rollbacks-fed` held over 1,123 resets, and their slowest delivery took 1.95 s.
+
+`full-disks` broke `on-time` 32 times: two posts took 10.02 s. Both went through `shardline send` in the last 5 s of the stall. The bridges refuse
+with a hint of 10 s there, and the command waits and repeats by itself, so the record shows no refusal. A Go sender that was refused at the same moment
+took as long, and passed. Other scenarios with refusals leave that command out for this reason.
+
+No real machines could be had for this commit. The last runs on them are the overload at dd09462 and the manual's faults at 3d1f735.
+
+The product was mended and the scenario left alone: the hint for a full disk is now 2 s, so a post that is refused just before space is freed is still on time.
+
+With the same seed at 52262ec, `full-disks` and the other 38 scenarios without phones held. All 12 with phones broke, on the audit's own side: a receipt had
+gained a `time`, which its driver passed on and could not parse. With the driver mended (cb828ac) and the product the same, those held too. That is 15.0 million
+deliveries in all, and the slowest timed one took 3.99 s, in `far`.
