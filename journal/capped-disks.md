@@ -128,3 +128,12 @@ The audit's seed 213 then failed at 5.87 s. A phone restarted with 101 posts jus
 so three posts went first and the rest 2.2 s later. I first meant to send the rest after any silence of 0.9 s, but a queue before the log looks the same, and
 a returning crowd must hold back there. An `UNKNOWN` answer is particular to an election, so only that lets 256 KB follow a scout. Waiting for a hedge before that
 sent every post twice, since the first round's answer then disowned the second round. Without an election such a client still needs two answers.
+
+## Flushes and starts, as built
+
+Pebble flushes up to 64 MiB at a time, on all three seats at about the same moment. For 30 s after a sync of its log has taken 100 ms,
+flushes and compactions sync their tables piece by piece, so the log waits behind at most one piece of each. A piece is 128 KiB, or
+what the log has written since the last piece if that is more, so that flushes keep up.
+
+At its start a bridge replays and flushes what its last run left only in Pebble's log. It does not wait for compactions. In the audit's
+`capped-disks`, at 4 MiB/s, a start takes 11 to 24 s. After a power loss the log is no longer cached, so reading it takes disk time too.

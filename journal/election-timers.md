@@ -153,3 +153,34 @@ rate on one machine was 86,100 to 91,500 a second, against 80,900 to 94,200 (thr
 ## A wrong model
 The first run gave 1,733 ms for a kill at 300 ms. The simulated close had overtaken the last heartbeat, which then renewed the
 lease. TCP cannot do that, and the driver reports a close after the link's frames, so the model was corrected and the limit kept.
+
+## The timers, as built
+
+| event | what happens |
+| --- | --- |
+| The leader's link closes | Both followers stand at once. The longer log wins, and then the lower seat. |
+| The leader is silent for 0.7 s | The same. A follower that still hears the leader ignores the other. |
+| The leader's loop is busy, and misses a tick | Another goroutine sends pulses for up to 1.5 s, which count as word from it. |
+| A vote waits for a slow disk | The election waits too, for up to 8 s more. |
+| The leader hears nobody for 1 s | It resigns. |
+| The leader drains, runs low on disk, or has a write stuck for 0.5 s | It hands over to a seat that has had no such trouble for 30 s. |
+| The leader has a write stuck for 1 s | It hands over to a seat that has had no slow write for 2 s. |
+| The first seat has been fit for 5 s, and all three are in touch | It is handed the lead, which spreads leaders over the bridges. |
+
+A slow write is no reason to hand over while a seat is out of touch, since every commit then needs that disk anyway.
+
+Each seat logs `lost the leader` with the term and its reason. Read the old leader's line first: after a handover, its
+followers know only that a later term has begun.
+
+Timeouts count ticks of 100 ms, so a stalled process does not take its own stall for another's silence. A bridge also
+times how long its goroutines wait for a processor, and a starved seat slows its timers, those for reads included:
+
+| the seat's machine | its timers take |
+| --- | --- |
+| One of its ticks came late in the last 2 s | At least twice as long |
+| Goroutines wait 40 ms | Twice as long, and once more for each further 40 ms, up to 8 times |
+| Goroutines wait 80 ms or more | 8 times as long for a write |
+
+A closed link is acted on at any pace, and a starved follower joins the election as soon as the other calls it. So a frozen
+leader is replaced late only if both followers are starved, after 6.2 s at worst. A starved leader is slower to notice
+that it is deaf or that its disk is stuck.

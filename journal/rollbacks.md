@@ -62,3 +62,53 @@ simulation checks every message against the gaps.
 
 A stored TypeScript cursor with no time was first called `damaged`, which ended the subscriptions of sound older storages. It now goes on as it did.
 The time's entry names its cursor, since an older build moves the cursor alone, and a stale time gave a reset to the start.
+
+## The checks, as built
+
+The seats take a loss for a power cut if every record of it has gone too:
+
+- Whole hosts go back to snapshots, witnesses included: all three, or two while the third has heard nothing since the snapshots.
+- Data folders go back to copies that are newer than every record, so by a few seconds at most.
+- All three hosts lose their witnesses and the epoch's data, and start with a map from before the epoch's first `network check`.
+- A virtual machine is resumed with old memory.
+
+The shard then goes on in the same epoch, and uses the lost messages' numbers again. Those who had them notice:
+
+| who | compares | then |
+| --- | --- | --- |
+| A bridge that kept running | Its feed's head and chain hash with the home's, whenever a seat begins to feed it | It starts the channel afresh, and has its subscribers do so within a second. |
+| Any bridge | The head and hash with which a peer joins, with its feed once a quorum has confirmed that | It has that peer alone start afresh. |
+| A Go peer | Each run from its bridge with its own chain hash | It starts afresh, and takes nothing older from a relay. Nor does it take from one what is from over 5 s before it last joined. If a relay gives it a head from within those 5 s, it shows the bridge that too. |
+| A Go or HTTP subscription | The live window with the home's last answer: the head's ID, and the time up to which the channel was complete | It takes nothing from the window, and has its peer start afresh. If the home has stamped nothing since its election, it reads on as history. |
+| The home | Each read's cursor with the message at that `seq`, by epoch and time | The answer is a reset. A client refuses a cursor without its time. |
+| The home | The ID that a read starts after, or a cursor among removed messages, with its gaps | The same. |
+
+A **gap** is the time from the last stamp before a change of term to the first after it. No message that a shard has was stamped in
+one. Hosts that return begin a term, so all that they lost was. An ID of this home with a time in a gap is therefore lost, whichever
+channel it is of. A shard keeps its newest 128 gaps, and the longest 128 of the rest.
+
+A subscription that starts afresh has the home check its cursor. So a running one gets the same as one that resumes from a cursor, a
+`Last-Event-ID` or a lost message's ID: a `reset` to the last message that is left of what it had, and then every new one. That holds whether the new
+head is behind the cursor, level with it or past it. A query after a lost message's ID has that `reset` in its answer.
+One that is under way ends with an error, starts over, or is answered wholly from before the rollback.
+A bridge shares a cached page only among reads that one running seat has located, so later queries get no lost message.
+
+Nothing stalls, and a peer's word moves only that peer. The bridges log each kind of sign once a minute for each shard, and count it in
+`shardline_rollback_signs_total`:
+
+| `by` | log level | meaning |
+| --- | --- | --- |
+| `feed` | Error | The home lacks what it fed this bridge. That is proof. It needs a bridge that kept running and followed a channel that lost messages. |
+| `peer` | Warning | A cursor of the present epoch was off the chain. A peer can make one up. |
+
+These get less, unless the operator forces the shard before it saves again:
+
+| who | gets |
+| --- | --- |
+| A cursor whose time is in no gap: the hosts' clocks or memory went back too, or the gap is no longer kept | A `reset` to the channel's start, since nothing says where the chain forked. |
+| A TypeScript storage from a build that stored no times, until its next read or message, if the cursor's own message is not kept | While the cursor is beyond the head, a `reset` to the start. Later it skips the new messages up to its `seq`, or ends with `diverged` if it has its chain hash. |
+| A cursor among messages that retention has since removed | A `reset` to the channel's start, and `expired`. If its time is in no gap, only `expired`. |
+| A reader after an ID whose time is in no gap | A `reset` to the start until group time has reached the ID's. Later only the messages with greater IDs, which skips some if the clocks went back. |
+| A reader after an ID of another home, or after a time | Every new message, and no `reset`: the place says nothing of what the reader holds. |
+| A Go peer whose relay withheld the lost messages and replays them, if they are from the last 5 s before it joined its bridge | Those messages, and a `reset` within about 10 s of that join or of the replay. |
+| A sender | Nothing, unless it subscribes, or queries after its message's ID. A lost message's key is free, so sending it again saves it anew. |
