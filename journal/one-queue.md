@@ -68,8 +68,10 @@ quick to show it.
 | 8 KiB, narrowed by any late word (39d42c8), for 5 s | 2,483 | 4.1; 7.6 s | 0 |
 | The old design, for 5 s | not finished after 100 s, where the row above took 66 | | |
 
-39d42c8 saved 1,449 and 2,126 a second of 3,000 and 9,000 offered, with slowest acks of 3.5 s. Those three rates follow the machine's load more than the offer: in a quieter minute an earlier build saved 2,879 and 2,980. The peers had three
-shared cores, and were starved too. The 7.6 s was not traced.
+At a load of 150, 39d42c8 saved 1,449 and 2,126 a second of 3,000 and 9,000 offered. At a load of 50 it saved 2,942, 2,923 and 2,954 of 3,000, 9,000 and 30,000, with slowest acks of 0.7, 3.0 and 5.3 s.
+The peers had three shared cores. The slowest acks were not traced. I guessed that a sender's allowance for round trips, which a queue inflates, was the cause, but one run without it gave 7.7 s at a load of 95, so I left it in.
+
+At 3,000 posts a second on four bridges, alternately, the ack's p99 was 34.8 and 12.0 ms before, and 11.3 and 10.2 after. A bridge used 1.6 and 1.4 cores before, and 1.0 and 1.1 after. Rounds and feeds changed in between too.
 
 ## The audience
 
@@ -89,6 +91,6 @@ of Pebble's cache. With room left for both, 160 MB gave 221.
 
 - A flood in doubt cannot be refused across an election. Over 300 ms round trips, with 19 times the disk offered, its posts took 4.8 s to their acks.
 - A burst that is as heavy as the floods' shares is refused in part, as in "slow commits".
-- With one user's 50 devices joining 2,000 channels each, the others' slowest delivery was 1.4 s, and 0.75 s when they asked for heads, on two cores that others used too.
-- The audit's `throttled` was late in all three runs, at loads of 40 to 200. In the quietest, every ack was on time and one subscriber got messages up to 7.9 s after their send.
+- With one user's 50 devices joining 2,000 channels each on two cores of bridges, the others' slowest delivery was 0.7 s, and 0.2 s when they asked for heads. At a load of 130 or more those were 1.4 and 0.75 s.
+- The audit's `throttled` was late in three runs at loads of 40 to 200: in the last, every ack was on time and one subscriber got messages up to 7.9 s after their send. On seed 305, in a quieter minute, its slowest delivery took 2.0 s.
 - On seed 304, at a load of 350, `overload-faults` was on time and failed `survives`: its last reads all succeeded, but took seconds each, and 11 channels were not reached in the 45 s allowed.
