@@ -12,7 +12,13 @@ const (
 	firstBackoff = 50 * time.Millisecond
 	// maxBackoff is short because a sender must be back within 5 s of a partition's end.
 	maxBackoff = 1500 * time.Millisecond
-	// The standby of a member that has waited in line waits for the crowd to have caught up, and is spread more widely.
+	// A peer with nothing to send waits this much longer after dials that time out. When a partition
+	// heals, senders then come back first, and the crowd within 3 s.
+	minLeisure = time.Second
+	maxLeisure = 2 * time.Second
+	// catchUpRoundTrips are taken off that wait, so that a distant peer has what it missed as early.
+	catchUpRoundTrips = 6
+	// Such a peer's standby waits for the crowd to have caught up, and is then spread more widely.
 	crowdWait   = 5 * time.Second
 	crowdSpread = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
@@ -22,6 +28,8 @@ const (
 	restlessTime = 5 * time.Second
 	// hedgeTime is how long a first bridge may take before a second is dialled beside it.
 	hedgeTime = time.Second
+	// connectedTime is just over the time that a link gives TCP to connect.
+	connectedTime = 2200 * time.Millisecond
 	// welcomeTime bounds a dial with its handshake and Welcome.
 	welcomeTime = 15 * time.Second
 	// longestLine is how long a peer waits at one door before it tries a second.
@@ -62,6 +70,14 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 		return wire.Never
 	case c == &u.third:
 		return u.thirdAt()
+	case u.leisure > 0 && !u.Effects.Sending():
+		if c == &u.primary {
+			return c.dialAt + u.leisure
+		}
+		if u.primary.link != 0 {
+			// A dial across a cut has failed by then. One that lasts has reached a bridge, which may be frozen.
+			return max(u.standbyDueAt(), u.hedgeAt(), u.primary.opened+connectedTime)
+		}
 	case c == &u.primary:
 		return c.dialAt
 	case u.primary.welcomed:
@@ -189,7 +205,7 @@ func (u *Uplink) drawnBy(shard uint32) string {
 // newcomers the door does that.
 func (u *Uplink) standbyWait(c *conn) time.Duration {
 	switch {
-	case c.hadPass && !c.urgent && c.inLineUntil != 0:
+	case u.leisure > 0 || c.hadPass && !c.urgent && c.inLineUntil != 0:
 		return crowdWait + u.jitter(crowdSpread)
 	case c.hadPass && u.servedAt == 0 && u.movedAt == 0:
 		return backlogTime + u.jitter(standbySpread)
@@ -217,7 +233,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 			u.ping(now, c)
 		}
 	}
-	u.User, u.Refusal, u.denial = welcome.User, nil, denial{}
+	u.User, u.Refusal, u.denial, u.leisure = welcome.User, nil, denial{}, 0
 	u.setClock(now, c, welcome.TimeMs)
 	switch {
 	case c == &u.primary:
@@ -291,6 +307,11 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	if c.failures++; c.failures >= netmap.Seats {
 		// A dial that timed out has waited already.
 		wait += max(u.jitter(min(firstBackoff<<min(c.failures, 10), maxBackoff))-tried, 0)
+	}
+	if c == &u.primary {
+		if u.leisure = 0; c.failures > 1 && !wasUp && tried >= hedgeTime && !u.standby.welcomed {
+			u.leisure = max(minLeisure+u.jitter(maxLeisure-minLeisure)-catchUpRoundTrips*u.rtt, firstBackoff)
+		}
 	}
 	if c == &u.guest && u.netmap != nil && tried > hedgeTime {
 		// Silence is more likely a partition than an old map, and the seats will need the handshakes.

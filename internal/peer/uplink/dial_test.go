@@ -53,3 +53,29 @@ func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 		}
 	}
 }
+
+// Across a cut every dial times out. A hedge is urgent, so a crowd of them would fill the senders' lane at the heal.
+func TestAQuietPeerHedgesOnlyADialThatHasReachedABridge(t *testing.T) {
+	s := &sender{}
+	u := onThreeBridges(s)
+	u.Membership.Pass = &wire.Ticket{}
+	u.SetGrants([]string{"grant"})
+	const cutEnds = 20 * time.Second
+	hedgesInCut := uint64(0)
+	for now := step; now < cutEnds+8*time.Second; now += step {
+		u.Tick(now)
+		for _, c := range []*conn{&u.primary, &u.standby, &u.guest} {
+			if c.link != 0 && now < cutEnds && now >= c.opened+2*time.Second {
+				u.LinkDown(now, c.link)
+			}
+		}
+		if now == cutEnds/4 {
+			hedgesInCut = u.Tally.DialsHedge
+		} else if now == cutEnds && u.Tally.DialsHedge != hedgesInCut {
+			t.Errorf("it hedged %d more dials across the cut", u.Tally.DialsHedge-hedgesInCut)
+		}
+	}
+	if u.Tally.DialsHedge == hedgesInCut {
+		t.Error("a dial that reached a frozen bridge was never hedged")
+	}
+}

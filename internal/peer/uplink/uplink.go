@@ -86,6 +86,8 @@ type Uplink struct {
 	readUntil map[uint32]time.Duration
 	// judgedAt is the primary's last beat. The standby is judged by the reads of that moment too.
 	judgedAt time.Duration
+	// leisure is set while the primary's dials time out.
+	leisure time.Duration
 	// doubting is whether the primary was silent at the last Tick.
 	doubting bool
 	crowding crowding
@@ -194,7 +196,7 @@ func (u *Uplink) SetGrants(grants []string) {
 				c.grantFollowed = !c.welcomed
 			} else if u.Refusal.Permanent() {
 				// Its failures were the old grant's.
-				c.dialAt, c.failures = 0, 0
+				c.dialAt, c.failures, u.leisure = 0, 0, 0
 			}
 		}
 	}
