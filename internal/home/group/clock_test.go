@@ -53,6 +53,22 @@ func TestAMomentOfWrongTimeDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestWrongClocksAtRetentionsFirstStartDeleteNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save("club", "first", nil)
+	c.stop(c.nodes...)
+	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 30 * 24 * 3600 })
+	c.stepClocks(365 * day)
+	c.start(c.nodes...)
+	for _, n := range c.nodes {
+		c.await(n.name+" to have a cutoff", func() bool { s := n.host.Load().seat(0); return s != nil && s.disk.Cutoff() != 0 })
+		if cutoff := n.host.Load().seat(0).disk.Cutoff(); time.Since(time.UnixMilli(int64(cutoff>>16))) < 29*day {
+			t.Errorf("%s is about to delete what is under 29 days old", n.name)
+		}
+	}
+}
+
 func TestAMomentOfWrongTimeDoesNotMoveGroupTime(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

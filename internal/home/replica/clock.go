@@ -61,11 +61,18 @@ func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement
 // passed takes in what the log says.
 func (c *clock) passed(progress *savepb.Progress, leading bool) {
 	c.now, c.aged = max(c.now, chain.Stamp(progress.Stamp)), max(c.aged, chain.Stamp(progress.Aged))
-	if leading {
-		return
+	if !leading {
+		c.slowSince = chain.Stamp(progress.SlowSince)
 	}
-	if c.slowSince = chain.Stamp(progress.SlowSince); progress.Aged == 0 {
-		c.aged = 0
+}
+
+// prepareAging gives aged a start where the log has none. Only a seat that has run without retention
+// takes that from its clocks, since at a start they may be wrong.
+func (c *clock) prepareAging(progress *savepb.Progress, retention time.Duration) {
+	if retention == 0 {
+		c.aged = min(c.now, c.trusted)
+	} else if c.aged == 0 {
+		c.aged = chain.Stamp(progress.Stamp)
 	}
 }
 
@@ -111,10 +118,8 @@ func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 		return
 	}
 	c.steer(min(agreed, c.trusted), step, starting)
-	if target := min(c.now, c.trusted); c.aged == 0 {
-		c.aged = target
-	} else {
-		c.aged = min(max(target, c.aged-step/2), c.aged+step)
+	if c.aged != 0 {
+		c.aged = min(max(min(c.now, c.trusted), c.aged-step/2), c.aged+step)
 	}
 }
 
@@ -138,9 +143,10 @@ func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
 	batch.Stamp = uint64(c.now)
 	keep := span(retention)
 	if keep == 0 {
-		c.aged = 0
 		return
 	}
+	// It has no start only while the log is empty.
+	c.aged = cmp.Or(c.aged, min(c.now, c.trusted))
 	batch.Aged, batch.SlowSince = uint64(c.aged), uint64(c.slowSince)
 	switch reached := min(c.aged, c.now, cmp.Or(c.trusted, c.now)); {
 	case c.slowSince != 0 && c.now-c.slowSince >= keep/2:

@@ -95,6 +95,18 @@ func TestWrongClocksAndOutages(t *testing.T) {
 	}
 }
 
+// A seat may be elected before it has applied anything.
+func TestANewLeaderTakesRetentionsTimeFromTheLog(t *testing.T) {
+	k := &keeper{t: t, retention: 3 * day, progress: new(savepb.Progress)}
+	k.run(time.Second, time.Second)
+	k.off, k.clock = year, clock{}
+	k.advance(time.Second, chain.StampAt(dawn.Add(year)), true)
+	k.passed(k.progress, true)
+	if k.run(time.Minute, time.Second); k.early > 0 {
+		t.Errorf("messages expired %v early", k.early)
+	}
+}
+
 func TestGroupTimeFollowsHostsThatHaveSlept(t *testing.T) {
 	k := &keeper{t: t, progress: new(savepb.Progress)}
 	k.run(time.Minute, time.Second)

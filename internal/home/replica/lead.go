@@ -29,6 +29,8 @@ func (r *Replica) Trusted() chain.Stamp {
 // Propose logs sends as one entry and returns its index. The seat must be Open. For
 // keysUnused, see savepb.Batch.
 func (r *Replica) Propose(sends []*wire.Send, keysUnused bool) (uint64, error) {
+	// It may have settled since SetTime.
+	r.learnTimeFromLog()
 	stamp := r.Now()
 	batch := &savepb.Batch{Sends: make([][]byte, len(sends)), KeysUnused: keysUnused}
 	for i, s := range sends {

@@ -150,7 +150,12 @@ func New(config Config, layout Layout, saved Saved) *Replica {
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
 func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 	r.clock.advance(elapsed, chain.StampAt(wall), r.Leads())
+	r.learnTimeFromLog()
+}
+
+func (r *Replica) learnTimeFromLog() {
 	r.clock.passed(r.progress, r.Leads())
+	r.clock.prepareAging(r.progress, r.layout.Retention)
 }
 
 // Tick marks the passing of TickInterval.
