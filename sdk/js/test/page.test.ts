@@ -59,6 +59,11 @@ test("a conversation goes on while a bridge is killed, and the picture shows it"
 
 test("a page that crashes in mid-send neither loses nor repeats its posts", async () => {
   const page = await visit("mortal");
+  // A client that notices the silence keeps further posts back, so its clock stops.
+  await page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now;
+  });
   // The bridges take the attempts only when they wake, so they save posts whose answers nobody gets.
   for (const { name } of network.bridges) await network.freeze(name);
   await type(page, ...numbered("line", 5));
