@@ -36,3 +36,21 @@ grant was renewed. It tries again until the peer ends the channel.
 | A peer that started offline learned nothing from its return. | Its first map counts as a return. |
 | One with a stored map dialled nobody, and waited for its next call. | It probes two bridges with a handshake: every second while both fail, and every 30 s otherwise. A probe that ends failures is a return. With one bridge, a frozen one passed for an outage. Shorter gaps between calls were rejected: every such peer would hurry a backend that is down. |
 | A peer with an added grant showed `connected` while a channel was held. | It is `stale`. |
+
+## The rules, as built
+
+A Go peer ends a subscription with a `denied` event only once your backend has had its say. Until then the subscription
+delivers nothing and the peer is not `connected`. If a grant comes it goes on with nothing missed.
+
+| When bridges deny a channel | The peer |
+| --- | --- |
+| Its latest grant is current, and leaves the channel out | Reports `denied` at once. |
+| It holds a current grant that names the channel | Tries the channel once more, since the denial may be older than the grant. If that fails, see the last row. |
+| It has been in touch since its renewal fell due, and got no new grant | Reports `denied` within 5 s of the grant's end. |
+| It has been away or asleep for over 5 s since then, or bridges reject a grant that has not expired | Cancels any call of `Options.Grant` that is under way, and calls again at once. It reports `denied` if it gets a grant that does not help, or none in 30 s with a bridge in reach. |
+
+A read or a send waits for the backend too, within its own 12 s. In those 30 s the first call gets 10 s, and a failed call is repeated within 4 s. Otherwise a call gets 30 s, and the gaps
+grow from 1 s to 30 s. The peer goes on asking after a `denied` event, so the app can subscribe again when access returns.
+
+A peer that starts offline, with `NoWait`, calls `Grant` again within 3 s and two round trips of a bridge coming in reach. If the
+outage ends within 4 s of the start, the peer may not notice it, and then waits out the 30 s of a call that hangs.
