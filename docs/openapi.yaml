@@ -151,7 +151,7 @@ paths:
       responses:
         "200":
           description: The heads, in the request's order.
-          content: &heads
+          content:
             application/json:
               schema:
                 type: object
@@ -159,7 +159,6 @@ paths:
                 required: [heads]
                 properties:
                   heads: { type: array, items: { $ref: "#/components/schemas/Head" } }
-        "207": { description: "The same, but some heads have a problem in place of a seq.", content: *heads }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -331,7 +330,7 @@ components:
     Head:
       type: object
       additionalProperties: false
-      description: A channel that is denied or has no answer has a problem, and every other a seq.
+      description: It has a seq. Only in an error may it have a problem instead.
       required: [channel]
       properties:
         channel: { $ref: "#/components/schemas/Channel" }
@@ -385,6 +384,7 @@ components:
         detail: { type: string }
         retry_after_ms: { type: integer, minimum: 1 }
         key: { type: string, description: The send key with which to repeat a send. }
+        heads: { type: array, items: { $ref: "#/components/schemas/Head" }, description: "From /v1/heads, if only some of its channels failed." }
     Status:
       type: object
       additionalProperties: false

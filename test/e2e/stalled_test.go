@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"net/url"
 	"slices"
 	"testing"
@@ -23,7 +24,9 @@ func TestAStreamOverAStalledShardServesTheRestAndMissesNothing(t *testing.T) {
 	c.Node(seats[1]).Kill()
 	ledger.Post(peer, good)
 
-	heads, _ := peer.Client.Heads(patient(t), stalled, good)
+	// A client that looks only for success must not take the stalled channel for an empty one.
+	asked := cluster.Must(json.Marshal(httpapi.HeadsRequest{Channels: []string{stalled, good}}))
+	heads := decoded[httpapi.Heads](newContract(t, peer).call(503, "POST /v1/heads", string(asked))).Heads
 	if len(heads) != 2 || heads[0].Problem == nil || heads[0].Problem.Code != httpapi.CodeUnavailable || heads[1].Seq != 1 {
 		t.Fatalf("the heads are %+v", heads)
 	}

@@ -100,7 +100,7 @@ func (c Client) Delete(ctx context.Context, channel string, id shardline.ID) err
 	return body.Close()
 }
 
-// Heads returns each channel's newest message.
+// Heads returns each channel's newest message. If only some channels fail, it returns the heads beside the error.
 func (c Client) Heads(ctx context.Context, channels ...string) ([]httpapi.Head, error) {
 	request, err := json.Marshal(httpapi.HeadsRequest{Channels: channels})
 	if err != nil {
@@ -111,10 +111,8 @@ func (c Client) Heads(ctx context.Context, channels ...string) ([]httpapi.Head, 
 	if err == nil {
 		err = decode(body, &answer)
 	}
-	for _, head := range answer.Heads {
-		if err == nil && head.Problem != nil {
-			err = head.Problem
-		}
+	if problem, ok := errors.AsType[*httpapi.Problem](err); ok {
+		return problem.Heads, err
 	}
 	return answer.Heads, err
 }

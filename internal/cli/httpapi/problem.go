@@ -51,6 +51,8 @@ type Problem struct {
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
 	// Key is the send key with which to repeat a send.
 	Key string `json:"key,omitempty"`
+	// Heads are what there is of an answer that only some channels failed.
+	Heads []Head `json:"heads,omitempty"`
 }
 
 func (p *Problem) Error() string { return p.Detail }
@@ -91,6 +93,19 @@ func problemOf(err error) *Problem {
 		return problemf(CodeInvalid, "%v", err)
 	}
 	return retryable(CodeUnavailable, err, time.Second)
+}
+
+// partialProblem is no 2xx, since a client that expects a whole answer would read a missing seq as 0.
+// It has the longest hint, and so is a denial only if asking again cannot help any channel.
+func partialProblem(err error, heads []Head) *Problem {
+	var whole Problem
+	for _, head := range heads {
+		if head.Problem != nil && (whole.Status == 0 || head.Problem.RetryAfterMs > whole.RetryAfterMs) {
+			whole = *head.Problem
+		}
+	}
+	whole.Detail, whole.Heads = err.Error(), heads
+	return &whole
 }
 
 func (p *Problem) write(w http.ResponseWriter) {

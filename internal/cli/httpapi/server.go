@@ -132,13 +132,16 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && !some {
 		return err
 	}
-	answer, status := Heads{Heads: make([]Head, len(heads))}, http.StatusOK
+	answer := make([]Head, len(heads))
 	for i, head := range heads {
-		answer.Heads[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID}
+		answer[i] = Head{Channel: head.Channel, Seq: head.Seq, ID: head.ID}
 		if some && partial.Failed[head.Channel] != nil {
-			answer.Heads[i].Problem, status = problemOf(partial.Failed[head.Channel]), http.StatusMultiStatus
+			answer[i].Problem = problemOf(partial.Failed[head.Channel])
 		}
 	}
-	writeJSON(w, status, "application/json", answer)
+	if some {
+		return partialProblem(partial, answer)
+	}
+	writeJSON(w, http.StatusOK, "application/json", Heads{Heads: answer})
 	return nil
 }

@@ -59,18 +59,12 @@ func (c *httpClient) do(ctx context.Context, method, path string, header http.He
 	return nil, problemIn(response)
 }
 
-type problemBody struct {
-	Code         record.Outcome
-	Detail       string
-	RetryAfterMs int64 `json:"retry_after_ms"`
-}
-
-func (b problemBody) problem() error {
-	return &problem{b.Code, time.Duration(b.RetryAfterMs) * time.Millisecond, b.Detail}
-}
-
 func problemIn(response *http.Response) error {
-	var body problemBody
+	var body struct {
+		Code         record.Outcome
+		Detail       string
+		RetryAfterMs int64 `json:"retry_after_ms"`
+	}
 	if err := json.NewDecoder(response.Body).Decode(&body); err != nil {
 		return err
 	}
@@ -83,7 +77,7 @@ func problemIn(response *http.Response) error {
 	if response.Header.Get("Retry-After") == "" {
 		body.RetryAfterMs = 0
 	}
-	return body.problem()
+	return &problem{body.Code, time.Duration(body.RetryAfterMs) * time.Millisecond, body.Detail}
 }
 
 func (c *httpClient) decode(ctx context.Context, method, path string, header http.Header, body []byte, into any) error {
@@ -109,20 +103,7 @@ func (c *httpClient) heads(ctx context.Context, heads *record.Heads) error {
 	if err != nil {
 		return err
 	}
-	var answer struct {
-		Heads []struct {
-			record.Message
-			Problem *problemBody
-		}
-	}
-	err = c.decode(ctx, http.MethodPost, "/v1/heads", nil, body, &answer)
-	for _, head := range answer.Heads {
-		if head.Problem != nil {
-			return head.Problem.problem()
-		}
-		heads.Heads = append(heads.Heads, head.Message)
-	}
-	return err
+	return c.decode(ctx, http.MethodPost, "/v1/heads", nil, body, heads)
 }
 
 // bounds returns a query's parameters, which the command line has as flags.
