@@ -73,6 +73,52 @@ func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
 	ledger.Check(c.Peers...)
 }
 
+func TestARestoreDoesNotBeginFromWhatWasLeftOfAnEarlierTenure(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	first, second := c.Bridges[0], c.AddBridge("spare")
+	ledger.Post(c.Peers[0], "talk")
+	leftover := mustBackUp(t, c, first)
+	c.Operate("network", "move", "0", first.Name, second.Name)
+	for range 49 {
+		ledger.Post(c.Peers[0], "talk")
+	}
+	backups := map[*cluster.Node]string{first: leftover, second: mustBackUp(t, c, second)}
+	c.Operate("network", "move", "0", second.Name, first.Name)
+	putBack(c, backups)
+	force := []string{"network", "force", "all", "--survivor", second.Name, "--survivor", first.Name, "--yes", "--dir", c.Dir}
+	cluster.Run(t, force...)
+	startWithTheMap(c)
+	cluster.Eventually(t, func() error {
+		if cluster.Try(t, "", "network", "check", "--dir", c.Dir).Err == nil {
+			history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
+			t.Fatalf("the check passes, and history is whole with %d of 50 messages", len(history))
+		}
+		return containing(cluster.Try(t, "", "status", "--dir", c.Dir).Stdout, "from before another bridge held its seat")
+	})
+
+	cluster.Run(t, append(force, "--move", "0:"+first.Name+"="+second.Name)...)
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+}
+
+func TestAnOperatorMayBeginFromWhatWasLeftOfAnEarlierTenure(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	first, second := c.Bridges[0], c.AddBridge("spare")
+	ledger.Post(c.Peers[0], "talk")
+	leftover := mustBackUp(t, c, first)
+	c.Operate("network", "move", "0", first.Name, second.Name)
+	c.Operate("network", "move", "0", second.Name, first.Name)
+	putBack(c, map[*cluster.Node]string{first: leftover})
+	c.Operate("network", "force", "all", "--survivor", first.Name, "--empty", "--yes")
+	startWithTheMap(c)
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+}
+
 func TestABackupIsRestoredOnTheBridgeThatReplacedItsOwn(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)

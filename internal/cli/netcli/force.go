@@ -33,7 +33,7 @@ func forceCommand() *cobra.Command {
 	flags.StringSliceVar(&f.survivors, "survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the first seated in it")
 	flags.StringToStringVar(&f.replacements, "replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	flags.StringArrayVar(&f.moves, "move", nil, "also move one seat, such as back to the bridge that has its backup, as `SHARD:FROM=TO`")
-	flags.BoolVar(&f.empty, "empty", false, "begin a shard with no messages if its survivor holds nothing of it")
+	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, or only a copy from before another bridge had its seat")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {

@@ -17,10 +17,11 @@ type Layout struct {
 	Version uint64
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
-	// Since, Begun and Empty are as in netmap.Shard.
-	Since [netmap.Seats]uint64
-	Begun bool
-	Empty bool
+	// Since, Forced, Begun and Empty are as in netmap.Shard.
+	Since  [netmap.Seats]uint64
+	Forced uint64
+	Begun  bool
+	Empty  bool
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
@@ -33,6 +34,7 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,
 		Since:     m.Shards[shard].Since,
+		Forced:    m.Shards[shard].Forced,
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
@@ -82,6 +84,11 @@ func (r *Replica) SetLayout(layout Layout) {
 func (r *Replica) noteHolders() {
 	if r.hard.Version >= r.layout.Version {
 		return
+	}
+	self := r.layout.Keys[r.config.Seat]
+	wasSeated := slices.ContainsFunc(r.hard.Seats, func(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Holder, self[:]) })
+	if wasSeated && r.hard.Version < r.layout.Since[r.config.Seat] {
+		r.hard.Leftover = true
 	}
 	for seat, key := range r.layout.Keys {
 		if seat == len(r.hard.Seats) {

@@ -206,7 +206,7 @@ func (r *Replica) startRaft() {
 // reachFloor notes in hard, which the caller then writes, that a log has reached the floor.
 func (r *Replica) reachFloor(last Position) bool {
 	if last.compare(r.roll.floor) >= 0 {
-		r.roll.reached, r.hard.ClearedAt = true, r.roll.version
+		r.roll.reached, r.hard.ClearedAt, r.hard.Leftover = true, r.roll.version, false
 	}
 	return r.roll.reached
 }

@@ -91,6 +91,9 @@ func (r *Replica) obstacle(t tally) string {
 	case unfounded && r.tail.Index == 0 && !r.layout.Empty:
 		// The messages may be in the backup of a former holder, where no seat can see them.
 		return WaitingForOperator + "the survivor holds nothing of this shard, so restore a copy there, or force the shard from a bridge that has one, or with --empty"
+	case unfounded && r.hard.Leftover && r.layout.Since[r.config.Seat] < r.layout.Forced && !r.layout.Empty:
+		// A force that itself gives the seat back has chosen this copy.
+		return WaitingForOperator + "the survivor's copy is from before another bridge held its seat, so force the shard from that bridge with --move, or accept this copy with --empty"
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:

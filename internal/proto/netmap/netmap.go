@@ -61,7 +61,7 @@ type Shard struct {
 	Survivor string `json:"survivor,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
-	// Empty lets this epoch start from a survivor that holds nothing.
+	// Empty lets this epoch start from a survivor that holds nothing, or only a copy from before it last got its seat.
 	Empty bool `json:"empty,omitempty"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.

@@ -381,7 +381,9 @@ type Hard struct {
 	// This seat began the epoch, and has not yet seen another cleared.
 	Founding bool `protobuf:"varint,9,opt,name=founding,proto3" json:"founding,omitempty"`
 	// An index through which all three seats had synced this epoch's log.
-	Everywhere    uint64 `protobuf:"varint,10,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
+	Everywhere uint64 `protobuf:"varint,10,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
+	// The data is from before another bridge held this one's seat, and has not caught up since.
+	Leftover      bool `protobuf:"varint,11,opt,name=leftover,proto3" json:"leftover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *Hard) GetEverywhere() uint64 {
 		return x.Everywhere
 	}
 	return 0
+}
+
+func (x *Hard) GetLeftover() bool {
+	if x != nil {
+		return x.Leftover
+	}
+	return false
 }
 
 // Who holds a seat, and who has. The numbers are map versions.
@@ -1521,7 +1530,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\"1\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xa6\x02\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xc2\x02\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1537,7 +1546,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"everywhere\x18\n" +
 	" \x01(\x04R\n" +
-	"everywhere\"\x99\x01\n" +
+	"everywhere\x12\x1a\n" +
+	"\bleftover\x18\v \x01(\bR\bleftover\"\x99\x01\n" +
 	"\x06Tenure\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
 	"\tdisplaced\x18\x02 \x01(\x04R\tdisplaced\x12\x16\n" +

@@ -249,6 +249,16 @@ func (m *Hard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leftover {
+		i--
+		if m.Leftover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Everywhere != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Everywhere))
 		i--
@@ -1338,6 +1348,9 @@ func (m *Hard) SizeVT() (n int) {
 	if m.Everywhere != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Everywhere))
 	}
+	if m.Leftover {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2382,6 +2395,26 @@ func (m *Hard) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leftover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leftover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
