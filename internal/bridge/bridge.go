@@ -45,6 +45,8 @@ type Config struct {
 	Dir string
 	// WitnessFile, if set, is where the bridge notes how far its seats have come. It lies outside Dir.
 	WitnessFile string
+	// ForksFile, if set, keeps the maps that have forked from Map until an operator joins them.
+	ForksFile string
 	// Listener is closed with the bridge.
 	Listener net.Listener
 	// Memory sizes the caches and bounds the links.
@@ -115,6 +117,7 @@ func Start(config Config) (*Bridge, error) {
 		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
+	b.recallRivals()
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
 	b.history.LimitCache(config.Memory.Pages())

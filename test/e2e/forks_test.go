@@ -301,3 +301,23 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 		})
 	}
 }
+
+func TestBridgesRememberAForkThatOnlyAPeerShowedThem(t *testing.T) {
+	t.Parallel()
+	c, _ := restoreFromAnOldFolder(t, false, func(c *cluster.Cluster) {
+		c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
+	})
+	awaitFault(t, c, "network reconcile")
+	c.Peers[0].Kill()
+	for _, bridge := range c.Bridges {
+		bridge.Kill()
+	}
+	for _, bridge := range c.Bridges {
+		bridge.Launch()
+	}
+	awaitAnswers(t, c.Bridges...)
+	c.Leader(0)
+	awaitFault(t, c, "network reconcile")
+	c.Operate("network", "reconcile", "--yes")
+	c.AwaitHealthy()
+}

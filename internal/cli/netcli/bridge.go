@@ -26,6 +26,7 @@ import (
 const (
 	defaultAdmin  = "127.0.0.1:7401"
 	witnessSuffix = ".witness"
+	forksSuffix   = ".forks"
 )
 
 type bridgeFlags struct {
@@ -48,7 +49,7 @@ func bridgeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "the bridge's identity key, from the key command")
-	flags.StringVar(&f.mapFile, "map", "", "the signed map; the bridge overwrites it with each newer one, and keeps FILE"+witnessSuffix+" beside it")
+	flags.StringVar(&f.mapFile, "map", "", "the signed map; the bridge overwrites it with each newer one, and keeps FILE"+witnessSuffix+" and FILE"+forksSuffix+" beside it")
 	flags.StringVar(&f.dir, "dir", "", "the folder for messages; it holds only what other bridges can restore")
 	flags.StringVar(&f.listen, "listen", "", "the address for links (default: the map's port, on every interface)")
 	flags.StringVar(&f.admin, "admin", defaultAdmin, "the address for /livez, /readyz, /metrics and /status")
@@ -107,6 +108,7 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 		f.listen = ":" + port
 	}
 	config.Dir, config.WitnessFile, config.Logger = f.dir, f.mapFile+witnessSuffix, logger.With("bridge", self.Name)
+	config.ForksFile = f.mapFile + forksSuffix
 	config.Listener, err = cli.Listen("listen", f.listen)
 	return config, err
 }
