@@ -69,4 +69,5 @@ func (s Survey) versionAfter(m *netmap.Map) uint64 {
 }
 
 // versionAboveAll is also above the maps that this folder has missed, which peers may hold and backups remember.
-func versionAboveAll(m *netmap.Map) uint64 { return max(m.Version+1, uint64(time.Now().Unix())) }
+// It counts milliseconds, since changes can come faster than seconds and would run ahead of the clock.
+func versionAboveAll(m *netmap.Map) uint64 { return max(m.Version+1, uint64(time.Now().UnixMilli())) }
