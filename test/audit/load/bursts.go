@@ -78,11 +78,16 @@ func (l *Load) Contest(first, second *Peer, channel string) (win func()) {
 		winner := &draft{loser.Post, []byte("another payload")}
 		winner.Digest, loser.Want = record.Digest(winner.payload), record.KeyReused
 		wait := lane.launch(loser, lane.pipeline())
-		<-winning
-		lane.attempt(l.settling, second, winner)
+		select {
+		case <-winning:
+			lane.attempt(l.settling, second, winner)
+			l.Out.Write(record.Entry{Post: &winner.Post})
+		case <-l.talking.Done():
+			// The scenario was cut short, so the first has no rival.
+			loser.Want = ""
+		}
 		won.Done()
 		wait()
-		l.Out.Write(record.Entry{Post: &winner.Post})
 		l.Out.Write(record.Entry{Post: &loser.Post})
 	})
 	return func() {

@@ -64,13 +64,18 @@ func Channels(prefix string, count int) (channels []string) {
 	return channels
 }
 
-// Start starts the clients.
-func Start(config Config) *Load {
+func newLoad(config Config) *Load {
 	seeds := rand.New(rand.NewPCG(config.Seed, uint64(crc32.ChecksumIEEE([]byte(config.Name)))))
 	l := &Load{Config: config, fresh: make(chan string), seeds: seeds, acked: map[string][]string{}}
 	l.talking, l.stopTalking = context.WithCancel(context.Background())
 	l.settling, l.stopSettling = context.WithCancel(context.Background())
 	l.listening, l.stopListening = context.WithCancel(context.Background())
+	return l
+}
+
+// Start starts the clients.
+func Start(config Config) *Load {
+	l := newLoad(config)
 	busy := (len(l.Channels) + 1) / 2
 	gaps := [2]time.Duration{time.Duration(float64(busy) / l.Rate * float64(time.Second)), quietGap}
 	for i, peer := range l.Peers {

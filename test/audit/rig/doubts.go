@@ -89,9 +89,9 @@ func (r *rig) backUpLeader(leader *node, whole record.Time) (restore func()) {
 func backUpCutOff(b *node, dir string) {
 	const stopTime = 200 * time.Millisecond
 	b.signal(syscall.SIGSTOP)
+	defer b.signal(syscall.SIGCONT)
 	time.Sleep(stopTime)
 	must(os.CopyFS(dir, os.DirFS(b.Dir)))
-	b.signal(syscall.SIGCONT)
 	must(os.WriteFile(filepath.Join(dir, "BACKUP"), nil, 0o600))
 }
 
