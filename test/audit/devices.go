@@ -94,7 +94,7 @@ func (d *devices) openPhones() error {
 	for i := range d.phoneCount {
 		name, user := fmt.Sprint("phone-", i), fmt.Sprint("user-", i)
 		p, err := load.OpenPhone(d.Name+"/"+name, d.Name+"/"+user, i, phone.Config{
-			Bin: filepath.Dir(program), Dir: filepath.Join(storage, name), Network: d.network, Bridges: d.webs,
+			Bin: filepath.Dir(program), Dir: filepath.Join(storage, name), User: d.Name + "/" + user, Network: d.network, Bridges: d.webs,
 			Channels: []string{d.Channels[i%len(d.Channels)]}, Grant: d.grant(name, user, i, true),
 		}, d.Out)
 		if err != nil {

@@ -58,6 +58,8 @@ export class Client {
   private woken = false;
   /** Resolves when the user is known, or the first call of `grant` has failed to tell. */
   private readonly introduced = new Deferred<void>();
+  /** Resolves when the storage's owner is no longer in doubt, or the client closes. */
+  private readonly cleared = new Deferred<void>();
   /** Set if the storage has turned out to be another user's. */
   private refusal?: ShardlineError;
 
@@ -89,17 +91,20 @@ export class Client {
       wake,
     });
     this.archive = new Archive(writer, settings.keep);
+    const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
-    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress });
-    this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, (post) => {
+    this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
+    const changed = (post: Post) => {
       this.emit("post", post);
       wake();
-    });
+    };
+    this.posts = new Outbox(this.uplink, writer, { identity, network: settings.network }, changed, leave);
   }
 
   /**
    * Loads the storage and starts to connect. It waits for no bridge, so it also works offline. Given a storage
-   * and no `user`, it waits up to a second for the first grant, and rejects if that is another user's.
+   * and no `user`, it waits up to a second for the first grant, and rejects if that is another user's. Until a
+   * grant has named the owner of a storage that has one, whatever would read or change the storage waits.
    */
   static async open(options: Options): Promise<Client> {
     const { storage } = options;
@@ -159,7 +164,7 @@ export class Client {
 
   /** The posts that are not yet saved, oldest first, including those from before a restart. */
   get outbox(): Post[] {
-    return this.posts.posts;
+    return this.owner.inDoubt ? this.posts.added : this.posts.posts;
   }
 
   /** Returns the function that removes the listener. */
@@ -216,6 +221,7 @@ export class Client {
     this.checkOpen();
     if (limit !== Infinity) checkCount("the limit", limit);
     await this.introduced.promise;
+    await this.awaitLeave();
     this.checkOpen();
     return this.archive.newest(channel, limit);
   }
@@ -223,6 +229,7 @@ export class Client {
   /** The channels of which the storage has a cursor, and perhaps messages. */
   async storedChannels(): Promise<string[]> {
     await this.introduced.promise;
+    await this.awaitLeave();
     this.checkOpen();
     return this.archive.channels();
   }
@@ -287,6 +294,7 @@ export class Client {
     this.stopTicker?.();
     globalThis.removeEventListener?.("online", this.backOnline);
     this.introduced.resolve();
+    this.cleared.resolve();
     this.requests.failAll(this.refusal ?? closedError());
     this.uplink.setEnabled(false);
     const handled = this.subscriptions.closeAll();
@@ -304,11 +312,16 @@ export class Client {
   /** Another user's grant reaches no bridge, and ends the client. */
   private screen(token: string): string {
     const refusal = this.closing ? undefined : this.owner.admitGrant(token);
+    if (this.owner.confirmed) this.cleared.resolve();
     if (!refusal) return token;
     this.refusal = refusal;
-    if (!this.owner.confirmed) this.posts.disown(refusal);
     this.close().catch(() => {});
     throw refusal;
+  }
+
+  /** What must resolve before the storage is read or changed, if anything. */
+  private awaitLeave(): Promise<void> | undefined {
+    return this.owner.inDoubt ? this.cleared.promise.then(() => this.checkOpen()) : undefined;
   }
 
   private checkOpen(): void {
@@ -341,7 +354,7 @@ export class Client {
   private applyDuty(now: number): void {
     if (this.closing) return;
     const { duty, requests } = this;
-    const linked = duty.wantsLinks(now, duty.background && (requests.busy || this.outbox.length > 0));
+    const linked = duty.wantsLinks(now, duty.background && (requests.busy || this.posts.posts.length > 0));
     if (linked !== this.linked) this.uplink.setEnabled(linked);
     this.linked = linked;
     if (linked || requests.busy) {

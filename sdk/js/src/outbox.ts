@@ -99,10 +99,16 @@ export class Outbox implements Decisions<Entry, Link> {
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
+    private readonly leave?: () => Promise<void> | undefined,
   ) {}
 
   get posts(): Post[] {
     return [...this.entries.values()];
+  }
+
+  /** Those that this client has made. */
+  get added(): Post[] {
+    return [...this.entries.values()].filter((entry) => !this.restored.has(entry));
   }
 
   async restore(): Promise<void> {
@@ -144,7 +150,9 @@ export class Outbox implements Decisions<Entry, Link> {
       }
       const draft = { ...fields, salt: randomBytes(SALT_BYTES) };
       entry = new Entry(PREFIX + sortable(++this.lastNumber), draft, new Appeal(this.uplink.grants));
-      this.admit(entry, this.writer.write([{ put: entry.storedAs, value: encodeDraft(draft) }], true));
+      const change = { put: entry.storedAs, value: encodeDraft(draft) };
+      const write = () => this.writer.write([change], true);
+      this.admit(entry, this.leave?.()?.then(write) ?? write());
     }
     await entry.admitted;
     return entry;
@@ -174,12 +182,6 @@ export class Outbox implements Decisions<Entry, Link> {
 
   takeAck(ack: Ack): void {
     this.sender.takeAck(ack, this.moment(performance.now()));
-  }
-
-  /** The storage is another user's. This client's posts, none of them attempted, leave it, and the rest are hidden. */
-  disown(error: ShardlineError): void {
-    for (const entry of [...this.entries.values()]) if (!this.restored.has(entry)) this.failed(entry, error, false);
-    this.entries.clear();
   }
 
   close(): void {

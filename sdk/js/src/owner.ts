@@ -23,6 +23,11 @@ export class Owner {
     return new Owner(writer, stored && fromUtf8(stored));
   }
 
+  /** The storage is somebody's, and nothing has shown yet whether this client's user is that one. */
+  get inDoubt(): boolean {
+    return this.user !== undefined && !this.confirmed;
+  }
+
   /** Returns the refusal, if this is another user. It does not name the owner, who may not want that known. */
   admit(user: string): ShardlineError | undefined {
     this.user ??= user;

@@ -54,7 +54,7 @@ export class Subscriptions {
     private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "networkMs">,
     private readonly reads: Reads,
     private readonly archive: Archive,
-    private readonly client: { wake(): void; progress(progress: Progress): void },
+    private readonly client: { wake(): void; progress(progress: Progress): void; leave?(): Promise<void> | undefined },
   ) {}
 
   add(name: string, handler: Handler, { start = "now", after, newest }: SubscribeOptions): Subscription {
@@ -82,7 +82,9 @@ export class Subscriptions {
   forget(name: string): Promise<void> {
     checkName("channel name", name);
     this.channels.get(name)?.delivery.close();
-    const forgotten = Promise.resolve(this.leaving.get(name)).then(() => this.archive.forget(name));
+    const forgotten = Promise.all([this.leaving.get(name), this.client.leave?.()]).then(() =>
+      this.archive.forget(name),
+    );
     this.holdSuccessor(name, forgotten);
     return forgotten;
   }
@@ -166,6 +168,7 @@ export class Subscriptions {
     if (predecessor) await predecessor;
     this.loading++;
     try {
+      await this.client.leave?.();
       follower.place = await this.archive.place(follower.channel).catch((error) => {
         if (after) return undefined;
         throw error;

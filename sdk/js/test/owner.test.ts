@@ -38,16 +38,47 @@ test("a storage refuses another user, by the grant or offline by the option", as
   await expectStillHers(storage, "refused");
 });
 
-test("a slow grant for another user shows nothing stored, and takes that user's posts out again", async () => {
+test("a slow grant for another user shows nothing stored, and takes no post", async () => {
   const storage = await alices("slow");
   const grant = (identity: string) => sleep(2500).then(() => network.grant("bob", identity));
   const bob = await network.client("bob", { storage, grant });
-  const post = await bob.send("slow", "from bob");
-  await expect(bob.stored("slow")).rejects.toMatchObject({ code: "incompatible" });
-  await expect(post.saved).rejects.toMatchObject({ code: "incompatible" });
+  expect(bob.outbox).toEqual([]);
+  const refused = { status: "rejected", reason: { code: "incompatible" } };
+  const calls = await Promise.allSettled([bob.send("slow", "from bob"), bob.stored("slow")]);
+  expect(calls).toMatchObject([refused, refused]);
   expect([bob.status.state, bob.outbox]).toEqual(["closed", []]);
   await bob.close();
   await expectStillHers(storage, "slow");
+});
+
+test("while the grant fails, whoever has opened a user's storage can neither read nor change it", async () => {
+  const storage = await alices("failing");
+  const bob = await network.client("bob", { storage, grant: down });
+  expect(bob.outbox).toEqual([]);
+  bob.subscribe("failing", () => {}, { after: { seq: 0, epoch: 0 } });
+  const calls = [bob.stored("failing"), bob.storedChannels(), bob.send("failing", "from bob"), bob.forget("failing")];
+  const outcomes = Promise.allSettled(calls);
+  await sleep(300);
+  await bob.close();
+  expect(await outcomes).toMatchObject(calls.map(() => ({ status: "rejected", reason: { code: "closed" } })));
+  const alice = await network.client("alice", { storage, user: "alice", grant: down });
+  expect([alice.outbox.length, (await alice.stored("failing")).length]).toEqual([1, 1]);
+  await alice.close();
+  await expectStillHers(storage, "failing");
+});
+
+test("the owner's calls go on, in order, once the backend is back", async () => {
+  const storage = await alices("late");
+  let up = false;
+  const alice = await network.client("alice", {
+    storage,
+    grant: (identity) => (up ? network.grant("alice", identity) : down()),
+  });
+  const [stored, ...posts] = [alice.stored("late"), alice.send("late", "one"), alice.send("late", "two")] as const;
+  up = true;
+  expect(await stored).toHaveLength(1);
+  for (const post of posts) await (await post).saved;
+  expect(await network.texts("late")).toEqual(["private", "unsent", "one", "two"]);
 });
 
 test("a storage knows its user though no bridge was ever reached", async () => {

@@ -43,6 +43,7 @@ func Build(bin string) error {
 // Config describes a phone. Its storage is Dir, and its log lies beside that.
 type Config struct {
 	Dir      string   `json:"dir"`
+	User     string   `json:"user"`
 	Network  string   `json:"network"`
 	Bridges  []string `json:"bridges"`
 	Channels []string `json:"channels"`

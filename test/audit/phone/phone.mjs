@@ -5,7 +5,7 @@ import { Client } from "@shardline/client";
 import { FileStorage } from "@shardline/client/node";
 import { WebSocket } from "ws";
 
-const { dir, network, bridges, channels } = JSON.parse(process.argv[2]);
+const { dir, user, network, bridges, channels } = JSON.parse(process.argv[2]);
 // All that it has said must outlive a SIGKILL, and process.stdout queues in memory once the pipe is full.
 const say = (line) => writeFileSync(1, `${JSON.stringify(line)}\n`);
 const plain = ({ payload, time, ...rest }) => ({ ...rest, ms: time, base64: Buffer.from(payload).toString("base64") });
@@ -52,7 +52,7 @@ function reportRefusals(client) {
   return client;
 }
 const opened = FileStorage.open(dir)
-  .then((storage) => Client.open({ network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
+  .then((storage) => Client.open({ user, network, bridges, channels, storage, grant, WebSocket: CuttableSocket }))
   .then(reportRefusals);
 
 const requests = {

@@ -123,7 +123,7 @@ func (r *rig) lapse(name, user string, phone bool) load.GrantFunc {
 func (r *rig) openPhone(index int) *load.Phone {
 	name, user := fmt.Sprint("phone-", index), fmt.Sprint("user-", index)
 	config := phone.Config{
-		Bin: r.Bin, Dir: filepath.Join(r.dir, name), Network: r.netmap().Network.String(),
+		Bin: r.Bin, Dir: filepath.Join(r.dir, name), User: user, Network: r.netmap().Network.String(),
 		Channels: r.channels[index*len(r.channels)/shards:], Grant: r.grants(user, "audit/"),
 	}
 	for _, b := range r.bridges {
