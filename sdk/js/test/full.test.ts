@@ -16,7 +16,7 @@ test("a client that full bridges refused a standby gets one when its bridge fall
   onTestFinished(() => network.stop());
   await network.command("network", "set", `--shard-peers=${PEERS}`, `--bridge-links=${LINKS}`);
   const talker = await network.client("talker");
-  for (let others = 2; others < PEERS; others++) await connected(await network.client("other"));
+  for (let others = 2; others < PEERS; others++) await connected(await network.client(`other-${others}`));
   for (const { name } of network.bridges)
     await expect.poll(() => network.links(name)).toBeGreaterThanOrEqual(SPARE_LINKS);
 
