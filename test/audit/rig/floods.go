@@ -110,7 +110,7 @@ func overloadFaults(r *rig) {
 	})
 }
 
-// cappedDisks follows the overload of docs/audit.md on many machines. Unlike overload, it fills Pebble's
+// cappedDisks follows the overload of test/audit/README.md on many machines. Unlike overload, it fills Pebble's
 // memtables, whose flushes then share each disk with the log.
 func cappedDisks(r *rig) {
 	const lasts, gap = 10 * outage, 18 * time.Second

@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/test/lab/record"
 )
 
-// Report is the verdict on a run, and its figures. docs/lab.md defines each field.
+// Report is the verdict on a run, and its figures. test/lab/README.md defines each field.
 type Report struct {
 	Name          string `json:"name"`
 	Seed          int64  `json:"seed"`

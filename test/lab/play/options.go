@@ -20,7 +20,7 @@ import (
 // which an earlier run's closed connection may still hold on a node's address.
 const firstLocalPort, lastLocalPort = 15_000, 15_999
 
-// Options are what the lab adds to a trace. docs/lab.md describes each as a flag.
+// Options are what the lab adds to a trace. test/lab/README.md describes each as a flag.
 type Options struct {
 	// NodeCommand starts a process that calls node.Main. PeerProgram, if set, does so for peers.
 	NodeCommand []string

@@ -1,5 +1,5 @@
 // Package trace reads, writes and generates traces. A trace says what happens to a network, and
-// nothing of how the network should cope. docs/traces.md describes the format.
+// nothing of how the network should cope. test/lab/README.md describes the format.
 package trace
 
 // Limits on a trace, so that a mistyped number is refused before it is allocated.

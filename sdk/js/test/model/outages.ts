@@ -1,4 +1,4 @@
-// When a bridge has no way to a home, by the timers in docs/architecture.md and docs/storage.md.
+// When a bridge has no way to a home, by the timers in internal/bridge/feed/home.go and internal/home/replica/election.go.
 import type { Fault } from "../support/one-fault.js";
 
 export const BRIDGES = ["bridge-0", "bridge-1", "bridge-2", "bridge-3"];
