@@ -12,6 +12,8 @@ import (
 const (
 	// rollCallTime of a force is counted against the promise.
 	rollCallTime = 300 * time.Millisecond
+	// A force takes two roll calls, an election and a refill.
+	forceTime, forceRoundTrips = 400 * time.Millisecond, 12
 
 	maxCalmCopies     = 1.1
 	maxCalmFeedCopies = 1.01
@@ -83,6 +85,9 @@ func (w *world) checkWaits(r *Report) {
 	all, limit := r.Between(0, w.now), w.scenario.target
 	if limit == 0 {
 		return
+	}
+	if longest := forceTime + forceRoundTrips*w.RoundTrip; w.forcedOutage > longest {
+		r.violate("a forced shard had no leader for %v, which is over %v", w.forcedOutage, longest)
 	}
 	if w.RoundTrip > fastRoundTrip {
 		// No bridge serves a shard from a force until the survivor has refilled a second seat.

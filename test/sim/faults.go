@@ -149,6 +149,7 @@ func (w *world) publish(edit func(*netmap.Map)) {
 
 func replaceBridge(w *world) func() {
 	if slices.ContainsFunc(w.groups, func(g *group) bool { return !g.sound() }) {
+		w.skip("the replacement")
 		return nothing
 	}
 	old, newcomer := w.victim().name, w.addBridge()
@@ -166,6 +167,13 @@ func replaceBridge(w *world) func() {
 	return nothing
 }
 
+// skip leaves out a fault that the network is not ready for. A scenario of that one fault would then show nothing.
+func (w *world) skip(what string) {
+	if w.scenario.fault != nil {
+		w.regions[0].violate("%s did not happen", what)
+	}
+}
+
 // forceEpoch begins an epoch from a survivor that has missed the last moments.
 func forceEpoch(w *world) func() {
 	g, missed := w.channel(trace.TownSquare).home, w.between(0, 400*time.Millisecond)
@@ -173,6 +181,7 @@ func forceEpoch(w *world) func() {
 	g.isolate(survivor, missed)
 	w.at(w.now+missed, func() {
 		if !g.sound() || !slices.Contains(g.Seats[:], survivor.name) || survivor.disk(g.shard).Now().Progress.Index == 0 {
+			w.skip("the force")
 			return
 		}
 		for _, c := range w.channels {

@@ -186,3 +186,60 @@ func TestTheStandbyIsNoBetterOnlyWhileACrowdedHomeIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestHintsSpreadABacklogOut(t *testing.T) {
+	const backlog = 10_000
+	r := newRig(1, true)
+	r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1, Window: 10_000})
+	var outcomes []**wire.Ack
+	for i := range backlog {
+		outcomes = append(outcomes, r.post(strconv.Itoa(i%manyLanes)))
+	}
+	for r.now < 2*lineTime {
+		r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt, Term: 1, Window: 10_000, Held: true})
+		r.pass(100 * time.Millisecond)
+	}
+	returning, refused := map[time.Duration]int{}, 0
+	for _, outcome := range outcomes {
+		if hint := (*outcome).GetProblem().Retry(); hint > 0 {
+			returning[hint.Truncate(time.Second)]++
+			refused++
+		}
+	}
+	if refused < backlog*9/10 {
+		t.Fatalf("only %d were refused", refused)
+	}
+	for second, sends := range returning {
+		if second > maxHint || sends > backlog/4 {
+			t.Errorf("%d of %d sends come back after %v", sends, backlog, second)
+		}
+	}
+}
+
+func TestSendsThatABridgeCallsLostAreRepeatedOnceALeaderAnswers(t *testing.T) {
+	r := busyRig()
+	lost := r.sent
+	r.sent = nil
+	for _, a := range lost {
+		r.Ack(0, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_UNKNOWN}})
+	}
+	r.pass(2 * setbackWait)
+	// The next leader has a queue, and a window for only a few.
+	r.Ack(r.now, &wire.Ack{Attempt: r.sent[0].Attempt, Term: 2, Window: 10_000, Held: true})
+	for _, a := range lost {
+		if attempts := r.attemptsIn(a.Channel); attempts == 0 || len(r.sent) > manyLanes+50 {
+			t.Fatalf("channel %s was repeated %d times, in %d attempts", a.Channel, attempts, len(r.sent))
+		}
+	}
+}
+
+func TestASilenceEndsWithTheLanesThatWereHeld(t *testing.T) {
+	r := silentRig()
+	r.post("new")
+	for _, a := range r.sent {
+		r.Ack(r.now, &wire.Ack{Attempt: a.Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_INVALID}})
+	}
+	if r.pass(leastPatience + time.Millisecond); r.attemptsIn("new") == 0 {
+		t.Error("the new send still waits, though no leader will ever answer")
+	}
+}

@@ -20,7 +20,7 @@ const (
 	// quickTime is how long a stall keeps its full pace: while its sends can still be on time.
 	quickTime = 5 * time.Second
 	// longestSilence is the slowest pace, at which the end of a stall is still soon found.
-	longestSilence = 3 * time.Second
+	longestSilence = 1800 * time.Millisecond
 )
 
 var homeSilent = &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE, Detail: "the channel's shard does not answer"}

@@ -24,7 +24,7 @@ const SCOUT_BYTES_PER_MS = 48;
 const SETBACK_MS = 40;
 /** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
 const QUICK_MS = 5000;
-const LONGEST_SILENCE_MS = 3000;
+const LONGEST_SILENCE_MS = 1800;
 /** How often the posts that wait are looked at. */
 const REVIEW_MS = 100;
 /** A post that has waited this long for room, besides the path's time, may be late. */

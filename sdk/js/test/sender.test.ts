@@ -128,13 +128,13 @@ test("posts wait until every attempt of those that failed before them has lapsed
   expect(made.at(-1)?.behind).toMatchObject({ key: "not hedged", lapsesMs: lastHedge?.expiresMs });
 });
 
-test("a post that gets no answer for a minute is still attempted on each link every 4 s", () => {
+test("a post that gets no answer for a minute is still attempted on each link every 2 s", () => {
   const times: number[][] = [[], []];
   const s: Sending = new Sending({ attempt: (_, __, link) => times[link - 1]?.push(s.now) });
   s.post("c", "k");
   for (; s.now < 60_000; s.now += STEP_MS) s.tick();
   for (const onLink of times)
-    expect(Math.max(...onLink.map((at, i) => (onLink[i + 1] ?? s.now) - at))).toBeLessThan(4000);
+    expect(Math.max(...onLink.map((at, i) => (onLink[i + 1] ?? s.now) - at))).toBeLessThan(2000);
 });
 
 test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued posts go together", (relief) => {

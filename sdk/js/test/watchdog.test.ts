@@ -47,3 +47,7 @@ test("once a primary has been stale and fresh twice, only staleness that lasts m
   watchdog.primaryReported([2], 7000);
   expect([8000, 9600].map((now) => watchdog.shouldSwitch(heardAt(now), [], now))).toEqual([false, true]);
 });
+
+test("a primary is silent once it has missed a beat", () => {
+  expect([1900, 2100].map((now) => new Watchdog().silent(heardAt(0), now))).toEqual([false, true]);
+});
