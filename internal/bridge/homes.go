@@ -81,23 +81,28 @@ func (h homes) Recall(view history.View, head chain.ID, after, through uint64) [
 
 func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
 	b := h.bridge
-	run, problem := b.fetchPage(view.Channel, view.Epoch, after, through)
-	if problem != nil {
-		return run, problem
-	}
-	b.hub.LockBehind()
-	defer b.hub.Unlock()
-	if b.trunks.byLink[view.Via] == nil {
+	run, problem := b.fetchPage(view, after, through)
+	if problem == nil && b.locator(view) == "" {
 		return chain.Run{}, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has lost the seat that located the read", b.name)
 	}
-	return run, nil
+	return run, problem
 }
 
-func (b *Bridge) fetchPage(channel string, epoch uint32, after, through uint64) (chain.Run, *wire.Problem) {
-	m := b.netmap.Load()
-	shard := m.Home(channel)
-	// Saved records never change while a seat runs, so this bridge's own seat will do if it has them.
-	if m.HasSeat(b.name, shard) {
+// locator names the bridge whose seat gave a view, or is empty once the link to it has ended.
+func (b *Bridge) locator(view history.View) string {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	if t := b.trunks.byLink[view.Via]; t != nil {
+		return t.bridge
+	}
+	return ""
+}
+
+func (b *Bridge) fetchPage(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
+	channel, epoch := view.Channel, view.Epoch
+	shard := b.netmap.Load().Home(channel)
+	// If another seat had to locate the read, this bridge's own may have a message and lack its deletion.
+	if b.locator(view) == b.name {
 		if run, problem := b.host.Page(channel, epoch, after, through); problem == nil {
 			return run, nil
 		}
