@@ -68,6 +68,13 @@ var tales = []tale{
 	{"a post without a grant", check.Access, func(s *story) { s.Posts[0].Want = record.Denied }},
 	{"a read without a grant", check.Access, func(s *story) { s.ask(record.Query{Forbidden: true}) }},
 
+	{"cancelled, yet saved", check.NeverSaved, func(s *story) { s.Posts[1].Attempts[0].Outcome = record.Cancelled }},
+	{"cancelled in doubt, and saved", "", func(s *story) { s.Posts[1].Attempts[0].Outcome = record.MaybeSaved }},
+	{"a gap before the newest two", "", func(s *story) { s.skim(2, 2) }},
+	{"a gap that nobody asked for", check.ExactlyOnce, func(s *story) { s.skim(0, 2) }},
+	{"a gap that takes one of the newest", check.ExactlyOnce, func(s *story) { s.skim(3, 2) }},
+	{"a gap that is miscounted", check.ExactlyOnce, func(s *story) { s.skim(2, 1) }},
+
 	{"a delivery skipped", check.ExactlyOnce, func(s *story) { s.events = slices.Delete(s.events, 2, 3) }},
 	{"the last delivery missing", check.ExactlyOnce, func(s *story) { s.events = s.events[:4] }},
 	{"a delivery repeated", check.ExactlyOnce, func(s *story) { s.events = append(s.events, s.events[4]) }},
@@ -360,4 +367,10 @@ func TestTheCheckerFailsWhatItShouldAndNothingElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+// skim has a gap take the place of the first two messages.
+func (s *story) skim(newest int, skipped uint64) {
+	s.Streams[0].Newest = newest
+	s.events = slices.Replace(s.events, 1, 3, &record.Event{Kind: record.EventGap, At: at(3.1), Channel: "c", Seq: 2, Skipped: skipped})
 }

@@ -46,6 +46,8 @@ func (c *checker) checkStream(stream *record.Stream) {
 			c.takeReset(r, e)
 		case record.EventExpired:
 			c.takeExpiry(r, e)
+		case record.EventGap:
+			c.takeGap(r, e)
 		case record.EventDenied:
 			if !c.mayDeny(r.via, e.At) {
 				c.breach(Available, "%s on %s was denied %s at %v, which no lapse of its grant allows", r.Name, r.via, e.Channel, e.At)
@@ -71,7 +73,7 @@ func (c *checker) checkStream(stream *record.Stream) {
 	if len(events) == 0 || events[len(events)-1].Kind != record.EventEnd {
 		c.breach(Evidence, "the record of %s has no end", r.Name)
 	}
-	if r.Peer != "" {
+	if r.Peer != "" && !r.Tail {
 		c.checkStatus(r, events)
 		c.checkRecoveries(r, events)
 		c.checkReturns(r, events)
@@ -170,6 +172,19 @@ func (c *checker) takeExpiry(r *reader, e *record.Event) {
 		c.checkDeadline(r, m, e)
 	}
 	r.place[e.Channel] = e.Seq
+}
+
+// takeGap wants a gap to be asked for, to count what it skips, and to leave the newest messages.
+func (c *checker) takeGap(r *reader, e *record.Event) {
+	leavesNewest := slices.ContainsFunc(c.channel(e.Channel).during(r.asked, e.At), func(l *log) bool {
+		last := l.at(e.Seq + uint64(r.Newest))
+		return last != nil && last.Time.Add(-clockError-c.slack) <= e.At
+	})
+	if place := r.place[e.Channel]; r.Newest == 0 || e.Skipped == 0 || place+e.Skipped != e.Seq || !leavesNewest {
+		c.breach(ExactlyOnce, "%s wants the newest %d, and at %v had a gap of %d in %s, from #%d to #%d", r.Name, r.Newest, e.At, e.Skipped, e.Channel, place, e.Seq)
+	}
+	r.place[e.Channel] = e.Seq
+	c.report.Gaps++
 }
 
 func (c *checker) takeReset(r *reader, e *record.Event) {

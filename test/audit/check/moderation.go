@@ -73,19 +73,19 @@ func (c *checker) checkAct(act, ban *record.Act) {
 	}
 }
 
-// checkFollower wants each acknowledged record once, in order, and for a steady reader on time.
+// checkFollower wants each acknowledged record once, in order, and for a steady reader within 5 s of its send.
 func (c *checker) checkFollower(reader *record.Act) {
 	promise := map[record.Way]Promise{record.BySubscription: Deletion, record.ByTail: Tail}[reader.Way]
 	got := c.gatherSights(reader, promise)
-	owed := func(channel, id, deletes string, acked record.Time) {
+	owed := func(channel, id, deletes string, sent, acked record.Time) {
 		switch s := got[id]; {
 		case acked > reader.Ended:
 		case s == nil || s.Channel != channel || s.Deletes != deletes:
 			c.breach(promise, "%s lacks %s of %s, which was acknowledged at %v", reader.Peer, id, channel, acked)
 		case reader.Steady:
-			began := max(acked, reader.Began)
+			began := max(sent, reader.Began)
 			if s.At > dueAfter(began, deliveryTime, c.excuses(reader.Peer, channel)).Add(c.slack) {
-				c.breach(promise, "%s got %s #%d %v after its ack at %v", reader.Peer, channel, s.Seq, s.At.Sub(acked), acked)
+				c.breach(promise, "%s got %s #%d %v after its send at %v", reader.Peer, channel, s.Seq, s.At.Sub(sent), sent)
 			}
 			if reader.Way == record.ByTail {
 				c.report.slowestTail = max(c.report.slowestTail, s.At.Sub(began))
@@ -96,15 +96,16 @@ func (c *checker) checkFollower(reader *record.Act) {
 	}
 	for _, act := range c.Acts {
 		if act.Outcome == record.OK && (act.Kind == record.Said || act.Kind == record.Deleted) {
-			owed(act.Channel, act.ID, act.Target, act.Ended)
+			owed(act.Channel, act.ID, act.Target, act.Began, act.Ended)
 		}
 	}
 	for _, ch := range c.channels {
 		for _, m := range ch.final().messages {
 			if s := got[m.ID]; s != nil && s.Message != m.Message {
 				c.breach(promise, "%s got %+v for %+v", reader.Peer, s.Message, m.Message)
-			} else if reader.Way == record.ByTail {
-				owed(m.Channel, m.ID, "", m.known())
+			} else if reader.Way == record.ByTail && m.post != nil {
+				sent, _ := c.sentAt(m, false)
+				owed(m.Channel, m.ID, "", sent, m.known())
 			}
 		}
 	}

@@ -42,15 +42,16 @@ func TestEachBreachOfModerationIsFound(t *testing.T) {
 		harm func(*record.Record)
 		want []Promise
 	}{
-		"none":                   {func(*record.Record) {}, nil},
-		"a payload served":       {func(r *record.Record) { r.Sights[1].Erased = false }, []Promise{Deletion}},
-		"a faked deletion":       {func(r *record.Record) { r.Sights[0].Erased = true }, []Promise{Deletion}},
-		"a post brought back":    {func(r *record.Record) { r.Acts[2].ID = "another" }, []Promise{Deletion}},
-		"a banned user's read":   {func(r *record.Record) { r.Acts[4].Began = later }, []Promise{Ban}},
-		"a delivery to one":      {func(r *record.Record) { r.Sights[0].Time = later }, []Promise{Ban}},
-		"a tail that misses":     {func(r *record.Record) { r.Sights = r.Sights[:3] }, []Promise{Tail}},
-		"a tail that repeats":    {func(r *record.Record) { r.Sights = append(r.Sights, r.Sights[3]) }, []Promise{Tail}},
-		"a tail that comes late": {func(r *record.Record) { r.Sights[3].At = later }, []Promise{Tail}},
+		"none":                           {func(*record.Record) {}, nil},
+		"a payload served":               {func(r *record.Record) { r.Sights[1].Erased = false }, []Promise{Deletion}},
+		"a faked deletion":               {func(r *record.Record) { r.Sights[0].Erased = true }, []Promise{Deletion}},
+		"a post brought back":            {func(r *record.Record) { r.Acts[2].ID = "another" }, []Promise{Deletion}},
+		"a banned user's read":           {func(r *record.Record) { r.Acts[4].Began = later }, []Promise{Ban}},
+		"a delivery to one":              {func(r *record.Record) { r.Sights[0].Time = later }, []Promise{Ban}},
+		"a tail that misses":             {func(r *record.Record) { r.Sights = r.Sights[:3] }, []Promise{Tail}},
+		"a tail that repeats":            {func(r *record.Record) { r.Sights = append(r.Sights, r.Sights[3]) }, []Promise{Tail}},
+		"one that waited for a slow ack": {func(r *record.Record) { r.Acts[1].Ended, r.Sights[3].At, r.Sights[1].Asked = later, later, later }, []Promise{Tail}},
+		"a tail that comes late":         {func(r *record.Record) { r.Sights[3].At = later }, []Promise{Tail}},
 	} {
 		r := moderated()
 		test.harm(r)

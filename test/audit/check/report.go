@@ -21,13 +21,14 @@ type Report struct {
 	Attempts           map[record.Outcome]int
 	Deliveries, Resets int
 	Deletions, Bans    int
+	Gaps               int
 
 	record *record.Record
 	// delays are those of the deliveries that nothing excused.
 	delays []delay
 	// slowestReturn is the longest that a peer took to be connected after a cut.
 	slowestReturn time.Duration
-	// slowestDeletion and slowestTail are from an ack to a steady reader, excused or not.
+	// slowestDeletion and slowestTail are from a send to a steady reader, excused or not.
 	slowestDeletion, slowestTail time.Duration
 }
 
@@ -87,6 +88,9 @@ func (r *Report) String() string {
 	}
 	if r.slowestReturn > 0 {
 		fmt.Fprintf(&text, "  the slowest return from a cut took %v\n", r.slowestReturn)
+	}
+	if r.Gaps > 0 {
+		fmt.Fprintf(&text, "  subscribers that want only the newest had %d gaps\n", r.Gaps)
 	}
 	if r.Deletions > 0 {
 		fmt.Fprintf(&text, "  %d deletions, heard within %v; %d revocations; the tail was at most %v behind\n", r.Deletions, r.slowestDeletion, r.Bans, r.slowestTail)

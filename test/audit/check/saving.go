@@ -133,6 +133,8 @@ func (c *checker) checkPost(post *record.Post) {
 			want = record.Refused
 		case a.Outcome == record.Unknown && len(c.doubts(post.Channel, a.Call)) > 0:
 			want = record.Unknown
+		case a.Outcome == record.Cancelled || a.Outcome == record.MaybeSaved:
+			want = a.Outcome
 		case post.Want != "":
 			want = post.Want
 		}

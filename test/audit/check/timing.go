@@ -4,7 +4,8 @@ import "github.com/shardline/shardline/test/audit/record"
 
 // checkDeadline holds a subscriber that stays connected to the 5 s. It returns the wait, unless an excuse bore on it.
 func (c *checker) checkDeadline(r *reader, m *saved, e *record.Event) (waited delay, timed bool) {
-	if r.Peer == "" || m.post == nil {
+	// Nobody repeats a post that was taken back, so it has no deadline.
+	if r.Peer == "" || m.post == nil || m.post.Attempts[0].Outcome == record.MaybeSaved {
 		return delay{}, false
 	}
 	start, deadline := c.deadline(r, m, e.At)
@@ -18,13 +19,24 @@ func (c *checker) checkDeadline(r *reader, m *saved, e *record.Event) (waited de
 	return delay{start, e.At.Sub(start)}, deadline == start.Add(deliveryTime+c.slack)
 }
 
-// deadline returns when a message was sent, and by when a subscriber must have it. The clock starts at the first
-// attempt, or the first after one that failed to save it, and again when an excuse ends.
+// deadline returns when a message was sent, and by when a subscriber must have it. The clock starts again when an excuse ends.
 // A post that comes again, or that a restore brought back or saved, is timed from the last outage before it came.
 func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadline record.Time) {
-	ch, attempts := c.channel(m.Channel), m.post.Attempts
+	ch := c.channel(m.Channel)
 	again := r.had[m.post] || ch.revived(m)
-	excuses := c.excuses(r.Peer, m.Channel)
+	start, excuses := c.sentAt(m, again)
+	excuses = append(excuses, c.excuses(r.Peer, m.Channel)...)
+	for i, w := range excuses {
+		if again && w.From <= came || ch.savedByForce(m, w) {
+			excuses[i] = &record.Window{From: start, To: w.To}
+		}
+	}
+	return start, dueAfter(start, deliveryTime+c.slack, excuses)
+}
+
+// sentAt returns when the first attempt began, or the first after one that failed to save the message, and its senders' excuses.
+func (c *checker) sentAt(m *saved, again bool) (start record.Time, excuses []*record.Window) {
+	attempts := m.post.Attempts
 	start = attempts[0].Began
 	for i, a := range attempts {
 		excuses = append(append(excuses, c.absencesUntil(a.Peer, m.known())...), c.doubts(m.Channel, a.Call)...)
@@ -36,12 +48,7 @@ func (c *checker) deadline(r *reader, m *saved, came record.Time) (start, deadli
 			start = next
 		}
 	}
-	for i, w := range excuses {
-		if again && w.From <= came || ch.savedByForce(m, w) {
-			excuses[i] = &record.Window{From: start, To: w.To}
-		}
-	}
-	return start, dueAfter(start, deliveryTime+c.slack, excuses)
+	return start, excuses
 }
 
 // absencesUntil cuts a sender's absences off where its post is known to be saved, since it plays no part after that.

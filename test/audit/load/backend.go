@@ -30,6 +30,8 @@ type Backend struct {
 	Issuer       ed25519.PrivateKey
 	User, Prefix string
 	Lifetime     time.Duration
+	// Tail adds the right to tail the network.
+	Tail bool
 }
 
 // Grant is a peer's callback.
@@ -45,7 +47,7 @@ func (b Backend) expiry(now time.Time) record.Time {
 func (b Backend) sign(identity string, now time.Time) (string, error) {
 	scope := map[string]any{"prefixes": []string{b.Prefix}}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-		"sub": b.User, "identity": identity, "iat": now.Unix(), "exp": now.Add(b.Lifetime).Unix(), "read": scope, "post": scope,
+		"sub": b.User, "identity": identity, "iat": now.Unix(), "exp": now.Add(b.Lifetime).Unix(), "read": scope, "post": scope, "tail": b.Tail,
 	}).SignedString(b.Issuer)
 }
 

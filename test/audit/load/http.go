@@ -137,7 +137,7 @@ func (c *httpClient) history(ctx context.Context, query *record.Query) error {
 // line is the data of any event, or any line of history.
 type line struct {
 	ID, Channel, User, Key, Text, State string
-	Seq                                 uint64
+	Seq, Skipped                        uint64
 	Time                                time.Time
 	Base64                              []byte
 	Cursor                              shardline.Cursor
@@ -178,7 +178,7 @@ func (c *httpClient) connect(ctx context.Context, s *subscriber) (io.ReadCloser,
 	if s.cursors != nil && s.lastEventID == "" {
 		var channels []map[string]any
 		for channel, cursor := range s.cursors {
-			channels = append(channels, map[string]any{"channel": channel, "cursor": cursor})
+			channels = append(channels, map[string]any{"channel": channel, "cursor": cursor, "newest": s.Newest})
 		}
 		body, err := json.Marshal(map[string]any{"channels": channels})
 		if err != nil {
@@ -191,6 +191,9 @@ func (c *httpClient) connect(ctx context.Context, s *subscriber) (io.ReadCloser,
 		values.Set("after", s.After)
 	} else if s.Last > 0 {
 		values.Set("last", strconv.Itoa(s.Last))
+	}
+	if s.Newest > 0 {
+		values.Set("newest", strconv.Itoa(s.Newest))
 	}
 	if s.lastEventID != "" {
 		header.Set("Last-Event-ID", s.lastEventID)

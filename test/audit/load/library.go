@@ -118,6 +118,7 @@ func positions(s *subscriber) map[string]shardline.Position {
 		if slices.Contains(unplaced, channel) {
 			from[channel] = from[channel].AsOf(s.began.Add(-record.StalledLead).Time())
 		}
+		from[channel] = from[channel].Newest(s.Newest)
 	}
 	return from
 }
@@ -134,7 +135,8 @@ func (l library) follow(ctx context.Context, s *subscriber) error {
 		if err != nil {
 			return problemOf(err)
 		}
-		s.take(string(event.Kind), line{Channel: event.Channel, Cursor: event.Cursor, State: string(event.State)}, messageOf(event.Message))
+		data := line{Channel: event.Channel, Cursor: event.Cursor, State: string(event.State), Skipped: event.Skipped}
+		s.take(string(event.Kind), data, messageOf(event.Message))
 		if event.Kind == shardline.EventDenied {
 			return problemOf(event.Err)
 		}

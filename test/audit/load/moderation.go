@@ -117,6 +117,19 @@ func (m *Moderation) regret(random *rand.Rand, author *shardline.Peer) {
 	}
 }
 
+// Confide has a member save a payload, and reports whether that was acknowledged. Retract deletes the message.
+func (m *Moderation) Confide(channel string, payload []byte) (retract func() bool, saved bool) {
+	author := m.Members[0]
+	post, saved := m.act(author, record.Act{Kind: record.Said, Channel: channel}, func(ctx context.Context) (shardline.Ack, error) {
+		return author.Send(ctx, channel, payload)
+	})
+	return func() bool {
+		act := record.Act{Kind: record.Deleted, Channel: channel, Target: post.ID.String()}
+		_, deleted := m.act(author, act, func(ctx context.Context) (shardline.Ack, error) { return author.Delete(ctx, channel, post.ID) })
+		return deleted
+	}, saved
+}
+
 func (m *Moderation) persist(random *rand.Rand, outlaw *shardline.Peer) {
 	for n := 0; pause(m.talking, about(random, moderatedGap)); n++ {
 		channel := m.Channels[n%len(m.Channels)]

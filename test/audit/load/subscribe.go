@@ -66,7 +66,7 @@ func (s *subscriber) write(event record.Event) {
 }
 
 func (s *subscriber) take(kind string, data line, message record.Message) {
-	event := record.Event{Kind: kind, State: data.State}
+	event := record.Event{Kind: kind, State: data.State, Skipped: data.Skipped}
 	s.mu.Lock()
 	switch kind {
 	case record.EventReady:
@@ -94,7 +94,7 @@ func (s *subscriber) take(kind string, data line, message record.Message) {
 		if event.Channel, event.Seq = data.Channel, data.Cursor.Seq; slices.Contains(s.unplaced(), data.Channel) {
 			s.cursors[data.Channel] = data.Cursor
 		}
-	case record.EventReset, record.EventExpired, record.EventStored:
+	case record.EventReset, record.EventExpired, record.EventGap, record.EventStored:
 		event.Channel, event.Seq = data.Channel, data.Cursor.Seq
 		s.cursors[data.Channel], s.lastID = data.Cursor, ""
 	}
@@ -171,6 +171,14 @@ func (l *Load) roam(random *rand.Rand, index int) {
 		stream.After, _ = l.someRange(random, pick(random, l.Channels))
 	}
 	l.visit(random, l.subscribe(stream))
+}
+
+// Skim adds subscribers that roam, and want only the newest messages of each catch-up.
+func (l *Load) Skim() {
+	for _, newest := range []int{1, 5, 20} {
+		s := l.subscribe(record.Stream{Name: fmt.Sprint("skims-", newest), Channels: l.Channels, After: "start", Newest: newest})
+		l.spawn(&l.listeners, func(random *rand.Rand) { l.visit(random, s) })
+	}
 }
 
 // recall roams in one channel, and keeps only its last message's ID.

@@ -73,6 +73,20 @@ const requests = {
     }
   },
 
+  async cancel(client, { channel, key, payload, afterMs }, reply) {
+    const post = await client.send(channel, Buffer.from(payload ?? "", "base64"), { key });
+    await new Promise((resolve) => setTimeout(resolve, afterMs));
+    const code = await client.cancel(post);
+    if (code !== "saved") throw { code };
+    const { id, seq, savedBy } = await post.saved;
+    reply({ kind: "done", id, seq, savedBy });
+  },
+
+  background(client, { background }, reply) {
+    client[background ? "background" : "foreground"]();
+    reply({ kind: "done" });
+  },
+
   async history(client, { channels, after, before, since, until, limit, from }, reply) {
     const bound = (id, ms) => id || (ms ? new Date(ms) : undefined);
     const pages = await client.history(channels, { after: bound(after, since), before: bound(before, until), limit, from });

@@ -67,6 +67,9 @@ const (
 	Hung Outcome = "hung"
 	// Queued is a send that the TypeScript client had stored when its process died. Nobody repeats it.
 	Queued Outcome = "queued"
+	// Cancelled and MaybeSaved are the TypeScript client's answers to an app that takes a post back.
+	Cancelled  Outcome = "cancelled"
+	MaybeSaved Outcome = "maybe-saved"
 )
 
 // Call is one request to a peer.
@@ -91,7 +94,7 @@ type Attempt struct {
 
 // MayHaveSaved reports whether the promises let this attempt have saved its post.
 func (a Attempt) MayHaveSaved() bool {
-	return a.Outcome != Refused && a.Outcome != Denied && a.Outcome != KeyReused
+	return a.Outcome != Refused && a.Outcome != Denied && a.Outcome != KeyReused && a.Outcome != Cancelled
 }
 
 // Post is a payload under a send key, with every attempt to send it.
@@ -170,18 +173,23 @@ type Stream struct {
 	// After is an ID or "start". Without it the stream begins Last messages before the head.
 	After string `json:"after,omitempty"`
 	Last  int    `json:"last,omitempty"`
+	// Newest, if set, is all that it wants of each catch-up.
+	Newest int `json:"newest,omitempty"`
+	// Tail marks a tail of the network, whose events are recorded as a subscription would tell them. It has no status.
+	Tail bool `json:"tail,omitempty"`
 	// Peer is set for a subscriber that stays connected there, and reads at once.
 	Peer string `json:"peer,omitempty"`
 	// Forbidden marks a subscriber that no grant allows.
 	Forbidden bool `json:"forbidden,omitempty"`
 }
 
-// The kinds of Event that the checker looks at. The first nine are the product's.
+// The kinds of Event that the checker looks at. The first ten are the product's.
 const (
 	EventReady    = "ready"
 	EventMessage  = "message"
 	EventReset    = "reset"
 	EventExpired  = "expired"
+	EventGap      = "gap"
 	EventCaughtUp = "caught_up"
 	EventStatus   = "status"
 	EventDenied   = "denied"
@@ -206,6 +214,7 @@ type Event struct {
 	Unplaced []string `json:"unplaced,omitempty"`
 	Channel  string   `json:"channel,omitempty"`
 	Seq      uint64   `json:"seq,omitempty"`
+	Skipped  uint64   `json:"skipped,omitempty"`
 	State    string   `json:"state,omitempty"`
 	Call     *Call    `json:"call,omitempty"`
 	// Asked is when the connection that became ready was asked for, and Peer where.

@@ -29,16 +29,7 @@ func moderation(r *rig) {
 			faults = append(faults, func(b *node) { r.cut(b, c, outage) })
 		}
 	}
-	m := &load.Moderation{Out: r.out}
-	for shard := range uint32(shards) {
-		m.Channels = append(m.Channels, localnet.ChannelIn(r.netmap(), shard, "moderated/"))
-		m.Members = append(m.Members, r.openModerated(fmt.Sprint("member-", shard), int(shard), false))
-	}
-	m.Backends = []*shardline.Peer{r.openModerated("backend-0", 0, true), r.openModerated("backend-1", 1, true)}
-	for i := range faults {
-		m.Outlaws = append(m.Outlaws, r.openModerated(fmt.Sprint("outlaw-", i), i/2, false))
-	}
-	m.Start(r.Seed)
+	m := r.moderate(len(faults))
 	defer m.Finish()
 	r.rest(outage / 2)
 	for i, harm := range faults {
@@ -55,6 +46,20 @@ func moderation(r *rig) {
 	}
 	r.blackout(func() {})
 	r.rest(outage)
+}
+
+func (r *rig) moderate(outlaws int) *load.Moderation {
+	m := &load.Moderation{Out: r.out}
+	for shard := range uint32(shards) {
+		m.Channels = append(m.Channels, localnet.ChannelIn(r.netmap(), shard, "moderated/"))
+		m.Members = append(m.Members, r.openModerated(fmt.Sprint("member-", shard), int(shard), false))
+	}
+	m.Backends = []*shardline.Peer{r.openModerated("backend-0", 0, true), r.openModerated("backend-1", 1, true)}
+	for i := range outlaws {
+		m.Outlaws = append(m.Outlaws, r.openModerated(fmt.Sprint("outlaw-", i), i/2, false))
+	}
+	m.Start(r.Seed)
+	return m
 }
 
 func (r *rig) revoke(user, channel string) {

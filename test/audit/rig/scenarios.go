@@ -85,5 +85,10 @@ var Scenarios = []Scenario{
 	{Name: "phones-flooded", About: "TypeScript clients that post in the channels of floods", play: floods, Phones: 4},
 	{Name: "phones-operated", About: "TypeScript clients through a rolling restart, replacements and a rebalance", play: operated, Phones: 4},
 	{Name: "phones-stalled", About: "TypeScript clients through two bridges down, a long blackout and a restore", play: stalled, Phones: 4},
+	{Name: "phones-asleep", About: "TypeScript clients that go to the background and cancel posts, while bridges fail", play: asleep, conditions: true, Phones: 2},
+	{Name: "purges", About: "posts deleted while a bridge is away, and then looked for on every disk", play: purges, conditions: true, peerCount: 4, deviceCount: 4},
+	{Name: "tails-forced", About: "tails, and subscribers that want only the newest, through single faults and a force", play: tailed(singleFaults, force), conditions: true},
+	{Name: "tails-restored", About: "the same through two bridges down, and two restores", play: tailed(twoDown, wrongBackup)},
+	{Name: "tails-rolled-back", About: "the same while hosts go back to snapshots", play: tailed(rollbacks), Phones: 2},
 	Quick,
 }
