@@ -42,6 +42,8 @@ func (r *rig) stock() {
 }
 
 func refills(r *rig) {
+	// One user stocks far more than the default lets it, and none of that may be refused.
+	r.operate("network", "set", "--user-byte-rate", fmt.Sprint(1<<30), "--user-byte-burst", fmt.Sprint(1<<30))
 	r.stock()
 	for i, b := range r.shuffled() {
 		r.down(b, "refills cut short", 0, func() {
