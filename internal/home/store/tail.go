@@ -182,9 +182,10 @@ func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
 func (v *View) sharedWith(place *wire.TailPlace) (chain.Stamp, error) {
 	shared := chain.Stamp(place.Stamp)
 	if place.Epoch < v.Epoch {
+		// An epoch that this shard never had may have left an earlier one anywhere.
 		var kept uint64
 		for _, end := range v.Progress.Ends {
-			if end.Epoch <= place.Epoch {
+			if end.Epoch == place.Epoch {
 				kept = end.Stamp
 			}
 		}

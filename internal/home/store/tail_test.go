@@ -136,6 +136,17 @@ func TestATailIsTakenBackToWhereItsShardForked(t *testing.T) {
 	}
 }
 
+func TestATailFromAnEpochThatTheShardNeverHadStartsAgain(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	// Epoch 1 began from an older backup, so its tail lacks some of what this one holds.
+	s.found(2)
+	s.saveInTerm()
+	c := &tailer{place: &wire.TailPlace{Stamp: uint64(stampOf(s.last)), Epoch: 1}}
+	if c.catchUp(s); c.undone != 1 || !slices.Equal(c.ids, tailFrom(0).catchUp(s).ids) {
+		t.Errorf("%+v", c)
+	}
+}
+
 // BenchmarkTail catches up on one shard's part of the target load, and reports the time for a message.
 func BenchmarkTail(b *testing.B) {
 	const count = 100_000

@@ -87,6 +87,9 @@ func (t tailing) start(ctx context.Context) (map[string]shardline.Cursor, error)
 	start := map[string]shardline.Cursor{}
 	for _, head := range heads {
 		start[head.Channel], t.skip[head.Channel] = shardline.CursorAt(head.ID), head.Seq
+		if head.Seq > 0 {
+			t.ids[head.Channel] = []shardline.ID{head.ID}
+		}
 	}
 	return start, err
 }
@@ -110,7 +113,8 @@ func (t *tailer) obey(event shardline.TailEvent) {
 			if first < 0 {
 				continue
 			}
-			cursor := shardline.Cursor{Seq: shardline.CursorAt(ids[first]).Seq - 1}
+			// The faults come after a tail's start, so only a reset to the very beginning goes back beyond it.
+			var cursor shardline.Cursor
 			if t.ids[channel] = ids[:first]; first > 0 {
 				cursor = shardline.CursorAt(ids[first-1])
 			}
