@@ -85,6 +85,8 @@ var tales = []tale{
 	{"a stalled channel placed where it stood", "", func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(0) }},
 	{"a stalled channel placed past a later post", check.Position, func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(1) }},
 	{"no place in a sound channel", check.Available, func(s *story) { s.placeLate(0) }},
+	{"a roamer told of a stall that there was", "", func(s *story) { s.window(record.Stall, 0, 0.5); s.tellRoamerOfStall() }},
+	{"a roamer told of a stall in a sound channel", check.Available, (*story).tellRoamerOfStall},
 	{"a message before its channel's place", check.Position, func(s *story) { s.window(record.Stall, 0, 0.5); s.events[0].Unplaced = []string{"c"} }},
 	{"just on time", "", func(s *story) { s.events[4].At = at(8.99) }},
 	{"just late", check.OnTime, func(s *story) { s.events[4].At = at(9.01) }},

@@ -40,6 +40,8 @@ func (c *checker) checkStream(stream *record.Stream) {
 			if r.unplaced[e.Channel] {
 				c.takeStart(r, e, e.Channel, e.Seq)
 			}
+		case record.EventStalled:
+			c.checkStalled(r, e)
 		case record.EventMessage:
 			c.takeMessage(r, e)
 		case record.EventReset:
@@ -106,6 +108,14 @@ func (c *checker) takeReady(r *reader, e *record.Event) {
 		case first || r.unplaced[name]:
 			c.takeStart(r, e, name, e.Cursors[name])
 		}
+	}
+}
+
+// checkStalled wants the excuse that a failed call would need. A steady reader is held to its deadlines instead.
+func (c *checker) checkStalled(r *reader, e *record.Event) {
+	excuses := slices.Concat(c.excuses(r.via, e.Channel), c.windows(record.Overload, e.Channel))
+	if r.Peer == "" && !c.touches(record.Call{Began: r.asked, Ended: e.At}, excuses) {
+		c.breach(Available, "%s was told at %v that %s was stalled, which it was not", r.Name, e.At, e.Channel)
 	}
 }
 

@@ -288,3 +288,14 @@ func (s *story) placeLate(seq uint64) {
 	s.events[0].Unplaced = []string{"c"}
 	s.events = slices.Replace(s.events, 1, 1+int(seq), &record.Event{Kind: record.EventResumed, At: at(1.1), Channel: "c", Seq: seq})
 }
+
+// tellRoamerOfStall adds a stream that is not steady, and whose channel has a place and is said to be stalled.
+func (s *story) tellRoamerOfStall() {
+	s.Streams = append(s.Streams, &record.Stream{Name: "roamer", Channels: []string{"c"}})
+	stalled, end := &record.Event{Kind: record.EventStalled, At: at(0.2), Channel: "c"}, &record.Event{Kind: record.EventEnd, Due: at(100)}
+	for _, e := range slices.Concat(s.events[:1], []*record.Event{stalled}, s.events[1:], []*record.Event{end}) {
+		own := *e
+		own.Stream = "roamer"
+		s.Add(record.Entry{Event: &own})
+	}
+}
