@@ -98,9 +98,11 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	var early *peer.Early
+	// Early pages would bring all that follows a cursor or an ID.
+	limited := slices.ContainsFunc(lanes, func(l *lane) bool { return l.newest > 0 && (l.from.cursor != nil || l.from.after != nil) })
 	s.peer.node.Locked(func(*peer.Live) {
 		// One at a time, so that a reader that has stopped holds little.
-		if len(s.begun) == 0 {
+		if len(s.begun) == 0 && !limited {
 			early = new(peer.Early)
 		}
 	})
