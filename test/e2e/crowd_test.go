@@ -77,8 +77,8 @@ func TestACrowdThatOverfillsABridgeComesBackInTurn(t *testing.T) {
 	}
 	cluster.Must(last.Wait(patient(t)))
 	var subscriptions []*shardline.Subscription
-	for range reads / readsEach {
-		options := c.Options("reader")
+	for i := range reads / readsEach {
+		options := c.Options(fmt.Sprint("reader-", i))
 		options.Bridges, options.Dial, options.Logger = []string{c.Bridges[0].Address}, onlyTo(c.Bridges[0]), slog.New(log)
 		peer := c.Open(options)
 		for range readsEach {
