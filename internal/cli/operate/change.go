@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -18,7 +19,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	var before Survey
 	var moves []Move
 	opened := n.Map
-	holders, err := n.amend(ctx, say, func(survey Survey) (uint64, Edit, error) {
+	plan := func(survey Survey) (uint64, Edit, error) {
 		draft, err := n.Preview(edit)
 		if err == nil {
 			before, moves = survey, movesBetween(n.Map, draft)
@@ -28,7 +29,12 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 			err = fmt.Errorf("%w\nanother command has changed the map: see `shardline network show`, and decide again", err)
 		}
 		return survey.versionAfter(n.Map), seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
-	})
+	}
+	holders, err := n.amend(ctx, say, plan)
+	for deadline := time.Now().Add(rollCallTime); err != nil && n.Map == opened && before.callsRoll(n.Map, moves) && time.Now().Before(deadline); {
+		time.Sleep(pollTime)
+		holders, err = n.amend(ctx, say, plan)
+	}
 	if err == nil && holders == 0 {
 		err = errors.New("the change is signed and not yet in effect: run `shardline network publish` once a bridge answers")
 	}

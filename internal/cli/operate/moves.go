@@ -12,7 +12,11 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-const pollTime = 200 * time.Millisecond
+const (
+	pollTime = 200 * time.Millisecond
+	// rollCallTime is what a seat that has just started gets to hear from the others. Until then it looks like a newcomer.
+	rollCallTime = 3 * time.Second
+)
 
 func movesBetween(old, next *netmap.Map) (moves []Move) {
 	for shard := range uint32(len(old.Shards)) {
@@ -57,6 +61,16 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 			errors.Join(reasons...))
 	}
 	return nil
+}
+
+// callsRoll reports whether a seat that stays through the moves still waits for answers.
+func (s Survey) callsRoll(m *netmap.Map, moves []Move) bool {
+	return slices.ContainsFunc(moves, func(move Move) bool {
+		return slices.ContainsFunc(move.staying(m), func(name string) bool {
+			seat := s.Of(name).Seat(move.Shard)
+			return seat != nil && seat.Waiting == replica.WaitingForAnswers
+		})
+	})
 }
 
 // unfitToStay excuses a seat that has its data, and only waits for the answer of the dead bridge
