@@ -274,6 +274,11 @@ var tales = []tale{
 	}},
 	{"a second restore", "", func(s *story) { s.restoreTwice(3, 24) }},
 	{"a reset to the start, from an abandoned epoch", "", func(s *story) { s.restoreTwice(0, 24) }},
+	{"a tail's reset to the start, with no abandoned epoch", check.Reset, func(s *story) {
+		s.Streams[0].Tail = true
+		s.fork(0)
+		s.window(record.Forced, 3.5, 9)
+	}},
 	{"a reset to neither the fork nor the start", check.Reset, func(s *story) { s.restoreTwice(1, 24) }},
 	{"late after a second restore", check.OnTime, func(s *story) { s.restoreTwice(3, 26) }},
 	{"an unknown post that a restore saves", "", func(s *story) { s.restoreInDoubt(record.Unknown, 34.9) }},

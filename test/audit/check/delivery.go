@@ -204,6 +204,8 @@ func (c *checker) takeReset(r *reader, e *record.Event) {
 		c.breach(Reset, "%s was reset in %s at %v, which nobody had forced", r.Name, e.Channel, e.At)
 	case e.Seq > r.place[e.Channel]:
 		c.breach(Reset, "%s was reset forwards in %s, from #%d to #%d", r.Name, e.Channel, r.place[e.Channel], e.Seq)
+	case r.Tail && e.Seq == 0 && len(held) > 0 && c.abandonedEpoch(held[0], e.At):
+		// A tail has one place for a whole shard, so its quiet channels go back with the others.
 	case keep < len(held) && !ch.mayUndo(held[keep], held[len(held)-1], e):
 		c.breach(Reset, "%s was reset to %s #%d, and #%d had survived", r.Name, e.Channel, e.Seq, held[keep].Seq)
 	}

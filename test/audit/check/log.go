@@ -29,6 +29,11 @@ type saved struct {
 // known returns when anyone first knew that the message was saved.
 func (m *saved) known() record.Time { return min(m.acked, m.seen) }
 
+func (m *saved) shard() uint32 {
+	id, _ := shardline.ParseID(m.ID)
+	return id.Shard()
+}
+
 // rivals reports whether another message has this one's key and a different payload.
 func (m *saved) rivals(other *saved) bool {
 	return other.User == m.User && other.Key == m.Key && other.Digest != m.Digest
@@ -77,6 +82,18 @@ func (ch *channel) mayUndo(first, last *saved, reset *record.Event) bool {
 	return slices.ContainsFunc(ch.logs, func(l *log) bool {
 		return l.epoch > last.epoch && l.from <= reset.At && (!l.has(first) || reset.Seq == 0 && l.base.epoch < last.epoch)
 	})
+}
+
+// abandonedEpoch reports whether, by a time, a message's shard was restored from a disk that knew nothing of its last epoch.
+func (c *checker) abandonedEpoch(m *saved, by record.Time) bool {
+	for _, ch := range c.channels {
+		for i, l := range ch.logs[1:] {
+			if l.from <= by && l.base != ch.logs[i] && l.messages[0].shard() == m.shard() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // undoneFor reports whether no later epoch has a message, and a reader has been reset past it or holds one of theirs.
