@@ -21,7 +21,7 @@ const (
 // Promise names a check.
 type Promise string
 
-// docs/audit.md says what each of these means.
+// test/audit/README.md says what each of these means.
 const (
 	TwoCopies   Promise = "two-copies"
 	Survives    Promise = "survives"
