@@ -2,7 +2,7 @@ import { type FileHandle, open } from "node:fs/promises";
 import { type Batch, type End, encodeBatch, encodeMark, MARK_AT, type Source } from "./log-format.js";
 import type { Change } from "./storage.js";
 
-const READ_AHEAD_BYTES = 1 << 20;
+export const READ_AHEAD_BYTES = 1 << 20;
 
 export async function withFile<T>(path: string, flags: string, use: (file: FileHandle) => Promise<T>): Promise<T> {
   const file = await open(path, flags, 0o600);

@@ -2,7 +2,7 @@ import { type FileHandle, open, readdir, rename, rm, statfs } from "node:fs/prom
 import { join } from "node:path";
 import { crc32 } from "node:zlib";
 import { damagedError } from "./errors.js";
-import { LogFile, readAt, sourceOf, withFile, writeAt } from "./log-file.js";
+import { LogFile, READ_AHEAD_BYTES, readAt, sourceOf, withFile, writeAt } from "./log-file.js";
 import { encodeLog, LogDecoder, type Sealed } from "./log-format.js";
 import { LogIndex, type Spot } from "./log-index.js";
 import type { Change, Entry } from "./storage.js";
@@ -13,6 +13,21 @@ const draftName = (number: number) => `log.${number}.next`;
 const sealedName = (number: number) => `log.${number}`;
 const sealedNumbers = (names: string[]) =>
   names.flatMap((name) => /^log\.(\d+)$/.exec(name)?.slice(1) ?? []).map(Number);
+
+/** Groups a log's entries into few reads. Each read costs a turn of the event loop, and every post waits behind them. */
+function stretches(entries: [string, Spot][]) {
+  const found: { at: number; end: number; entries: [string, Spot][] }[] = [];
+  for (const entry of entries.sort(([, a], [, b]) => a.at - b.at)) {
+    const { at, length } = entry[1];
+    const last = found.at(-1);
+    if (!last || at + length - last.at > READ_AHEAD_BYTES) found.push({ at, end: at + length, entries: [entry] });
+    else {
+      last.end = Math.max(last.end, at + length);
+      last.entries.push(entry);
+    }
+  }
+  return found;
+}
 
 /**
  * A storage's files: the head, `log`, which takes the writes, and the sealed logs that it names, `log.N`.
@@ -60,10 +75,13 @@ export class LogFolder {
     const values = new Map<Spot, Uint8Array>();
     for (const log of new Set(entries.map(([, spot]) => spot.log))) {
       const readAll = async (file: FileHandle) => {
-        for (const [key, spot] of entries.filter(([, spot]) => spot.log === log)) {
-          const value = await readAt(file, spot.at, spot.length);
-          if (crc32(value) !== spot.crc) throw damagedError(`the entry ${key} in ${this.dir}`);
-          values.set(spot, new Uint8Array(value.buffer, value.byteOffset, value.length));
+        for (const stretch of stretches(entries.filter(([, spot]) => spot.log === log))) {
+          const bytes = await readAt(file, stretch.at, stretch.end - stretch.at);
+          for (const [key, spot] of stretch.entries) {
+            const value = bytes.subarray(spot.at - stretch.at).subarray(0, spot.length);
+            if (crc32(value) !== spot.crc) throw damagedError(`the entry ${key} in ${this.dir}`);
+            values.set(spot, new Uint8Array(value));
+          }
         }
       };
       if (this.head && log === this.number) await readAll(this.head.file);

@@ -1,13 +1,14 @@
 // A FileStorage's folder as other processes see it.
 import { spawn, spawnSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, readdir, rm, stat } from "node:fs/promises";
+import { mkdtemp, open, readdir, rm, stat } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
+import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
-import { sortable } from "../src/storage.js";
+import { sortable, under } from "../src/storage.js";
 
 /** A container's view of processes and of the network. Each program in one is process 1. */
 const CONTAINER = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"];
@@ -75,4 +76,23 @@ test("opening a large storage and writing to it needs little memory, and copies 
   expect(Number(answer)).toBeLessThan(storedMiB / 2);
   const copied = (await files()).filter(({ ino }) => !before.has(ino)).reduce((sum, { size }) => sum + size, 0);
   expect(copied).toBeLessThan(16 << 20);
+});
+
+test("a change of head, behind which posts wait, moves thousands of entries in a few reads", async () => {
+  const storage = await FileStorage.open(dir);
+  onTestFinished(() => storage.close());
+  const folder = await open(dir);
+  const reads = vi.spyOn(Object.getPrototypeOf(folder), "read");
+  onTestFinished(() => reads.mockRestore());
+  await folder.close();
+  // Channels take turns, so the order of the keys is not that of the file.
+  const entries = Array.from({ length: 8000 }, (_, n) => ({
+    put: `${n % 16}/${sortable(n)}`,
+    value: new Uint8Array(randomBytes(1000)),
+  }));
+  await storage.write(entries, false);
+  await storage.purge();
+  expect(reads.mock.calls.length).toBeLessThan(20);
+  const stored = new Map(await storage.last(under(""), Infinity));
+  expect(entries.every(({ put, value }) => Buffer.from(value).equals(stored.get(put) as Uint8Array))).toBe(true);
 });
