@@ -17,6 +17,8 @@ const (
 	// retryEvery paces the probes of a late home, and renewEvery those of any other.
 	retryEvery = 200 * time.Millisecond
 	renewEvery = 2 * time.Second
+	// Each fewLate homes that are late together add one retryEvery, up to slowestRetry of them.
+	fewLate, slowestRetry = 8, 4
 	// homingTime is how long a bridge stays with another seat before it returns to the one that it chose.
 	homingTime = 5 * time.Second
 	maxRTT     = 1200 * time.Millisecond
@@ -165,7 +167,8 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 }
 
 func (r *Reader) probeAll(now time.Duration, h *home) {
-	h.retryAt = now + retryEvery
+	// When many homes are late, the cause is more likely this bridge's own queues, which probes lengthen.
+	h.retryAt = now + retryEvery*time.Duration(min(1+r.lateHomes/fewLate, slowestRetry))
 	r.Counters.Alarms++
 	for _, seat := range r.netmap.Shards[h.shard].Seats {
 		if seat == h.source {

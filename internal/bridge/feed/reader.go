@@ -53,6 +53,8 @@ type Reader struct {
 	dueAt, watchAt, renewAt, wokeAt time.Duration
 	// farHomes counts those in which the bridge has no seat.
 	farHomes int
+	// lateHomes counts those that were late at the last watch.
+	lateHomes int
 	// clock is network time less the driver's.
 	clock time.Duration
 }
@@ -179,14 +181,18 @@ func (r *Reader) watchHomes(now time.Duration) {
 	if paused {
 		r.wokeAt = now
 	}
-	clocks := make([]time.Duration, 0, len(r.homes))
+	clocks, late := make([]time.Duration, 0, len(r.homes)), 0
 	for shard := range r.homes {
 		h := &r.homes[shard]
+		if r.late(now, h) {
+			late++
+		}
 		r.watch(now, h, renew)
 		if r.endOverdue(now, h); h.clock != 0 {
 			clocks = append(clocks, h.clock)
 		}
 	}
+	r.lateHomes = late
 	if slices.Sort(clocks); len(clocks) > 0 {
 		r.clock = clocks[len(clocks)/2]
 	}

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -30,15 +29,6 @@ type beats struct {
 	beatAt time.Duration
 	// resumedAt is when the bridge last came out of a pause, during which it could hear nobody.
 	tickedAt, resumedAt time.Duration
-	// stale are the homes that were stale at the last slot.
-	stale   []uint32
-	outages []outage
-}
-
-// outage lasts from when a home turns stale until its feed has all that was saved by then.
-type outage struct {
-	home  uint32
-	began time.Duration
 }
 
 // slotAt leaves a gap between slots that are overdue, so that catching up starves no link.
@@ -51,7 +41,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	due := r.beatAt
 	r.slot, r.turns = (r.slot+1)%beatSlots, r.turns+1
 	r.beatAt, r.tickedAt = max(r.beatAt, now-wire.BeatEvery)+slotTime, now
-	r.tellStale(now)
+	r.tellOutages(now)
 	for peer := range r.slots[r.slot].All {
 		r.beatAndWait(now, peer, due)
 	}
@@ -92,33 +82,11 @@ func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration)
 	r.beat(now, peer, due)
 }
 
-// tellStale beats at once for those who follow a home that has just turned stale, and again when its
-// feed has caught up. What that brings is late already, and a peer's parent may have gone with the fault.
-func (r *Roster) tellStale(now time.Duration) {
-	before := r.stale
-	r.stale = r.Feeds.Stale(now)
-	turned := slices.DeleteFunc(slices.Clone(r.stale), func(home uint32) bool { return slices.Contains(before, home) })
-	for _, home := range turned {
-		r.outages = append(r.outages, outage{home, now})
-	}
-	r.outages = slices.DeleteFunc(r.outages, func(o outage) bool {
-		over := r.Feeds.Lag(now, o.home) < now-o.began
-		if over {
-			turned = append(turned, o.home)
-		}
-		return over
-	})
-	for slot := 0; slot < beatSlots && len(turned) > 0; slot++ {
-		for peer := range r.slots[slot].All {
-			if slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(turned, m.topic.home) }) {
-				r.beat(now, peer, now)
-			}
-		}
-	}
-}
-
 func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
-	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, DueMs: uint32(due.Milliseconds()), Brisk: peer.brisk}
+	beat := &wire.Beat{
+		TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Everywhere: r.count(peer.Shard).everywhere,
+		DueMs: uint32(due.Milliseconds()), Brisk: peer.brisk,
+	}
 	for m := range peer.joined.All {
 		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
 			continue
@@ -141,4 +109,15 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 		r.countSilent(peer, !peer.answering(now))
 		r.callBack(now, peer)
 	}
+}
+
+func (r *Roster) echo(now time.Duration, peer *member, stamp uint64) *wire.Beat {
+	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Echo: stamp}
+	if peer.primary {
+		beat.Stale = r.Feeds.Stale(now)
+		beat.Everywhere = r.staleEverywhere(now, peer.Shard, beat.Stale)
+	} else {
+		beat.Stale = r.Feeds.Doubtful(now)
+	}
+	return beat
 }

@@ -36,6 +36,8 @@ type headcount struct {
 	booked time.Duration
 	// byUser counts each user's members here.
 	byUser map[string]int
+	// everywhere are the homes that were stale on all seats at the last slot.
+	everywhere []uint32
 }
 
 type report struct {
@@ -47,6 +49,7 @@ type report struct {
 	cutOff bool
 	// hinted is set once the standbys have been told that no later one has come.
 	hinted bool
+	doubts
 }
 
 func (r *Roster) count(shard uint32) *headcount {
@@ -109,7 +112,8 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 			if !census.AtEase || last.at == 0 || last.cutOff || now-last.at >= censusLife {
 				last.uneasyAt = now
 			}
-			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt}
+			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt, doubts: last.doubts}
+			last.note(now, census.Doubtful)
 		}
 	}
 }
@@ -158,7 +162,7 @@ func (r *Roster) tellCount(now time.Duration, shard uint32) {
 	count.told = report{members: count.present(), at: now}
 	for _, name := range r.netmap.Shards[shard].Seats {
 		if name != r.Name {
-			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count)})
+			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count), Doubtful: r.Feeds.Doubtful(now)})
 		}
 	}
 }

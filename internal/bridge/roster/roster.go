@@ -88,6 +88,7 @@ type Roster struct {
 	chasedUntil time.Duration
 
 	beats
+	outages
 	handout
 	banNews
 	lockouts map[uint32]*lockouts
@@ -104,8 +105,10 @@ type member struct {
 	slot   int
 	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
 	alone, brisk bool
-	train        follow.Train
-	joined       ordered.Map[string, *membership]
+	// urgedUntil paces its beats out of turn.
+	urgedUntil time.Duration
+	train      follow.Train
+	joined     ordered.Map[string, *membership]
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool
@@ -169,11 +172,7 @@ func (r *Roster) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Ping:
 		if peer.alone = kind.Ping.Alone; kind.Ping.Stamp != 0 {
-			stale := r.Feeds.Stale
-			if !peer.primary {
-				stale = r.Feeds.Doubtful
-			}
-			r.Effects.Send(link, &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Stale: stale(now), Echo: kind.Ping.Stamp})
+			r.Effects.Send(link, r.echo(now, peer, kind.Ping.Stamp))
 		}
 	case *wire.Frame_Promote:
 		r.failOver(now, peer, kind.Promote.MapVersion)

@@ -119,3 +119,46 @@ func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersAreOnlyStirredUpWhereAnotherSeatMayHaveTheStaleHome(t *testing.T) {
+	for name, c := range map[string]struct {
+		doubtful   map[string][]uint32
+		everywhere bool
+	}{
+		"all lack it":      {map[string][]uint32{"b": {0}, "c": {0}}, true},
+		"one has it":       {map[string][]uint32{"b": {0}, "c": nil}, false},
+		"one lacks others": {map[string][]uint32{"b": {0}, "c": {1, 2}}, false},
+		"one is not heard": {map[string][]uint32{"b": {0}}, false},
+	} {
+		r := newTape()
+		r.admit(1, true, false)
+		r.join(1, "club")
+		for _, seat := range []string{"b", "c"} {
+			r.Census(r.now, seat, &wire.Census{Doubtful: []uint32{0}})
+		}
+		for r.stale = []uint32{0}; r.now < wire.BeatEvery-censusEvery; r.wait(censusEvery) {
+			for seat, homes := range c.doubtful {
+				r.Census(r.now, seat, &wire.Census{Doubtful: homes})
+			}
+		}
+		said := r.echo(r.now, r.members[1], 1).Everywhere
+		if stirred := r.members[1].urgedUntil != 0; stirred == c.everywhere || len(said) > 0 != c.everywhere {
+			t.Errorf("%s: the peer was stirred up: %v, and is told that %v are stale everywhere", name, stirred, said)
+		}
+	}
+}
+
+func TestAHomeThatKeepsFailingCostsItsFollowersFewBeats(t *testing.T) {
+	r := newTape()
+	r.admit(1, true, false)
+	r.join(1, "club")
+	for r.now < 9*time.Second {
+		r.stale = []uint32{0}
+		r.wait(2 * slotTime)
+		r.stale, r.freshAt = nil, r.now
+		r.wait(2 * slotTime)
+	}
+	if beats := len(r.beats[1]); beats > 12 {
+		t.Errorf("90 outages brought %d beats", beats)
+	}
+}

@@ -142,3 +142,35 @@ func TestAReturningMemberThatBeginsToSendTakesTheQuickerLine(t *testing.T) {
 		t.Errorf("it made %d dials, the last urgent: %v", s.last, s.urgent)
 	}
 }
+
+func TestAHomeThatIsStaleOnEverySeatIsShownAndMovesNobody(t *testing.T) {
+	for everywhere, dials := range map[bool]wire.LinkID{true: 2, false: 3} {
+		p := &follower{}
+		u := onThreeBridges(p)
+		u.SetGrants([]string{"grant"})
+		beat := func(link wire.LinkID, echo uint64) {
+			frame := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds())}
+			if primary, _ := u.Links(); p.now > 3*time.Second {
+				if frame.Stale = []uint32{0}; everywhere && link == primary {
+					frame.Everywhere = frame.Stale
+				}
+			}
+			u.Receive(p.now, link, wire.Wrap(frame))
+		}
+		for p.now = step; p.now < 10*time.Second; p.now += step {
+			dialled := p.last
+			if u.Tick(p.now); p.last > dialled {
+				u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+			}
+			if primary, _ := u.Links(); p.now%time.Second == step {
+				beat(primary, 0)
+			}
+			for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+				beat(p.waiting[0].link, 1)
+			}
+		}
+		if p.last != dials || u.State(p.now) != Stale {
+			t.Errorf("everywhere %v: %d dials, and the state is %s", everywhere, p.last, u.State(p.now))
+		}
+	}
+}

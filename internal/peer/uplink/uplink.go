@@ -138,8 +138,10 @@ type conn struct {
 	// channels, and those of late reads.
 	stale                           int
 	staleForChannels, staleForReads bool
-	dialAt                          time.Duration
-	failures                        int
+	// newsless is staleForChannels, but holds also where no seat is better.
+	newsless bool
+	dialAt   time.Duration
+	failures int
 }
 
 // New returns an uplink that dials on its first Tick.
@@ -227,7 +229,7 @@ func (u *Uplink) State(now time.Duration) State {
 	switch {
 	case !u.primary.welcomed || now >= u.doubtAt():
 		return Connecting
-	case u.primary.staleForChannels:
+	case u.primary.newsless:
 		return Stale
 	}
 	return Connected

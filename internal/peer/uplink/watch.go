@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -180,7 +181,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 		return
 	}
 	u.setClock(now, c, beat.TimeMs)
-	u.noteStale(now, c, beat.Stale)
+	u.noteStale(now, c, beat)
 	if c == &u.primary && beat.Echo == 0 {
 		u.timeBeat(now, beat.DueMs)
 		c.brisk = beat.Brisk
@@ -206,7 +207,8 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	u.doubting = u.doubting && now >= u.doubtAt()
 }
 
-func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
+// noteStale holds nothing against a bridge whose fellows lack the same homes.
+func (u *Uplink) noteStale(now time.Duration, c *conn, beat *wire.Beat) {
 	if c == &u.primary {
 		u.judgedAt = now
 	}
@@ -215,12 +217,17 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, homes []uint32) {
 		c.staleSince = now
 	}
 	c.stale, c.staleForChannels, c.staleForReads = 0, false, false
-	for _, home := range homes {
+	betterElsewhere := false
+	for _, home := range beat.Stale {
 		joined, read := u.Effects.Follows(home), u.judgedAt < u.readUntil[home]
 		if joined || read {
 			c.stale++
+			betterElsewhere = betterElsewhere || !slices.Contains(beat.Everywhere, home)
 		}
 		c.staleForChannels, c.staleForReads = c.staleForChannels || joined, c.staleForReads || read
+	}
+	if c.newsless = c.staleForChannels; !betterElsewhere {
+		c.stale, c.staleForChannels, c.staleForReads = 0, false, false
 	}
 	if c == &u.primary && wasStale && !c.staleForChannels {
 		u.noteFresh(now)

@@ -2123,7 +2123,9 @@ type Beat struct {
 	// To a standby: the signer of a seat of the shard that has fallen silent, while this bridge has a quorum.
 	Silent uint32 `protobuf:"fixed32,6,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The next beat comes within half the usual time.
-	Brisk         bool `protobuf:"varint,7,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	Brisk bool `protobuf:"varint,7,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	// From a primary: the stale homes that the shard's other seats lack as well, so that no move would help.
+	Everywhere    []uint32 `protobuf:"varint,8,rep,packed,name=everywhere,proto3" json:"everywhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2207,13 @@ func (x *Beat) GetBrisk() bool {
 		return x.Brisk
 	}
 	return false
+}
+
+func (x *Beat) GetEverywhere() []uint32 {
+	if x != nil {
+		return x.Everywhere
+	}
+	return nil
 }
 
 type Ping struct {
@@ -4389,7 +4398,9 @@ type Census struct {
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Members uint32                 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
 	// Whether the sender has time for members that the others could hand over.
-	AtEase        bool `protobuf:"varint,10,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
+	AtEase bool `protobuf:"varint,10,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
+	// Home shards whose news is overdue at the sender.
+	Doubtful      []uint32 `protobuf:"varint,11,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4443,6 +4454,13 @@ func (x *Census) GetAtEase() bool {
 		return x.AtEase
 	}
 	return false
+}
+
+func (x *Census) GetDoubtful() []uint32 {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
 }
 
 type Inspect struct {
@@ -5141,7 +5159,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"#\n" +
 	"\x05Leave\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xb8\x01\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xd8\x01\n" +
 	"\x04Beat\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.shardline.v1.HeadR\x05heads\x12\x14\n" +
@@ -5149,7 +5167,10 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12\x15\n" +
 	"\x06due_ms\x18\x05 \x01(\rR\x05dueMs\x12\x16\n" +
 	"\x06silent\x18\x06 \x01(\aR\x06silent\x12\x14\n" +
-	"\x05brisk\x18\a \x01(\bR\x05brisk\"I\n" +
+	"\x05brisk\x18\a \x01(\bR\x05brisk\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\b \x03(\rR\n" +
+	"everywhere\"I\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x15\n" +
@@ -5320,12 +5341,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"Q\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\"m\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x17\n" +
 	"\aat_ease\x18\n" +
-	" \x01(\bR\x06atEase\"Q\n" +
+	" \x01(\bR\x06atEase\x12\x1a\n" +
+	"\bdoubtful\x18\v \x03(\rR\bdoubtful\"Q\n" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +

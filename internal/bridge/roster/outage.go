@@ -1,0 +1,107 @@
+package roster
+
+import (
+	"slices"
+	"time"
+)
+
+// A home that elects a leader is stale on every bridge at once. If each of its subscribers then looked for
+// a better seat, the looking would make more homes stale (journal/million.md). So the seats of a shard compare
+// notes, and their peers are only stirred up where another seat may have what this one lacks.
+const (
+	// clearTime is how long another seat must have had a home, and as long again for each that it lacks.
+	clearTime = 2 * censusEvery
+	// A peer gets urgentBurst beats out of turn, and then one in each urgentEvery.
+	urgentBurst = 3
+	urgentEvery = 3 * time.Second
+)
+
+// outage lasts from when a home turns stale until its feed has all that was saved by then.
+type outage struct {
+	home  uint32
+	began time.Duration
+}
+
+// outages are the homes of which the bridge has no news.
+type outages struct {
+	// stale are those at the last slot.
+	stale []uint32
+	open  []outage
+}
+
+// doubts are the homes of which another seat has no news.
+type doubts struct {
+	count    int
+	listedAt map[uint32]time.Duration
+}
+
+func (d *doubts) note(now time.Duration, homes []uint32) {
+	if d.count = len(homes); d.listedAt == nil {
+		d.listedAt = map[uint32]time.Duration{}
+	}
+	for _, home := range homes {
+		d.listedAt[home] = now
+	}
+}
+
+// mayHave is also true of a seat that is not heard, since this bridge may be the one cut off.
+func (other *report) mayHave(now time.Duration, home uint32) bool {
+	listedAt, listed := other.listedAt[home]
+	return !listed || other.cutOff || now-other.at >= seatSilence || other.at-listedAt >= clearTime*time.Duration(1+other.count)
+}
+
+// staleEverywhere returns those of the homes that no other seat of the shard may have.
+func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
+	for _, home := range homes {
+		elsewhere := false
+		for seat, name := range r.netmap.Shards[shard].Seats {
+			elsewhere = elsewhere || name != r.Name && r.count(shard).others[seat].mayHave(now, home)
+		}
+		if !elsewhere {
+			everywhere = append(everywhere, home)
+		}
+	}
+	return everywhere
+}
+
+// tellOutages beats at once for those who follow a home that another seat may have and this one has not, and
+// when a feed has caught up. What that brings is late already, and a peer's parent may have gone with the fault.
+func (r *Roster) tellOutages(now time.Duration) {
+	before := r.stale
+	r.stale = r.Feeds.Stale(now)
+	for _, home := range without(r.stale, before) {
+		r.open = append(r.open, outage{home, now})
+	}
+	var ended []uint32
+	r.open = slices.DeleteFunc(r.open, func(o outage) bool {
+		over := r.Feeds.Lag(now, o.home) < now-o.began
+		if over {
+			ended = append(ended, o.home)
+		}
+		return over
+	})
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		count := r.count(shard)
+		told := without(before, count.everywhere)
+		count.everywhere = r.staleEverywhere(now, shard, r.stale)
+		if news := append(without(without(r.stale, count.everywhere), told), ended...); len(news) > 0 {
+			r.beatFollowers(now, shard, news)
+		}
+	}
+}
+
+func (r *Roster) beatFollowers(now time.Duration, shard uint32, homes []uint32) {
+	follows := func(m *membership) bool { return slices.Contains(homes, m.topic.home) }
+	for slot := range r.slots {
+		for peer := range r.slots[slot].All {
+			if peer.Shard == shard && peer.urgedUntil <= now+(urgentBurst-1)*urgentEvery && slices.ContainsFunc(peer.joined.Values(), follows) {
+				peer.urgedUntil = max(peer.urgedUntil, now) + urgentEvery
+				r.beat(now, peer, now)
+			}
+		}
+	}
+}
+
+func without(homes, others []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(homes), func(home uint32) bool { return slices.Contains(others, home) })
+}
