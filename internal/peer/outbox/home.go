@@ -77,10 +77,13 @@ func (h *home) routes() (links []wire.LinkID) {
 		h.link = cmp.Or(primary, standby)
 	}
 	for _, link := range [...]wire.LinkID{primary, standby} {
-		// Taking the links in turn would spend every other round of a stall on the one that is broken.
+		// Taking the links in turn from the start would spend every other round of a stall on the one that is broken.
 		if link != 0 && (link == h.link || h.stall != nil) {
 			links = append(links, link)
 		}
+	}
+	if len(links) == 2 && h.stall.slowRounds > 0 {
+		return links[h.stall.slowRounds%2:][:1]
 	}
 	return links
 }

@@ -20,7 +20,7 @@ const (
 	// quickTime is how long a stall keeps its full pace: while its sends can still be on time.
 	quickTime = 5 * time.Second
 	// longestSilence is the slowest pace, at which the end of a stall is still soon found.
-	longestSilence = 1800 * time.Millisecond
+	longestSilence = 1500 * time.Millisecond
 )
 
 var homeSilent = &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE, Detail: "the channel's shard does not answer"}
@@ -29,6 +29,8 @@ type stall struct {
 	since, scoutAt time.Duration
 	// cause is what a send that was never attempted is refused for.
 	cause *wire.Problem
+	// slowRounds counts the repeats at the slowest pace, which the links take in turn.
+	slowRounds int
 }
 
 func (s *stall) slowdown(now time.Duration) time.Duration {
@@ -76,7 +78,9 @@ func (h *home) scout(now time.Duration) {
 	if _, standby := h.uplink.Links(); standby == 0 {
 		h.uplink.Stalled(now)
 	}
-	h.stallNow(now)
+	if h.stallNow(now); now-h.stall.since >= 2*quickTime {
+		h.stall.slowRounds++
+	}
 	h.restart(h.link, h.lastAttempt+1)
 	h.fill(now)
 	scouting := 0

@@ -24,7 +24,7 @@ const SCOUT_BYTES_PER_MS = 48;
 const SETBACK_MS = 40;
 /** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
 const QUICK_MS = 5000;
-const LONGEST_SILENCE_MS = 1800;
+const LONGEST_SILENCE_MS = 1500;
 /** How often the posts that wait are looked at. */
 const REVIEW_MS = 100;
 /** A post that has waited this long for room, besides the path's time, may be late. */
@@ -48,7 +48,8 @@ export class Home<T extends Draft, L> {
   readonly lanes = new Map<string, Lane<T>>();
   private readonly pace = new Pace();
   private link?: unknown;
-  private stall?: { since: number; scoutAt: number };
+  /** `slowRounds` counts the repeats at the slowest pace, which the links take in turn. */
+  private stall?: { since: number; scoutAt: number; slowRounds: number };
   /** The lanes that wait for room: those whose next post is in doubt, and the rest. */
   private doubts: Lane<T>[] = [];
   private turns: Lane<T>[] = [];
@@ -159,9 +160,11 @@ export class Home<T extends Draft, L> {
     (inDoubt(next) ? this.doubts : this.turns).push(lane);
   }
 
-  /** Taking the links in turn would spend every other round of a stall on the one that is broken. */
+  /** Taking the links in turn from the start would spend every other round of a stall on the one that is broken. */
   private routes({ primary, standby }: Moment<L>): L[] {
-    return [primary, standby].filter((link): link is L => link !== undefined && (link === this.link || !!this.stall));
+    const { stall } = this;
+    const links = [primary, standby].filter((link): link is L => link !== undefined && (link === this.link || !!stall));
+    return stall?.slowRounds ? links.filter((_, i) => i === stall.slowRounds % links.length) : links;
   }
 
   /** A post in doubt passes the home's window. A refusal would settle nothing, so waiting would only make it late. */
@@ -253,7 +256,7 @@ export class Home<T extends Draft, L> {
   }
 
   private setBack(now: number, hintMs: number): void {
-    this.stall ??= { since: now, scoutAt: Infinity };
+    this.stall ??= { since: now, scoutAt: Infinity, slowRounds: 0 };
     const waitMs = Math.max(SETBACK_MS * slowdown(this.stall, now), Math.min(hintMs, 1000));
     this.stall.scoutAt = Math.min(this.stall.scoutAt, now + waitMs);
   }
@@ -264,7 +267,8 @@ export class Home<T extends Draft, L> {
    */
   private scout(moment: Moment<L>): void {
     const { now } = moment;
-    this.stall ??= { since: now, scoutAt: Infinity };
+    this.stall ??= { since: now, scoutAt: Infinity, slowRounds: 0 };
+    if (now - this.stall.since >= 2 * QUICK_MS) this.stall.slowRounds++;
     this.restart(this.link, this.sender.lastAttempt + 1);
     this.fill(moment);
     const uploadMs = Math.floor((this.sender.scouting * this.routes(moment).length) / SCOUT_BYTES_PER_MS);

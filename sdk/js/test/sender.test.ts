@@ -128,13 +128,14 @@ test("posts wait until every attempt of those that failed before them has lapsed
   expect(made.at(-1)?.behind).toMatchObject({ key: "not hedged", lapsesMs: lastHedge?.expiresMs });
 });
 
-test("a post that gets no answer for a minute is still attempted on each link every 2 s", () => {
+test("a post that gets no answer for a minute is still attempted every 2 s, and on each link every 4 s", () => {
   const times: number[][] = [[], []];
   const s: Sending = new Sending({ attempt: (_, __, link) => times[link - 1]?.push(s.now) });
   s.post("c", "k");
   for (; s.now < 60_000; s.now += STEP_MS) s.tick();
-  for (const onLink of times)
-    expect(Math.max(...onLink.map((at, i) => (onLink[i + 1] ?? s.now) - at))).toBeLessThan(2000);
+  const longestGap = (sorted: number[]) => Math.max(...sorted.map((at, i) => (sorted[i + 1] ?? s.now) - at));
+  expect(longestGap(times.flat().sort((a, b) => a - b))).toBeLessThan(2000);
+  for (const onLink of times) expect(longestGap(onLink)).toBeLessThan(4000);
 });
 
 test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued posts go together", (relief) => {
