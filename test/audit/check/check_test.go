@@ -73,6 +73,9 @@ var tales = []tale{
 	{"a gap before the newest two", "", func(s *story) { s.skim(2, 2) }},
 	{"a gap that nobody asked for", check.ExactlyOnce, func(s *story) { s.skim(0, 2) }},
 	{"a gap that takes one of the newest", check.ExactlyOnce, func(s *story) { s.skim(3, 2) }},
+	{"a catch-up that brings more than the newest", check.Position, func(s *story) {
+		s.Streams[0].Newest, s.Streams[0].After, s.events[0].Asked = 2, "start", at(3.5)
+	}},
 	{"a gap that is miscounted", check.ExactlyOnce, func(s *story) { s.skim(2, 1) }},
 
 	{"a delivery skipped", check.ExactlyOnce, func(s *story) { s.events = slices.Delete(s.events, 2, 3) }},

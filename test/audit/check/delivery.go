@@ -155,6 +155,10 @@ func (c *checker) takeMessage(r *reader, e *record.Event) {
 		c.breach(Position, "%s got %s #%d at %v, before ready or unasked", r.Name, m.Channel, m.Seq, e.At)
 	case m.Seq != r.place[m.Channel]+1:
 		c.breach(ExactlyOnce, "%s got %s #%d after #%d at %v", r.Name, m.Channel, m.Seq, r.place[m.Channel], e.At)
+	case r.Newest > 0 && !slices.ContainsFunc(c.channel(m.Channel).during(r.asked, e.At), func(l *log) bool {
+		return l.ackedBefore(r.asked.Add(-c.slack)) < m.Seq+uint64(r.Newest)
+	}):
+		c.breach(Position, "%s asked at %v for the newest %d, and got the older %s #%d through %s", r.Name, r.asked, r.Newest, m.Channel, m.Seq, r.via)
 	case m.acked == never && m.epoch > 0 && slices.ContainsFunc(r.held[m.Channel], m.rivals):
 		c.breach(Reset, "%s got %s #%d at %v, and no reset had taken back the other message of its key", r.Name, m.Channel, m.Seq, e.At)
 	case c.channel(m.Channel).undoneFor(r, m):
