@@ -130,7 +130,9 @@ func (s *Subscription) absorb(result fetched) {
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:
 		s.announce(append(spanNotices(l, result.span), gapNotice(l, result.span)...)...)
-		l.epoch, l.target, l.checked, l.proof = result.span.Epoch, result.span.Through, l.checking, follow.ProofOf(result.span)
+		l.epoch, l.checked, l.proof = result.span.Epoch, l.checking, follow.ProofOf(result.span)
+		// The span of a start as of an earlier time ends short of the head, which stays the target unless it is lost.
+		l.target = max(result.span.Through, min(l.target, l.proof.Head.Seq()))
 		s.expect(l, result.span.Through-min(result.span.After.GetSeq(), result.span.Through))
 		l.caughtUp = l.caughtUp && l.expected == 0
 	case result.run.Len() > 0:

@@ -145,7 +145,8 @@ func (s *Subscription) pollLane(live *peer.Live, l *lane) {
 		if verdict == follow.Refuted {
 			live.StartAfresh(l.channel)
 		}
-		sound = verdict == follow.Sound
+		// Only a catch-up leaves out all but the newest.
+		sound = verdict == follow.Sound && (l.newest == 0 || l.target <= at+l.newest)
 	}
 	s.reach(l, at)
 	for run, ok := window.Next(at); ok && sound; run, ok = window.Next(at) {

@@ -325,3 +325,44 @@ func TestACursorPassesExpiredMessagesOnlyWithItsEvent(t *testing.T) {
 		}
 	}
 }
+
+// untilCaughtUp returns the numbers of the club's messages that come before its first caught_up.
+func untilCaughtUp(t *testing.T, s *shardline.Subscription) (seqs []uint64) {
+	for event, err := range s.Events(t.Context()) {
+		switch {
+		case must(event, err)(t).Channel != "club":
+		case event.Kind == shardline.EventCaughtUp:
+			return seqs
+		case event.Kind == shardline.EventMessage:
+			seqs = append(seqs, event.Message.Seq)
+		}
+	}
+	return seqs
+}
+
+func TestAStartAsOfAnEarlierTimeIsCaughtUpOnlyAtTheHead(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	acks := post(t, network.Peer(t), "club", 1, 3)
+	post(t, network.Peer(t), "other", 1, 3)
+	// The other channel's start makes the first answer a catch-up.
+	s := must(network.Peer(t).Subscribe(t.Context(), map[string]shardline.Position{
+		"club": shardline.Last(1).AsOf(acks[0].ID.Time().Add(-time.Second)), "other": shardline.Start(),
+	}))(t)
+	defer s.Close()
+	if got := untilCaughtUp(t, s); len(got) != 3 {
+		t.Errorf("it was caught up after %v", got)
+	}
+}
+
+func TestNewestHoldsWhereThePeerStillHasOlderMessagesInMemory(t *testing.T) {
+	t.Parallel()
+	peer := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}).Peer(t)
+	other := subscribe(t, peer, "club", shardline.Start())
+	acks := post(t, peer, "club", 1, 20)
+	expect(t, other, "club", 1, 20)
+	s := subscribe(t, peer, "club", shardline.At(shardline.CursorAt(acks[9].ID)).Newest(2))
+	if got := untilCaughtUp(t, s); !slices.Equal(got, []uint64{19, 20}) {
+		t.Errorf("it got %v", got)
+	}
+}
