@@ -77,13 +77,12 @@ func (u *Uplink) recheckAt() time.Duration {
 // thirdAt returns when the third seat is to be dialled.
 func (u *Uplink) thirdAt() time.Duration {
 	primary, standby := &u.primary, &u.standby
-	earliest := max(u.third.dialAt, u.thirdRestUntil)
 	switch {
 	case !primary.welcomed || !standby.welcomed:
 		return wire.Never
 	case primary.staleForChannels && standby.staleForChannels && !standby.awaited && !primary.awaited &&
 		u.staleForLong(electionTime) && u.stalePatience() == 0:
-		return earliest
+		return max(u.third.dialAt, u.thirdRestUntil)
 	case u.doubtAt() == wire.Never:
 		return wire.Never
 	}
@@ -91,12 +90,13 @@ func (u *Uplink) thirdAt() time.Duration {
 	if primary.staleForChannels && u.stalePatience() == 0 {
 		needed = min(needed, primary.staleSince+electionTime)
 	}
-	return max(earliest, needed, u.overdueAt(standby))
+	// Where both are silent there is no other way out, so one rest may be owed.
+	return max(u.third.dialAt, u.thirdRestUntil-2*thirdRest, needed, u.overdueAt(standby))
 }
 
 // restThird follows a try that was answered, or that turned out needless.
 func (u *Uplink) restThird(now time.Duration) {
-	u.thirdRestUntil = now + thirdRest + u.jitter(thirdRest)
+	u.thirdRestUntil = max(u.thirdRestUntil, now) + thirdRest + u.jitter(thirdRest)
 }
 
 // takeThird makes the third seat the standby.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -172,5 +173,50 @@ func TestAHomeThatIsStaleOnEverySeatIsShownAndMovesNobody(t *testing.T) {
 		if p.last != dials || u.State(p.now) != Stale {
 			t.Errorf("everywhere %v: %d dials, and the state is %s", everywhere, p.last, u.State(p.now))
 		}
+	}
+}
+
+// A peer leaves two frozen bridges for the third seat. They wake, and then its new two freeze.
+func TestAThirdSeatThatHasJustHelpedCanBeTriedOnceMore(t *testing.T) {
+	p := &pinger{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	var frozen []string
+	var swappedAt time.Duration
+	runs := func(link wire.LinkID) bool {
+		c := u.find(link)
+		return c != nil && !slices.Contains(frozen, c.bridge.Name)
+	}
+	for p.now = step; swappedAt == 0 || p.now < swappedAt+4*time.Second; p.now += step {
+		settled := u.standby.welcomed && u.primary.welcomed && !slices.Contains(frozen, u.primary.bridge.Name)
+		switch {
+		case p.now > time.Minute:
+			t.Fatal("it never left its frozen bridges")
+		case settled && frozen == nil:
+			frozen = []string{u.primary.bridge.Name, u.standby.bridge.Name}
+		case swappedAt == 0 && u.Tally.DialsThirdSeat > 0 && runs(u.primary.link):
+			// One of the two wakes, and becomes the standby.
+			frozen = slices.DeleteFunc(frozen, func(name string) bool { return name == u.standby.bridge.Name })
+			if settled {
+				frozen, swappedAt = []string{u.primary.bridge.Name, u.standby.bridge.Name}, p.now
+			}
+		}
+		u.Tick(p.now)
+		for _, c := range []*conn{&u.primary, &u.standby, &u.third} {
+			if c.link != 0 && !c.welcomed && runs(c.link) {
+				u.Receive(p.now, c.link, wire.Wrap(&wire.Welcome{}))
+			}
+		}
+		if runs(u.primary.link) && p.now-u.primary.heard >= time.Second {
+			u.Receive(p.now, u.primary.link, wire.Wrap(&wire.Beat{DueMs: uint32(p.now.Milliseconds())}))
+		}
+		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+			if runs(p.waiting[0].link) {
+				u.Receive(p.now, p.waiting[0].link, wire.Wrap(&wire.Beat{Echo: 1}))
+			}
+		}
+	}
+	if !runs(u.primary.link) {
+		t.Errorf("4 s after the second freeze it is still on %s: %+v", u.primary.bridge.Name, u.Tally)
 	}
 }

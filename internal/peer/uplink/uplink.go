@@ -93,7 +93,7 @@ type Uplink struct {
 	crowding crowding
 	slow     slowFrames
 	handover handover
-	// thirdRestUntil is the earliest that staleness has the third seat tried again.
+	// thirdRestUntil is when the tries of the third seat so far have been rested for.
 	thirdRestUntil time.Duration
 	// servedAt is when a primary that has since been dropped was last heard, and mapTook how long the first map did.
 	servedAt, mapTook time.Duration
