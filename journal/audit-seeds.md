@@ -96,3 +96,21 @@ The product was mended and the scenario left alone: the hint for a full disk is 
 With the same seed at 52262ec, `full-disks` and the other 38 scenarios without phones held. All 12 with phones broke, on the audit's own side: a receipt had
 gained a `time`, which its driver passed on and could not parse. With the driver mended (cb828ac) and the product the same, those held too. That is 15.0 million
 deliveries in all, and the slowest timed one took 3.99 s, in `far`.
+
+## Seeds 402 to 406
+
+These ran on 32 shared cores, with a load average of 12 to 139. At 820dcb6, seed 402 held in 50 scenarios and broke four. Five new scenarios broke two more ways.
+
+| Broke | Cause | Change |
+| --- | --- | --- |
+| `tails-restored`: a tail skipped messages | After an older and then a newer backup, it was reset to the end of an epoch that it had left earlier. | An epoch that the shard never had takes the tail to the shard's start. |
+| `replace-stall`: `caught_up` at #0 | The span of a start as of an earlier time lowered the target. | The head stays the target. Always taking the latest head failed the test of a resumed screenful. |
+| `tails-*`: more than the newest | The peer's window served them, and no catch-up was made. | The window is passed over where it holds too many. |
+| `returns`: a phone's posts took 26 s | `FileStorage` changed its head with one read for each entry, while every write waited. A busier client has longer turns of the event loop. | Reads of 1 MiB. 8,000 entries took 0.9 s and now 0.14; with turns of 1 ms, 8.8 s and now 0.12. |
+| `force-alive`: two peers were away for 7 and 10 s | The times fit the rest after a try of the third seat, which also bound a peer whose two bridges were silent. | One rest may be owed. Allowing that for staleness too cost a needless dial. |
+| `refills`: 98 refusals | Its one stocking user was over the new limit on a user's bytes. | The scenario lifts that limit. |
+
+Late phones had been put down to the machine's load. The clue was that one phone at a time stood still, in sends and deliveries at once.
+
+With seed 404 at 6aabb31 and a load of about 120, `tails-restored` and `tails-rolled-back` were late by about 0.2 s, which was not traced.
+With the same product, seeds 405 and 406 then held in all 59 scenarios between them.
