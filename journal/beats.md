@@ -29,7 +29,8 @@ A peer with no standby cannot be hinted, and asks for beats twice as often.
 
 My one-run figures were too kind. On a quiet machine, three runs in turn with 356f9af, 2,000 processes: frozen max 2.06, 1.80, 1.97 s against 1.44, 1.27, 1.31.
 In the eighth it was 2.43 s, and 0.91 s between peers that stayed with their bridges. So the loss is smaller than the prototype's, but it is not gone.
-I did not trace it. The likely rest is a peer whose *parent's* bridge froze, or whose parent vanished: it learns only from its own next beat.
+I did not trace it. [Step by step](rounds.md#each-step-by-itself), the beats and hints changed neither the CPU nor the frozen maximum beyond noise, and most of the loss came later.
+One part is known: a peer whose parent has vanished learns of it only from its own next beat.
 
 The same shows in `TestALargeChannelFormsADeepMeshThatRepairsItself`. In the 3 s after a third of the relays die, peers carry 76–88% of the deliveries, and the test demanded 80%.
 Its replacement (00df0a7) is looser for that window, about 65%, and demands 90% in the next. That is a regression of the product, not a wrong test.

@@ -80,7 +80,7 @@ was simplest, but raised the p99 of a minute with a killed bridge from 39 to 217
 late, when the queue stood. The chosen signs leave that p99 at 39 ms. A returning crowd raises the others' p99 from 40 to 229 ms. Putting off the
 renewal of tickets gained nothing more.
 
-On narrow links the old code passed at 7,500 packets a second when it had ten cores, so I also ran 6,000; [performance](../docs/performance.md#narrow-links) has both.
+On narrow links the old code passed at 7,500 packets a second when it had ten cores, so I also ran 6,000. There, three runs of 672aca3 had none late (slowest 3.2 s), and a3e5b2a had 6, 18 and 91,409 (19.8 s). At 7,500 the slowest took 2.6 and 3.4 s.
 A reviewer found that signs 3 s apart began the hold anew each time, so that nobody was ever introduced. A new hold now needs a beat of calm.
 
 ## What did not help, and what is left

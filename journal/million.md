@@ -53,8 +53,8 @@ starting it cost 204 core-hours and the collapsed run 255. The three parts were 
 ## Deliveries that the lab calls lost
 
 The lab owes a peer that joins a channel in mid-run every message from 5 s after it *asked*. A join that takes longer starts later, and the lab counts the difference as lost: 169,685 in the million,
-and 1 in the half at 0b267a5. That one is peer 460283, which asked to join in the storm, and got 243 to 288 of 242 to 288. The million's listed findings have the same shape, a late start with no hole.
-But a record lists only its first findings, so I have not seen all of them. Promise 7 counts from when `Subscribe` returns; the lab should record that time, and count these as late joins.
+and 1 in the half at 0b267a5. That one is peer 460283, which asked to join in the storm, and got 243 to 288 of 242 to 288. Those of the million's findings that I read have the same shape, a late start with no hole.
+But a report lists only a few, so I have not seen all of them. Promise 7 counts from when `Subscribe` returns; the lab should record that time, and count these as late joins.
 
 ## What remains in the storm
 
