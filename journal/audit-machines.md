@@ -44,3 +44,8 @@ The overload offered 9,600 posts of 1 KB a second to disks capped at 4 MiB/s, wh
 | Refusals after the overload | For 13 s | For 17 s | By reading only: the ceiling creeps up, and each refusal puts off its lifting. |
 | A phone's post delivered after | 26.8 s | 28.6 s | Not traced. It retries by itself, so the checker times it from the first call. |
 | The killed bridge had not started after | 21 s | 21 s | Not traced. It started once the cap was lifted. |
+
+## At 50fafd8
+
+Four bridges and three loads on their own machines, for 225 s: power loss on one bridge, a freeze, a bridge and then a load cut off, an emptied disk, and power loss on all four, twice.
+Every promise held: 41,789 posts saved, 2.1 million deliveries, the slowest in 1.35 s, and 0.36 s to return from the cut. It left out the one-way cuts, the drains, the replacement, the restore and the overload.

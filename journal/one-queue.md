@@ -94,3 +94,11 @@ of Pebble's cache. With room left for both, 160 MB gave 221.
 - With one user's 50 devices joining 2,000 channels each on two cores of bridges, the others' slowest delivery was 0.7 s, and 0.2 s when they asked for heads. At a load of 130 or more those were 1.4 and 0.75 s.
 - The audit's `throttled` was late in three runs at loads of 40 to 200: in the last, every ack was on time and one subscriber got messages up to 7.9 s after their send. On seed 305, in a quieter minute, its slowest delivery took 2.0 s.
 - On seed 304, at a load of 350, `overload-faults` was on time and failed `survives`: its last reads all succeeded, but took seconds each, and 11 channels were not reached in the 45 s allowed.
+
+## On real machines
+
+50,000 processes on 64 four-core hosts, at 50fafd8, one run each. Ten times the posts in the town square alone were refused by its audience budget: 1,212 refusals, and no delivery over 0.8 s.
+
+**Ten times the posts everywhere failed, and worse than at 356f9af** (9 million late, by up to 28 s). Only 2,300 of 46,255 sends were refused. 36 of 58 million deliveries were late, by up to 85 s, and 17 sends had no answer.
+The homes could save all of it, and nearly every channel stayed under its own budget, so nothing stood against the sum. Bridges' hosts went to 91% busy, peers made 3.1 million repairs from them and 28,000 moves for silence, and acks queued behind deliveries.
+A budget for each channel cannot bound a network. What is missing is the feedback from peers' lag to the homes, without the fault that the old rule had: one late bridge must not throttle every home. It is not built.
