@@ -48,7 +48,12 @@ A seat that is not heard may have anything, so a bridge that is cut off still se
 | The slowest after the kill | 1.5 s | 2.9 s |
 
 **This does not show that the million is cured.** The old code did not collapse at half the size, so I have no reproduction, and no second million could be paid for:
-starting it cost 204 core-hours and the collapsed run 255. The three parts were not measured apart. The TypeScript client does not read `everywhere` yet, and behaves as before.
+starting it cost 204 core-hours and the collapsed run 255. The three parts were not measured apart.
+
+A second reader then found that a seat which is often a little late would never count as having a home, so that peers could wait without bound.
+The mark now lasts 2 s at most, which covers an election, and another seat's count of doubtful homes no longer matters. That form has not run on many machines.
+
+The TypeScript client does not read `everywhere` yet, and behaves as before.
 
 ## Deliveries that the lab calls lost
 

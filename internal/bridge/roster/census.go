@@ -49,7 +49,8 @@ type report struct {
 	cutOff bool
 	// hinted is set once the standbys have been told that no later one has come.
 	hinted bool
-	doubts
+	// doubtedAt is when the seat last said that a home's news was overdue.
+	doubtedAt map[uint32]time.Duration
 }
 
 func (r *Roster) count(shard uint32) *headcount {
@@ -112,8 +113,8 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 			if !census.AtEase || last.at == 0 || last.cutOff || now-last.at >= censusLife {
 				last.uneasyAt = now
 			}
-			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt, doubts: last.doubts}
-			last.note(now, census.Doubtful)
+			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt, doubtedAt: last.doubtedAt}
+			last.noteDoubts(census.Doubtful)
 		}
 	}
 }

@@ -9,8 +9,10 @@ import (
 // a better seat, the looking would make more homes stale (journal/million.md). So the seats of a shard compare
 // notes, and their peers are only stirred up where another seat may have what this one lacks.
 const (
-	// clearTime is how long another seat must have had a home, and as long again for each that it lacks.
+	// clearTime is how long another seat must have had a home.
 	clearTime = 2 * censusEvery
+	// electionTime bounds the trust in their notes, since a seat that is often a little late never looks clear.
+	electionTime = 2 * time.Second
 	// A peer gets urgentBurst beats out of turn, and then one in each urgentEvery.
 	urgentBurst = 3
 	urgentEvery = 3 * time.Second
@@ -29,31 +31,25 @@ type outages struct {
 	open  []outage
 }
 
-// doubts are the homes of which another seat has no news.
-type doubts struct {
-	count    int
-	listedAt map[uint32]time.Duration
-}
-
-func (d *doubts) note(now time.Duration, homes []uint32) {
-	if d.count = len(homes); d.listedAt == nil {
-		d.listedAt = map[uint32]time.Duration{}
+func (other *report) noteDoubts(homes []uint32) {
+	if other.doubtedAt == nil {
+		other.doubtedAt = map[uint32]time.Duration{}
 	}
 	for _, home := range homes {
-		d.listedAt[home] = now
+		other.doubtedAt[home] = other.at
 	}
 }
 
 // mayHave is also true of a seat that is not heard, since this bridge may be the one cut off.
 func (other *report) mayHave(now time.Duration, home uint32) bool {
-	listedAt, listed := other.listedAt[home]
-	return !listed || other.cutOff || now-other.at >= seatSilence || other.at-listedAt >= clearTime*time.Duration(1+other.count)
+	listedAt, listed := other.doubtedAt[home]
+	return !listed || other.cutOff || now-other.at >= seatSilence || other.at-listedAt >= clearTime
 }
 
 // staleEverywhere returns those of the homes that no other seat of the shard may have.
 func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
-		elsewhere := false
+		elsewhere := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
 		for seat, name := range r.netmap.Shards[shard].Seats {
 			elsewhere = elsewhere || name != r.Name && r.count(shard).others[seat].mayHave(now, home)
 		}

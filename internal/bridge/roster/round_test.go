@@ -162,3 +162,16 @@ func TestAHomeThatKeepsFailingCostsItsFollowersFewBeats(t *testing.T) {
 		t.Errorf("90 outages brought %d beats", beats)
 	}
 }
+
+func TestSeatsThatAreOftenALittleLateKeepNobodyOnABridgeThatLacksAHome(t *testing.T) {
+	r := newTape()
+	r.admit(1, true, false)
+	r.join(1, "club")
+	for r.stale = []uint32{0}; r.now < 2400*time.Millisecond; r.wait(censusEvery) {
+		r.Census(r.now, "b", &wire.Census{Doubtful: []uint32{0}})
+		r.Census(r.now, "c", &wire.Census{Doubtful: []uint32{0}})
+	}
+	if said := r.echo(r.now, r.members[1], 1).Everywhere; len(said) > 0 || r.members[1].urgedUntil == 0 {
+		t.Errorf("the peer is still left to wait, and told that %v are stale everywhere", said)
+	}
+}
