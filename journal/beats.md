@@ -32,6 +32,8 @@ In the eighth it was 2.43 s, and 0.91 s between peers that stayed with their bri
 I did not trace it. [Step by step](rounds.md#each-step-by-itself), the beats and hints changed neither the CPU nor the frozen maximum beyond noise, and most of the loss came later.
 One part is known: a peer whose parent has vanished learns of it only from its own next beat.
 
-The same shows in `TestALargeChannelFormsADeepMeshThatRepairsItself`. In the 3 s after a third of the relays die, peers carry 76–88% of the deliveries, and the test demanded 80%.
+A rolling restart of the benchmark's network takes 9.2–9.7 s, against 6.6–7.2. A draining bridge sends each peer away at its next beat, which is the likely reason.
+
+Rarer beats also show in `TestALargeChannelFormsADeepMeshThatRepairsItself`. In the 3 s after a third of the relays die, peers carry 76–88% of the deliveries, and the test demanded 80%.
 Its replacement (00df0a7) is looser for that window, about 65%, and demands 90% in the next. That is a regression of the product, not a wrong test.
 Not tried: when one child reports its parent gone, the bridge could beat that parent's other children at once, since it knows whom it introduced.
