@@ -114,3 +114,9 @@ Late phones had been put down to the machine's load. The clue was that one phone
 
 With seed 404 at 6aabb31 and a load of about 120, `tails-restored` and `tails-rolled-back` were late by about 0.2 s, which was not traced.
 With the same product, seeds 405 and 406 then held in all 59 scenarios between them.
+
+## Seed 501
+
+At 7e24bcf, `far` failed `available`: a stream that began 0.5 s before a bridge froze was told, 3.9 s later, that two channels were stalled. They were only electing, and nothing was missed.
+A call gave its other channels 1.5 s and four round trips after the first answer, and counted on the bridge having waited 2.5 s before that. By the times, this answer came after about 1.2 s.
+The 2.5 s now count from the call's start, whenever the answer comes. No test forces that timing.

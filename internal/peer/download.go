@@ -21,6 +21,9 @@ const (
 	earlyMessages = 1000
 )
 
+// homeWait is how long a bridge waits for a silent home before it answers a read.
+const homeWait = 2500 * time.Millisecond
+
 // ErrUnavailable ends a download that ran out of patience.
 var ErrUnavailable = errors.New("no bridge could answer")
 
@@ -93,7 +96,8 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	if patience == 0 {
 		patience = wire.Never / 2
 	}
-	deadline := time.Now().Add(patience)
+	began := time.Now()
+	deadline := began.Add(patience)
 	d.progress = func() { deadline, failures, d.wait = time.Now().Add(patience), 0, uplink.ReadWait{} }
 	for standby := false; len(d.parts) > 0; {
 		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
@@ -107,7 +111,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			break
 		}
 		if d.located && d.Stragglers > 0 {
-			deadline, d.Stragglers = time.Now().Add(d.Stragglers+4*p.roundTrip()), 0
+			// A home in an election may be given up sooner than a silent one, and needs no less time.
+			unspent := max(homeWait-time.Since(began), 0)
+			deadline, d.Stragglers = time.Now().Add(unspent+d.Stragglers+4*p.roundTrip()), 0
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
