@@ -59,7 +59,8 @@ The TypeScript client does not read `everywhere` yet, and behaves as before.
 
 The lab owes a peer that joins a channel in mid-run every message from 5 s after it *asked*. A join that takes longer starts later, and the lab counts the difference as lost: 169,685 in the million,
 and 1 in the half at 0b267a5. That one is peer 460283, which asked to join in the storm, and got 243 to 288 of 242 to 288. Those of the million's findings that I read have the same shape, a late start with no hole.
-But a report lists only a few, so I have not seen all of them. Promise 7 counts from when `Subscribe` returns; the lab should record that time, and count these as late joins.
+But a report lists only a few, so I have not seen all of them. Promise 7 counts from when `Subscribe` returns. The lab now records that time for each join that took over 5 s, and counts what such a join passed over as late.
+Whatever was saved after the return and missed is still lost: a post first tried after it, or, which is new, one whose ID is 1.5 s later.
 
 ## What remains in the storm
 

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -125,6 +126,25 @@ var verdicts = []struct {
 	{"a join that begins in time", func(r *run) {
 		r.stream.From, r.stream.After, r.stream.Tape = 4500, 7, tapeOf(between(8, 13)...)
 	}, check.Broken{}},
+	{"a join that skips a post that was tried before it and saved well after", func(r *run) {
+		r.stream.From, r.stream.After, r.stream.Tape = 2100, 7, tapeOf(between(8, 13)...)
+		r.posts[2].Tried, r.posts[3].Tried = 2000, 2000
+	}, check.Broken{Lost: 1}},
+	{"a slow join", func(r *run) {
+		r.stream.From, r.stream.Joined, r.stream.After, r.stream.Tape = 2500, 4500, 7, tapeOf(between(8, 13)...)
+	}, check.Broken{Late: 2}},
+	{"a slow join that also skips what was posted after it returned", func(r *run) {
+		r.stream.From, r.stream.Joined, r.stream.After, r.stream.Tape = 1500, 3500, 7, tapeOf(between(8, 13)...)
+	}, check.Broken{Late: 2, Lost: 1}},
+	{"a slow join that misses a message after its own start", func(r *run) {
+		r.stream.From, r.stream.Joined, r.stream.After, r.stream.Tape = 2500, 9500, 7, tapeOf(between(9, 13)...)
+	}, check.Broken{Late: 2, Lost: 1}},
+	{"a slow join that passes over nothing", func(r *run) {
+		r.stream.From, r.stream.Joined, r.stream.After, r.stream.Tape = 4500, 9500, 7, tapeOf(between(8, 13)...)
+	}, check.Broken{}},
+	{"a join that never returns", func(r *run) {
+		r.stream.From, r.stream.Joined, r.stream.After, r.stream.Tape = 2500, record.Never, math.MaxUint32, record.Tape{}
+	}, check.Broken{Late: 8}},
 	{"a leave with a post under way", func(r *run) { r.stream.Until, r.stream.Tape = 7500, tapeOf(4, 5) }, check.Broken{}},
 	{"a leave with a post overdue", func(r *run) { r.stream.Until, r.stream.Tape = 8500, tapeOf(4, 5) }, check.Broken{Lost: 1}},
 

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -16,9 +17,9 @@ type ledger struct {
 	// acked is the highest seq that a sender was told of, and lastAck when the last heard.
 	acked   uint64
 	lastAck int64
-	// sums[i] is the digest of entries[:i], and latestTry[i] the latest Tried in entries[:i+1].
+	// sums[i] is the digest of entries[:i], and entries[i] was saved no sooner than notBefore[i].
 	sums      []uint32
-	latestTry []int64
+	notBefore []int64
 }
 
 type entry struct {
@@ -42,7 +43,8 @@ func (l *ledger) seal() (twice, unexplained int64) {
 			l.acked, l.lastAck, latest = e.seq, max(l.lastAck, e.post.Acked), max(latest, e.post.Tried)
 		}
 		l.sums = append(l.sums, l.sums[len(l.sums)-1]+e.mark.Term(e.seq))
-		l.latestTry = append(l.latestTry, latest)
+		latest = max(latest, e.time-groupTimeSlackMS)
+		l.notBefore = append(l.notBefore, latest)
 	}
 	return int64(all - len(l.entries)), int64(head-l.backlog) - int64(len(l.entries))
 }
@@ -68,12 +70,12 @@ func (l *ledger) compare(span record.Span) (known, agrees bool) {
 	return true, l.sums[end]-l.sums[first] == span.Digest
 }
 
-// firstTriedAfter returns the lowest seq whose post was first attempted after a time, or 0.
-func (l *ledger) firstTriedAfter(time int64) uint64 {
-	if i := sort.Search(len(l.entries), func(i int) bool { return l.latestTry[i] > time }); i < len(l.entries) {
-		return l.entries[i].seq
+// headAt returns the highest seq that can have been saved by a time. It has no limit after the last post.
+func (l *ledger) headAt(time int64) uint64 {
+	if i := sort.Search(len(l.entries), func(i int) bool { return l.notBefore[i] > time }); i < len(l.entries) {
+		return l.entries[i].seq - 1
 	}
-	return 0
+	return math.MaxUint64
 }
 
 // lastDueBy returns the highest seq whose 5 s had run out by a time, or 0.

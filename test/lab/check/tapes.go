@@ -84,13 +84,16 @@ func distinct(spans []record.Span, of seqs) (count int64) {
 // checkStream holds a subscription to "each saved message exactly once, in order".
 func (c *checker) checkStream(machine int, stream record.SharedStream) {
 	ledger := c.ledger(stream.Channel)
-	owed := seqs{stream.After, ledger.acked}
 	// A subscription cannot escape a message by claiming to have begun after it.
-	if first := ledger.firstTriedAfter(stream.From + c.skew); first != 0 {
-		owed.after = min(owed.after, first-1)
-	}
+	owed := seqs{min(stream.After, ledger.headAt(stream.From+c.skew)), ledger.acked}
 	if stream.Until != record.Never {
 		owed.through = ledger.lastDueBy(stream.Until - c.skew)
+	}
+	// What a slow join passed over is late. Nothing is promised before Subscribe returns.
+	var passed seqs
+	if stream.Joined != 0 {
+		passed = owed.within(seqs{0, min(stream.After, ledger.headAt(stream.Joined+c.skew))})
+		owed.after = max(owed.after, passed.through)
 	}
 	found := c.inspect(stream.Channel, stream.Tape, owed)
 	// Its app already holds what lies before its cursor.
@@ -103,6 +106,8 @@ func (c *checker) checkStream(machine int, stream record.SharedStream) {
 	about := []any{who, stream.Channel, owed.after + 1, owed.through, spanList(stream.Spans)}
 	broken, peers := &c.report.Broken, int64(1+stream.Others)
 	c.count(&broken.Lost, peers*found.missing, "lost: "+where, about...)
+	c.count(&broken.Late, peers*passed.count(), "late: %s, channel %q: a join that was due at %d ms passed over seqs %d to %d",
+		who, stream.Channel, stream.From, passed.after+1, passed.through)
 	c.count(&broken.Duplicated, peers*found.repeated, "duplicated: "+where, about...)
 	c.count(&broken.Misordered, peers*found.misordered, "misordered: "+where, about...)
 	c.count(&broken.Wrong, peers*found.wrong, "not what was acknowledged: "+where, about...)

@@ -89,3 +89,17 @@ func TestACutOffSendersClockStartsAtTheHeal(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlowJoinRecordsWhenItReturned(t *testing.T) {
+	for _, test := range []struct{ returned, from, joined int64 }{{1_200, 1_200, 0}, {6_000, 6_000, 0}, {9_000, 6_000, 9_000}} {
+		a := &actor{}
+		a.join(Line{At: 1_000, Channel: "club"})
+		s := a.streams[0]
+		if s.Joined != record.Never {
+			t.Errorf("a join without an answer returned at %d", s.Joined)
+		}
+		if s.place(shardline.Cursor{Seq: 7}, test.returned); s.From != test.from || s.Joined != test.joined || s.After != 7 {
+			t.Errorf("%+v: the record is %+v", test, s.Stream)
+		}
+	}
+}

@@ -29,6 +29,16 @@ func newStream(channel string, from int64) *stream {
 	return s
 }
 
+// place notes where the stream's first Subscribe put it, and when that returned.
+func (s *stream) place(cursor shardline.Cursor, now int64) {
+	s.cursor, s.After, s.placed = cursor, cursor.Seq, true
+	if now <= s.From {
+		s.From, s.Joined = now, 0
+	} else if s.Joined == record.Never {
+		s.Joined = now
+	}
+}
+
 func (a *actor) openStream(channel string) *stream {
 	if i := slices.IndexFunc(a.streams, func(s *stream) bool { return s.Channel == channel && s.Until == record.Never }); i >= 0 {
 		return a.streams[i]
@@ -45,7 +55,7 @@ func (a *actor) join(line Line) {
 		return
 	}
 	s := newStream(line.Channel, a.joinDeadline(line.At))
-	s.After = math.MaxUint32
+	s.After, s.Joined = math.MaxUint32, record.Never
 	a.streams = append(a.streams, s)
 	if a.session != nil {
 		s.joinedAt = &line.At
@@ -98,8 +108,7 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardlin
 	now, cursors := a.clock().NowUS(), subscription.Cursors()
 	for _, st := range streams {
 		if st.subscription = subscription; !st.placed {
-			st.cursor, st.placed = cursors[st.Channel], true
-			st.After, st.From = st.cursor.Seq, min(st.From, now/1000)
+			st.place(cursors[st.Channel], now/1000)
 			if st.joinedAt != nil && a.clockAfterAbsence(*st.joinedAt, now/1000) == *st.joinedAt {
 				a.figures.Join.Add(now-*st.joinedAt*1000, 1)
 			}

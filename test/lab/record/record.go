@@ -110,6 +110,8 @@ type Stream struct {
 	// From is the time after which posts are owed to it. Until is when it stopped being owed any,
 	// or Never if it lasted to the end.
 	From, Until int64
+	// Joined is set if Subscribe returned only after From. It is that time, or Never.
+	Joined int64 `json:",omitempty"`
 	Tape
 }
 
