@@ -98,3 +98,17 @@ Before rounds it gave 7.9 writes and 15.5 segments a peer-second, where the inst
   158 KB with tables stored by column and dense histograms, and 145 KB without the name of a peer that is like all others. Zstandard gained 2%, and
   was left out. A third of what remains is digests.
 - Every machine woke for each of the trace's 260,000 lines of churn. It now keeps only the lines that are faults.
+
+## One victim for a fault aimed at a leader
+
+A three-host run once saved nothing for six minutes. Each host had looked up the leader for itself, some 5 s after the founding, which is when the
+lead goes back to the first seat. They disagreed and killed two bridges, and the trace starts its victim again on an *empty* disk. Two empty seats wait for
+an operator, by design. It was first taken for a stall with both disks kept.
+
+| Two of three bridges killed 0 to 3 s into a new shard's run, 0 to 400 ms apart, down for 10 ms to 7 s | Runs | Outcome |
+| --- | --- | --- |
+| Disks kept | 154 | Every post saved and nothing lost |
+| Disks empty | 3 | All wait for an operator, and say so |
+
+Machine 0 now decides once, and the others ask it. Meeting in a channel was no option, as the network under test is what fails. A stalled run notes what
+its bridges are waiting for, which would have named the cause at once. The backlog and a peer process's steps had no time limit, and now have one.

@@ -68,6 +68,10 @@ func writeTrace(t *testing.T, extra ...trace.Event) string {
 		}
 		small.Events = append(small.Events, trace.Event{AtMS: at, Op: trace.OpSend, Peer: sender, Bytes: 900, Channel: small.Peers[sender].Channels[post%2]})
 	}
+	return saveTrace(t, small)
+}
+
+func saveTrace(t *testing.T, small *trace.Trace) string {
 	file, err := os.Create(filepath.Join(t.TempDir(), "small.jsonl"))
 	if err != nil {
 		t.Fatal(err)
@@ -79,9 +83,8 @@ func writeTrace(t *testing.T, extra ...trace.Event) string {
 	return file.Name()
 }
 
-func expectFaultlessReport(t *testing.T, text []byte, processes int) {
+func expectFaultlessReport(t *testing.T, text []byte, processes int) (report check.Report) {
 	t.Helper()
-	var report check.Report
 	if err := json.Unmarshal(text, &report); err != nil {
 		t.Fatal(err)
 	}
@@ -104,6 +107,7 @@ func expectFaultlessReport(t *testing.T, text []byte, processes int) {
 		report.StayedMS.Count == 0 || report.StayedMS.Count >= report.DeliveryMS.Count || report.WorstHost.DeliveryMS.Max != report.DeliveryMS.Max {
 		t.Errorf("a rate, a host or a kind of wait is missing:\n%s", text)
 	}
+	return report
 }
 
 func TestRunWithABridgeKilled(t *testing.T) {
@@ -169,7 +173,11 @@ func playOnThreeMachines(t *testing.T, flags ...string) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
-	expectFaultlessReport(t, text, testPeers/2+3)
+	for _, fault := range expectFaultlessReport(t, text, testPeers/2+3).Faults {
+		if fault.Op == string(trace.OpKill) && len(fault.Bridges) != 1 {
+			t.Errorf("the leader's kill hit bridges %v", fault.Bridges)
+		}
+	}
 
 	if err := os.RemoveAll(filepath.Join(folder, "1")); err != nil {
 		t.Fatal(err)

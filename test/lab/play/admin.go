@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"math"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -19,17 +22,18 @@ import (
 
 const (
 	// leaderTimeout bounds the wait for a frozen bridge's view of who leads.
-	leaderTimeout = 200 * time.Millisecond
-	readyPoll     = 200 * time.Millisecond
-	clockSamples  = 12
+	leaderTimeout  = 200 * time.Millisecond
+	readyPoll      = 200 * time.Millisecond
+	clockSamples   = 12
+	maxReasonBytes = 1 << 10
 )
 
 // adminClient never goes through a proxy.
 var adminClient = &http.Client{Transport: new(http.Transport), Timeout: 5 * time.Second}
 
-// get reads a path of a bridge's admin handler, and decodes the answer unless into is nil.
-func (m *machine) get(ctx context.Context, number int, path string, into any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.site.Admin(number).String()+path, nil)
+// get reads a path, and decodes the answer unless into is nil.
+func get(ctx context.Context, address netip.AddrPort, path string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address.String()+path, nil)
 	if err != nil {
 		return err
 	}
@@ -39,7 +43,8 @@ func (m *machine) get(ctx context.Context, number int, path string, into any) er
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s", path, response.Status)
+		why, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes))
+		return fmt.Errorf("%s answers %s: %q", path, response.Status, why)
 	}
 	if into == nil {
 		return nil
@@ -53,7 +58,7 @@ func (m *machine) awaitReady(ctx context.Context) error {
 	defer cancel()
 	for number := range m.site.Bridges {
 		for m.bridges[number] != nil || number == 0 {
-			err := m.get(ctx, number, "/readyz", nil)
+			err := get(ctx, m.site.Admin(number), "/readyz", nil)
 			if err == nil {
 				break
 			}
@@ -70,6 +75,16 @@ func (m *machine) awaitReady(ctx context.Context) error {
 	return nil
 }
 
+// explainStall notes what this machine's bridges are waiting for.
+func (m *machine) explainStall(ctx context.Context) {
+	for _, number := range slices.Sorted(maps.Keys(m.bridges)) {
+		if err := get(ctx, m.site.Admin(number), "/readyz", nil); err != nil {
+			m.say("bridge %d: %v", number, err)
+			m.record.Notes = append(m.record.Notes, fmt.Sprintf("bridge %d: %v", number, err))
+		}
+	}
+}
+
 // measureClock returns how far this machine's clock is behind bridge 0's, by the quickest of
 // several round trips. Machines can differ by more than a delivery takes.
 func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
@@ -78,7 +93,7 @@ func (m *machine) measureClock(ctx context.Context) (behind time.Duration) {
 	for range clockSamples {
 		var theirs int64
 		sent := time.Now()
-		if m.bridges[0] != nil || m.get(ctx, 0, bridgenode.TimePath, &theirs) != nil {
+		if m.bridges[0] != nil || get(ctx, m.site.Admin(0), bridgenode.TimePath, &theirs) != nil {
 			break
 		}
 		if took := time.Since(sent); took < quickest {
@@ -98,7 +113,7 @@ func (m *machine) leaderOf(ctx context.Context, channel string, limit time.Durat
 	var asking sync.WaitGroup
 	for seat, name := range seats {
 		asking.Go(func() {
-			_ = m.get(ctx, m.bridgeNumber(name), "/status?channel="+url.QueryEscape(channel), &views[seat])
+			_ = get(ctx, m.site.Admin(m.bridgeNumber(name)), "/status?channel="+url.QueryEscape(channel), &views[seat])
 		})
 	}
 	asking.Wait()

@@ -3,9 +3,11 @@ package play
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,9 +25,28 @@ const (
 	backlogIndex = 1 << 63
 )
 
+var errBacklogStalled = errors.New("no more of the backlog is being saved")
+
+// saveBacklog returns once the backlog is saved, or no more of it has been for a while.
+func (m *machine) saveBacklog(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// Machine 0 may still be waiting for its own peers to join.
+	giveUp := time.AfterFunc(m.setUpTime()+2*m.Patience, func() { cancel(errBacklogStalled) })
+	defer giveUp.Stop()
+	save := m.postBacklog
+	if m.Index > 0 {
+		save = m.awaitBacklog
+	}
+	if err := save(ctx, func() { giveUp.Reset(2 * m.Patience) }); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
 // postBacklog has machine 0 post every backlog. A channel has one sender, so the seq that each
 // message must get is known, and no record needs to list them.
-func (m *machine) postBacklog(ctx context.Context) error {
+func (m *machine) postBacklog(ctx context.Context, progress func()) error {
 	m.record.Backlog = m.plan.backlog
 	lines := map[string][]int{}
 	for i, backlog := range m.plan.Backlog {
@@ -47,7 +68,7 @@ func (m *machine) postBacklog(ctx context.Context) error {
 			for channel := range channels {
 				var posted uint64
 				for _, line := range lines[channel] {
-					if err := m.postLine(ctx, client, line, &posted); err != nil {
+					if err := m.postLine(ctx, client, line, &posted, progress); err != nil {
 						return fmt.Errorf("posting the backlog of %q: %w", channel, err)
 					}
 				}
@@ -59,7 +80,7 @@ func (m *machine) postBacklog(ctx context.Context) error {
 }
 
 // postLine posts one backlog line behind the messages already posted, and counts them there.
-func (m *machine) postLine(ctx context.Context, client *shardline.Peer, line int, posted *uint64) error {
+func (m *machine) postLine(ctx context.Context, client *shardline.Peer, line int, posted *uint64, progress func()) error {
 	backlog := m.plan.Backlog[line]
 	end, window := *posted+uint64(backlog.Messages), min(backlogWindow, backlogWindowBytes/max(backlog.Bytes, 1))
 	return node.Persist(ctx, func() error {
@@ -81,13 +102,14 @@ func (m *machine) postLine(ctx context.Context, client *shardline.Peer, line int
 			if flying, *posted = flying[1:], *posted+1; ack.Seq != *posted {
 				return fmt.Errorf("message %d was acknowledged as seq %d", *posted, ack.Seq)
 			}
+			progress()
 		}
 		return nil
 	})
 }
 
 // awaitBacklog watches the heads until another machine has posted the whole backlog.
-func (m *machine) awaitBacklog(ctx context.Context) error {
+func (m *machine) awaitBacklog(ctx context.Context, progress func()) error {
 	watcher, err := m.observe(ctx)
 	if err != nil {
 		return err
@@ -99,6 +121,10 @@ func (m *machine) awaitBacklog(ctx context.Context) error {
 		maps.DeleteFunc(missing, func(channel string, messages uint64) bool { return heads[channel] >= messages })
 		if err != nil || len(missing) == 0 {
 			return err
+		}
+		// These channels may come last. Machine 0 stops its bridges when it gives up.
+		if get(ctx, m.site.Admin(0), "/livez", nil) == nil {
+			progress()
 		}
 		if err := node.Sleep(ctx, 5*readyPoll); err != nil {
 			return err

@@ -111,6 +111,12 @@ func (c *child) reply(ctx context.Context) (node.Reply, error) {
 	case <-c.exited:
 		return node.Reply{}, c.failure
 	case <-ctx.Done():
+	}
+	// The time may have gone on another process.
+	select {
+	case reply := <-c.replies:
+		return reply, nil
+	default:
 		return node.Reply{}, context.Cause(ctx)
 	}
 }

@@ -2,20 +2,16 @@ package play
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/shardline/shardline/test/lab/netem"
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/trace"
 )
-
-// leaderLead is how early the machines of a run look up bridge_of. All must have done so before
-// the first acts, or a slow one would hit the successor too.
-const leaderLead = time.Second
 
 // director carries out fault lines on this machine's processes.
 type director struct {
@@ -29,12 +25,12 @@ type director struct {
 func (m *machine) directFaults(ctx context.Context) error {
 	d := &director{machine: m, dead: map[int]bool{}, killed: map[int]bool{}}
 	joined := m.stopwatch.Now()
-	for _, event := range m.plan.faults {
+	for line, event := range m.plan.faults {
 		// A machine that rejoins a run takes only the cuts from its past.
 		if m.rejoined && event.AtMS <= joined && faultKinds[event.Op] != "partition" {
 			continue
 		}
-		bridges, err := d.await(ctx, event)
+		bridges, err := d.await(ctx, line, event)
 		if err != nil {
 			return err
 		}
@@ -43,7 +39,7 @@ func (m *machine) directFaults(ctx context.Context) error {
 				return err
 			}
 		}
-		// Each machine tells of the bridges that it hit itself, so the report shows it if they disagreed.
+		// Each machine tells of the bridges that it hit itself.
 		if !m.isExternal(event.Op) && event.Op != trace.OpPartition {
 			bridges = slices.DeleteFunc(slices.Clone(bridges), func(number int) bool { return m.bridges[number] == nil })
 		}
@@ -53,19 +49,20 @@ func (m *machine) directFaults(ctx context.Context) error {
 }
 
 // await waits for an event's time, and returns the bridges that it names.
-func (d *director) await(ctx context.Context, event trace.Event) (bridges []int, err error) {
+func (d *director) await(ctx context.Context, line int, event trace.Event) (bridges []int, err error) {
 	switch {
 	case event.LastBridges:
 		bridges = d.last
 	case event.BridgeOf == "":
 		bridges = event.Bridges
 	case len(d.bridges) > 0 || d.conditions.Partitions:
-		lead, limit := time.Duration(0), leaderTimeout
-		if d.site.Machines() > 1 {
-			lead, limit = leaderLead, leaderLead-leaderTimeout
+		_ = node.Sleep(ctx, d.stopwatch.Until(event.AtMS)-d.lookAhead())
+		// A guess could hit a second bridge, so a machine that cannot ask hits none.
+		if victim, err := d.victimOf(ctx, line); err == nil {
+			bridges = []int{victim}
+		} else if !d.isExternal(event.Op) {
+			d.record.Failures = append(d.record.Failures, fmt.Sprintf("did not learn whom the %s at %d ms hits: %v", event.Op, event.AtMS, err))
 		}
-		_ = node.Sleep(ctx, d.stopwatch.Until(event.AtMS)-lead)
-		bridges = []int{d.leaderOf(ctx, event.BridgeOf, limit)}
 	}
 	if event.NamesBridges() {
 		d.last = bridges

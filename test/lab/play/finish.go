@@ -2,6 +2,7 @@ package play
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -16,6 +17,8 @@ const (
 	maxFailures = 50
 	// lingerTime lets the other machines hear the last announcement before the bridges stop.
 	lingerTime = 2 * time.Second
+	// stepPatiences bounds a step of a peer process, which may hang or make progress for ever.
+	stepPatiences = 10
 )
 
 // finish waits for sends and catch-ups, audits the histories, and hands over the record. Machines
@@ -66,9 +69,16 @@ func (m *machine) gather(ctx context.Context, order func([]node.Script) node.Ord
 	for i, process := range m.peers {
 		process.tell(order(m.plan.casts[i]))
 	}
+	limit := stepPatiences * m.Patience
+	step, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	for _, process := range m.peers {
-		if reply, err := process.reply(ctx); err == nil {
+		if reply, err := process.reply(step); err == nil {
 			replies = append(replies, reply)
+		} else if process.running() && ctx.Err() == nil {
+			m.record.Failures = append(m.record.Failures, fmt.Sprintf("%s did not end a step in %v", process.name, limit))
+			process.kill()
+			<-process.exited
 		}
 	}
 	return replies
@@ -79,6 +89,7 @@ func (m *machine) collect(ctx context.Context, watcher *observer) (doubts []node
 	heads, err := watcher.heads(ctx, channelsOf(slices.Concat(m.plan.casts...)))
 	if err != nil {
 		m.record.Failures = append(m.record.Failures, err.Error())
+		m.explainStall(ctx)
 	}
 	for _, reply := range m.gather(ctx, func(scripts []node.Script) node.Order {
 		return node.Order{Step: node.StepFinish, Heads: only(heads, channelsOf(scripts))}

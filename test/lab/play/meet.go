@@ -96,6 +96,7 @@ func (m *machine) meet(ctx context.Context, watcher *observer, stage string, wai
 	if err != nil {
 		m.say("going on before all are %s: %v", stage, err)
 		m.record.Notes = append(m.record.Notes, "went on before all were "+stage+": "+err.Error())
+		m.explainStall(ctx)
 	}
 	return next
 }

@@ -43,6 +43,8 @@ type machine struct {
 	// warm, if set, is closed once every other machine has been sent a packet.
 	warm   <-chan struct{}
 	record record.Record
+	// referee is set on machine 0.
+	referee *referee
 
 	// peers holds the process of each of the plan's casts.
 	peers     []*child
@@ -81,6 +83,9 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 		if m.warm, err = keepWarm(ctx, layout, m.Index, m.KeepWarm); err != nil {
 			return err
 		}
+	}
+	if err := m.appointReferee(ctx); err != nil {
+		return err
 	}
 	if err := m.setUp(ctx); err != nil {
 		return err
@@ -190,7 +195,7 @@ func (m *machine) startClockAfter(joined time.Time) {
 }
 
 // joinPeers has the peers join, with the backlog posted between those that miss it and the rest.
-func (m *machine) joinPeers(ctx context.Context, began time.Time) (err error) {
+func (m *machine) joinPeers(ctx context.Context, began time.Time) error {
 	for _, local := range m.bridges {
 		local.child.tell(node.Order{Step: node.StepJoinOffline})
 	}
@@ -200,12 +205,7 @@ func (m *machine) joinPeers(ctx context.Context, began time.Time) (err error) {
 	took := time.Since(began)
 	if len(m.plan.backlog) > 0 {
 		m.say("waiting for the backlog to be saved")
-		if m.Index == 0 {
-			err = m.postBacklog(ctx)
-		} else {
-			err = m.awaitBacklog(ctx)
-		}
-		if err != nil {
+		if err := m.saveBacklog(ctx); err != nil {
 			return err
 		}
 	}

@@ -13,10 +13,11 @@ import (
 )
 
 // With a list of hosts, a machine's nodes listen on ports counted from the first: its bridges,
-// then their admin handlers, then its peers.
+// then their admin handlers, then the referee, then its peers.
 const (
-	maxLocalBridges = 100
-	peerPortsOffset = 2 * maxLocalBridges
+	maxLocalBridges  = 99
+	adminPortsOffset = 100
+	peerPortsOffset  = 200
 )
 
 // Without one, each node has a loopback address of its own, and all use the same port.
@@ -121,7 +122,12 @@ func (s *Site) Admin(bridge int) netip.AddrPort {
 		return netip.AddrPortFrom(advance(firstAdminIP, bridge), s.Port)
 	}
 	links := s.Address(BridgeNode(bridge))
-	return netip.AddrPortFrom(links.Addr(), links.Port()+maxLocalBridges)
+	return netip.AddrPortFrom(links.Addr(), links.Port()+adminPortsOffset)
+}
+
+// Referee returns where the first of several machines tells the others which bridge a fault hits.
+func (s *Site) Referee() netip.AddrPort {
+	return netip.AddrPortFrom(s.Hosts[0], s.Port+peerPortsOffset-1)
 }
 
 // NodeAt is the inverse of Address.
