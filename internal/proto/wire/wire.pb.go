@@ -4073,7 +4073,9 @@ type Probe struct {
 	Due    int64  `protobuf:"zigzag64,5,opt,name=due,proto3" json:"due,omitempty"`
 	TickMs uint32 `protobuf:"varint,6,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// In place of a seq, the asker's members in each channel where that has changed.
-	Audiences     []*Head `protobuf:"bytes,7,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	Audiences []*Head `protobuf:"bytes,7,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	// With tick_ms: how many peers have the asker as their primary.
+	Peers         uint32 `protobuf:"varint,8,opt,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4150,6 +4152,13 @@ func (x *Probe) GetAudiences() []*Head {
 	return nil
 }
 
+func (x *Probe) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
 // Follows every Run that a quorum had saved at the time checked.
 type Fresh struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4162,8 +4171,10 @@ type Fresh struct {
 	// On the asker's clock, and never later than the truth: a Probe's stamp, plus the time since that came.
 	Checked int64 `protobuf:"zigzag64,6,opt,name=checked,proto3" json:"checked,omitempty"`
 	// How long the quorum took to answer, and how long this has waited for its write since.
-	TookMs        uint32 `protobuf:"varint,7,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
-	HeldMs        uint32 `protobuf:"varint,8,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	TookMs uint32 `protobuf:"varint,7,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	HeldMs uint32 `protobuf:"varint,8,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	// What the shard's newest messages cost the mean peer, in bytes a second with an allowance for packets.
+	Load          uint32 `protobuf:"varint,9,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4250,6 +4261,13 @@ func (x *Fresh) GetTookMs() uint32 {
 func (x *Fresh) GetHeldMs() uint32 {
 	if x != nil {
 		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *Fresh) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -5315,14 +5333,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05wants\x18\x03 \x03(\v2\x12.shardline.v1.WantR\x05wants\"<\n" +
 	"\bUnfollow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bchannels\x18\x02 \x03(\tR\bchannels\"\xa8\x01\n" +
+	"\bchannels\x18\x02 \x03(\tR\bchannels\"\xbe\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x16\n" +
 	"\x06prompt\x18\x04 \x01(\bR\x06prompt\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x12R\x03due\x12\x17\n" +
 	"\atick_ms\x18\x06 \x01(\rR\x06tickMs\x120\n" +
-	"\taudiences\x18\a \x03(\v2\x12.shardline.v1.HeadR\taudiences\"\xc4\x01\n" +
+	"\taudiences\x18\a \x03(\v2\x12.shardline.v1.HeadR\taudiences\x12\x14\n" +
+	"\x05peers\x18\b \x01(\rR\x05peers\"\xd8\x01\n" +
 	"\x05Fresh\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12\x17\n" +
@@ -5331,7 +5350,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\x12R\achecked\x12\x17\n" +
 	"\atook_ms\x18\a \x01(\rR\x06tookMs\x12\x17\n" +
-	"\aheld_ms\x18\b \x01(\rR\x06heldMs\"]\n" +
+	"\aheld_ms\x18\b \x01(\rR\x06heldMs\x12\x12\n" +
+	"\x04load\x18\t \x01(\rR\x04load\"]\n" +
 	"\x06Locate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
