@@ -27,6 +27,19 @@ with the process. That does not reach across machines on a network file system. 
 Only a grant names the user, and an app must start offline. Waiting for the grant in `open` would have hung a start for 15 s on a dead network; not waiting would
 have shown one user's messages to the next. So `open` waits 1 s, `stored` waits for the call, and the `user` option does away with both waits.
 
+That left storages that name no user, which went to their first opener. A new one now takes no post before it knows its user. For an old one, what could name the owner?
+
+| evidence | verdict |
+| --- | --- |
+| Grants | Never stored |
+| The pass | Signed over the device's key alone, and a leaf has no tickets |
+| Stored messages with the device's key | Used, if they name exactly one user. It works offline, and refuses another user at `open` |
+| The same on the network, in the held posts' channels | Used, for bots that never subscribe. Only the first client may ask, and it leaves its own posts out: they would prove it the author |
+| The `user` option | No: the wrong user passes it too |
+
+With none, refusing the storage would lose its posts, and so would dropping them. So they are held until the app decides. Evidence is not proof: if 0.1.0 let a second user queue a
+post, and no message of that user's is found, it passes for the first one's.
+
 ## Denials
 
 Three faults had one cause: a denial was final though it only said that the bridge had an old grant. The client had guarded against one case, a grant that had run

@@ -33,6 +33,8 @@ async function start(): Promise<void> {
   const device = `commonhall ${network} ${user}`;
   const grant = async (identity: string) => (await ask<{ grant: string }>("grant", { user, identity })).grant;
   client = await openWhenFree(device, { network, bridges, user, grant });
+  // Each name has had a storage of its own in every release.
+  await client.claim();
   notify(undefined);
   client.on("status", () => view.draw());
   await new Chat(client, user, device).start();

@@ -16,6 +16,7 @@ const RUNS_PER_LOOKUP = 8;
 const ENTRY_BYTES = 60_000;
 /** More than fit in an entry. */
 const ENTRY_RECORDS = 1024;
+const SEARCHED_MESSAGES = 1000;
 
 /** A cursor, with the chain hash there if it is known. */
 export interface Place extends Cursor {
@@ -161,6 +162,20 @@ export class Archive {
       if (count >= limit) break;
     }
     return runs.reverse().flat();
+  }
+
+  /** The names in which a device has posted, by each channel's newest messages. */
+  async usersOf(device: string): Promise<string[]> {
+    const users = new Set<string>();
+    for (const channel of await this.channels()) {
+      let count = 0;
+      for await (const records of this.backward(channel)) {
+        for (const { sender, user } of records.messagesSince(records.after)) if (sender === device) users.add(user);
+        count += records.through - records.after;
+        if (count >= SEARCHED_MESSAGES) break;
+      }
+    }
+    return [...users];
   }
 
   private async *backward(channel: string, perLookup = RUNS_PER_LOOKUP): AsyncGenerator<Records> {

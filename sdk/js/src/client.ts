@@ -25,6 +25,8 @@ const TICK_MS = 100;
 /** How long `open` waits for the first grant, to learn whose client it is. */
 const INTRODUCTION_MS = 1000;
 
+const UNCLAIMED_WARNING = "the storage has unsent posts of an unknown user: call claim or dropUnclaimed";
+
 const storagesInUse = new WeakSet<Storage>();
 
 export interface ClientEvents {
@@ -46,7 +48,6 @@ export class Client {
   private readonly reads = new Reads();
   private readonly requests = new History(this.reads, () => new Appeal(this.uplink.grants));
   private readonly uplink: Uplink;
-  private readonly archive: Archive;
   private readonly subscriptions: Subscriptions;
   private readonly posts: Outbox;
   private reported: Status = { state: "connecting" };
@@ -56,7 +57,7 @@ export class Client {
   private linked = true;
   private closing?: Promise<void>;
   private woken = false;
-  /** Resolves when the user is known, or the first call of `grant` has failed to tell. */
+  /** Resolves when the first call of `grant` has ended. */
   private readonly introduced = new Deferred<void>();
   /** Resolves when the storage's owner is no longer in doubt, or the client closes. */
   private readonly cleared = new Deferred<void>();
@@ -67,7 +68,10 @@ export class Client {
     settings: Settings,
     profile: Profile,
     private readonly writer: Writer,
+    private readonly archive: Archive,
     private readonly owner: Owner,
+    /** The storage was given, so another client may have had it, or get it. */
+    private readonly lasting: boolean,
   ) {
     const { identity } = profile;
     const wake = () => this.wake();
@@ -90,11 +94,11 @@ export class Client {
       ignoredSince: (link) => this.reads.ignoredSince(link),
       wake,
     });
-    this.archive = new Archive(writer, settings.keep);
     const leave = () => this.awaitLeave();
     const progress = (value: Progress) => this.emit("progress", value);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
     const changed = (post: Post) => {
+      owner.unclaimed.notePost(post.key);
       this.emit("post", post);
       wake();
     };
@@ -104,7 +108,7 @@ export class Client {
   /**
    * Loads the storage and starts to connect. It waits for no bridge, so it also works offline. Given a storage
    * and no `user`, it waits up to a second for the first grant, and rejects if that is another user's. Until a
-   * grant has named the owner of a storage that has one, whatever would read or change the storage waits.
+   * grant has named the user, whatever would read or change the storage waits.
    */
   static async open(options: Options): Promise<Client> {
     const { storage } = options;
@@ -116,8 +120,7 @@ export class Client {
       throw error;
     });
     client.start();
-    if (!storage || client.owner.confirmed) client.introduced.resolve();
-    await client.introduced.within(INTRODUCTION_MS);
+    if (client.inDoubt) await client.introduced.within(INTRODUCTION_MS);
     if (!client.refusal) return client;
     await client.close();
     throw client.refusal;
@@ -126,15 +129,13 @@ export class Client {
   private static async load(options: Options): Promise<Client> {
     const settings = settle(options);
     const writer = new Writer(settings.storage);
-    const [profile, owner] = await Promise.all([
-      Profile.load(writer, settings.network),
-      Owner.load(writer),
-      loadSha256(),
-    ]);
+    const [profile] = await Promise.all([Profile.load(writer, settings.network), loadSha256()]);
+    const archive = new Archive(writer, settings.keep);
+    const owner = await Owner.load(writer, archive, profile.identity.key.text);
     const refusal = settings.user && owner.admit(settings.user);
     if (refusal) throw refusal;
-    const client = new Client(settings, profile, writer, owner);
-    await Promise.all([client.posts.restore(), client.archive.purger.restore()]);
+    const client = new Client(settings, profile, writer, archive, owner, options.storage !== undefined);
+    await Promise.all([client.posts.restore(owner.unclaimed.through), archive.purger.restore()]);
     return client;
   }
 
@@ -158,13 +159,14 @@ export class Client {
       link?.welcomed ? link.target.name : undefined,
     );
     const error = state === "connecting" ? uplink.error : undefined;
-    const warning = uplink.warning(performance.now());
-    return { state, user: uplink.user, shard: uplink.dialler.shard, bridge, standby, error, warning };
+    const unclaimed = this.owner.unclaimed.posts || undefined;
+    const warning = uplink.warning(performance.now()) ?? (unclaimed ? UNCLAIMED_WARNING : undefined);
+    return { state, user: uplink.user, shard: uplink.dialler.shard, bridge, standby, error, warning, unclaimed };
   }
 
   /** The posts that are not yet saved, oldest first, including those from before a restart. */
   get outbox(): Post[] {
-    return this.owner.inDoubt ? this.posts.added : this.posts.posts;
+    return this.inDoubt ? this.posts.added : this.posts.posts;
   }
 
   /** Returns the function that removes the listener. */
@@ -220,18 +222,31 @@ export class Client {
   async stored(channel: string, limit = 50): Promise<Message[]> {
     this.checkOpen();
     if (limit !== Infinity) checkCount("the limit", limit);
-    await this.introduced.promise;
-    await this.awaitLeave();
-    this.checkOpen();
-    return this.archive.newest(channel, limit);
+    await this.awaitRights();
+    return this.owner.unclaimed.hides(channel) ? [] : this.archive.newest(channel, limit);
   }
 
   /** The channels of which the storage has a cursor, and perhaps messages. */
   async storedChannels(): Promise<string[]> {
-    await this.introduced.promise;
-    await this.awaitLeave();
+    await this.awaitRights();
+    return (await this.archive.channels()).filter((channel) => !this.owner.unclaimed.hides(channel));
+  }
+
+  /** Vouches that what the storage held before it knew its user is this user's. Its posts then join the outbox. */
+  async claim(): Promise<void> {
     this.checkOpen();
-    return this.archive.channels();
+    await this.awaitLeave();
+    const through = await this.owner.unclaimed.claim();
+    if (through > 0) await this.posts.restore(0, through);
+    this.wake();
+  }
+
+  /** Removes the posts that `status.unclaimed` counts. */
+  async dropUnclaimed(): Promise<void> {
+    this.checkOpen();
+    await this.awaitLeave();
+    await this.owner.unclaimed.dropPosts();
+    this.wake();
   }
 
   /**
@@ -321,7 +336,28 @@ export class Client {
 
   /** What must resolve before the storage is read or changed, if anything. */
   private awaitLeave(): Promise<void> | undefined {
-    return this.owner.inDoubt ? this.cleared.promise.then(() => this.checkOpen()) : undefined;
+    return this.inDoubt ? this.cleared.promise.then(() => this.checkOpen()) : undefined;
+  }
+
+  /** Unclaimed messages also wait for the first call of `grant`, which says who may see them. */
+  private async awaitRights(): Promise<void> {
+    await this.awaitLeave();
+    if (this.owner.unclaimed.hidesAny) await this.introduced.promise;
+    this.checkOpen();
+  }
+
+  /** Nothing has shown yet whose client this is. */
+  private get inDoubt(): boolean {
+    return this.lasting && !this.owner.confirmed;
+  }
+
+  /** If the network cannot tell, the posts stay unclaimed. */
+  private askForAuthor(user: string): void {
+    const newest = async (channel: string) => (await this.history(channel, { limit: 1000 })).messages;
+    this.owner.unclaimed
+      .inquire(this.identity, user, newest)
+      .then((proven) => (proven ? this.claim() : undefined))
+      .catch(() => {});
   }
 
   private checkOpen(): void {
@@ -379,6 +415,7 @@ export class Client {
     const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });
     if (summary(status) === summary(this.reported)) return;
     this.reported = status;
+    if (status.unclaimed && status.user) this.askForAuthor(status.user);
     this.emit("status", status);
   }
 

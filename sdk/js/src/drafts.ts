@@ -7,6 +7,17 @@ import { exactText } from "./frames.js";
 import { SendSchema } from "./gen/wire_pb.js";
 import { sha256 } from "./sha256.js";
 import type { Draft } from "./statements.js";
+import { type KeyRange, sortable } from "./storage.js";
+
+const PREFIX = "outbox/";
+
+/** Posts are numbered in the order of the calls. */
+export const draftKey = (number: number): string => PREFIX + sortable(number);
+export const draftNumber = (key: string): number => Number(key.slice(PREFIX.length));
+export const draftsIn = (after: number, through = Number.MAX_SAFE_INTEGER - 1): KeyRange => ({
+  from: draftKey(after + 1),
+  to: draftKey(through + 1),
+});
 
 const checksum = ({ channel, key, salt, payload, deletion }: Draft) =>
   sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : ""));

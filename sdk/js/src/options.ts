@@ -34,8 +34,10 @@ export interface Status {
   readonly standby?: string;
   /** While connecting: why the last try failed. Once closed: why the client closed itself, if it did. */
   readonly error?: Error;
-  /** Why a bridge has turned down a grant, or this device's key, within the last minute. */
+  /** Why a bridge has turned down a grant, or this device's key, within the last minute. Or that posts are unclaimed. */
   readonly warning?: string;
+  /** How many unsent posts of an unknown author await `claim` or `dropUnclaimed`, if any. */
+  readonly unclaimed?: number;
 }
 
 export type Settings = Required<Omit<Options, "network" | "user">> & { network: PublicKey; user?: string };

@@ -2,7 +2,7 @@ import { base64url } from "jose";
 import { Appeal, type Review } from "./appeal.js";
 import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
-import { decodeDraft, encodeDraft } from "./drafts.js";
+import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { closedError, ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "./id.js";
@@ -11,11 +11,9 @@ import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js
 import type { Link } from "./link.js";
 import { type Decisions, type Moment, Sender, type Terms } from "./sender.js";
 import { type Draft, sendStatement } from "./statements.js";
-import { sortable, under } from "./storage.js";
 import type { Uplink } from "./uplink.js";
 import type { Writer } from "./writer.js";
 
-const PREFIX = "outbox/";
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
 /** How long after a bridge's last word of its progress an upload counts as going on. */
@@ -111,12 +109,20 @@ export class Outbox implements Decisions<Entry, Link> {
     return [...this.entries.values()].filter((entry) => !this.restored.has(entry));
   }
 
-  async restore(): Promise<void> {
-    for (const [storedAs, stored] of await this.writer.storage.last(under(PREFIX), Infinity)) {
-      this.lastNumber = Number(storedAs.slice(PREFIX.length));
+  /** Takes up the stored posts with these numbers. */
+  async restore(after = 0, through?: number): Promise<void> {
+    this.lastNumber = Math.max(this.lastNumber, after);
+    for (const [storedAs, stored] of await this.writer.storage.last(draftsIn(after, through), Infinity)) {
+      this.lastNumber = Math.max(this.lastNumber, draftNumber(storedAs));
       const entry = new Entry(storedAs, decodeDraft(stored), new Appeal(this.uplink.grants));
       this.restored.add(entry);
-      this.admit(entry, undefined);
+      // The app may have used the key again while this post was unclaimed.
+      const twin = this.entries.get(nameOf(entry));
+      if (!twin) this.admit(entry, undefined);
+      else
+        void Promise.allSettled([twin.saved]).then(
+          () => this.entries.has(nameOf(entry)) || this.admit(entry, undefined),
+        );
     }
     await this.admitting;
   }
@@ -149,7 +155,7 @@ export class Outbox implements Decisions<Entry, Link> {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
       const draft = { ...fields, salt: randomBytes(SALT_BYTES) };
-      entry = new Entry(PREFIX + sortable(++this.lastNumber), draft, new Appeal(this.uplink.grants));
+      entry = new Entry(draftKey(++this.lastNumber), draft, new Appeal(this.uplink.grants));
       const change = { put: entry.storedAs, value: encodeDraft(draft) };
       const write = () => this.writer.write([change], true);
       this.admit(entry, this.leave?.()?.then(write) ?? write());

@@ -1,31 +1,33 @@
 import { decodeJwt } from "jose";
+import type { Archive } from "./archive.js";
 import { fromUtf8, utf8 } from "./bytes.js";
 import { ifSound, ShardlineError } from "./errors.js";
+import { Unclaimed } from "./unclaimed.js";
 import type { Writer } from "./writer.js";
 
 const KEY = "user";
 
-/** The one user to whom a storage belongs: the first that opened it, by the `user` option or by a grant. */
+/**
+ * The one user to whom a storage belongs: the one in whose name its device has posted, or else the first to open it.
+ * That opener does not get what it held before, which stays `unclaimed`.
+ */
 export class Owner {
   /** This client's user is known, and is the storage's. */
   confirmed = false;
-  private recorded: boolean;
 
   private constructor(
     private readonly writer: Writer,
+    readonly unclaimed: Unclaimed,
     private user: string | undefined,
-  ) {
-    this.recorded = user !== undefined;
-  }
+    private recorded: boolean,
+  ) {}
 
-  static async load(writer: Writer): Promise<Owner> {
+  static async load(writer: Writer, archive: Archive, device: string): Promise<Owner> {
     const stored = await writer.storage.get(KEY);
-    return new Owner(writer, stored && fromUtf8(stored));
-  }
-
-  /** The storage is somebody's, and nothing has shown yet whether this client's user is that one. */
-  get inDoubt(): boolean {
-    return this.user !== undefined && !this.confirmed;
+    if (stored) return new Owner(writer, await Unclaimed.load(writer), fromUtf8(stored), true);
+    const [user, ...others] = await archive.usersOf(device);
+    if (user !== undefined && others.length === 0) return new Owner(writer, new Unclaimed(writer), user, false);
+    return new Owner(writer, await Unclaimed.everything(writer, archive, others.length > 0), undefined, false);
   }
 
   /** Returns the refusal, if this is another user. It does not name the owner, who may not want that known. */
@@ -37,7 +39,7 @@ export class Owner {
     this.confirmed = true;
     if (this.recorded) return undefined;
     this.recorded = true;
-    this.writer.write([{ put: KEY, value: utf8(user) }], true).catch(() => {
+    this.writer.write([{ put: KEY, value: utf8(user) }, this.unclaimed.record()], true).catch(() => {
       this.recorded = false;
     });
     return undefined;
@@ -45,7 +47,10 @@ export class Owner {
 
   /** No bridge takes a grant that names nobody, so such a one is let through to be told why. */
   admitGrant(token: string): ShardlineError | undefined {
-    const user = ifSound(() => decodeJwt(token.trim()).sub);
-    return user && typeof user === "string" ? this.admit(user) : undefined;
+    const { sub: user, read } = ifSound(() => decodeJwt(token.trim())) ?? {};
+    if (!user || typeof user !== "string") return undefined;
+    const refusal = this.admit(user);
+    if (!refusal) this.unclaimed.reveal(user, read ?? {});
+    return refusal;
   }
 }

@@ -60,7 +60,7 @@ export class Model implements Stage {
 
   grant(seconds = 3600): string {
     const iat = Math.floor(this.networkMs / 1000);
-    return jwt({ iat, exp: iat + seconds, jti: Math.random() });
+    return jwt({ sub: "user", iat, exp: iat + seconds, jti: Math.random() });
   }
 
   async client(_user: string, options: Partial<Options> = {}): Promise<Client> {
