@@ -2125,7 +2125,11 @@ type Beat struct {
 	// The next beat comes within half the usual time.
 	Brisk bool `protobuf:"varint,7,opt,name=brisk,proto3" json:"brisk,omitempty"`
 	// From a primary: the stale homes that the shard's other seats lack as well, so that no move would help.
-	Everywhere    []uint32 `protobuf:"varint,8,rep,packed,name=everywhere,proto3" json:"everywhere,omitempty"`
+	Everywhere []uint32 `protobuf:"varint,8,rep,packed,name=everywhere,proto3" json:"everywhere,omitempty"`
+	// From a primary: until its next beat, dial no standby that is only a spare.
+	Hold bool `protobuf:"varint,9,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The bridge has a queue, and its next beat, or an answer, may come this much later than usual.
+	SlackMs       uint32 `protobuf:"varint,10,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2214,6 +2218,20 @@ func (x *Beat) GetEverywhere() []uint32 {
 		return x.Everywhere
 	}
 	return nil
+}
+
+func (x *Beat) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *Beat) GetSlackMs() uint32 {
+	if x != nil {
+		return x.SlackMs
+	}
+	return 0
 }
 
 type Ping struct {
@@ -4418,7 +4436,10 @@ type Census struct {
 	// Whether the sender has time for members that the others could hand over.
 	AtEase bool `protobuf:"varint,10,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
 	// Home shards whose news is overdue at the sender.
-	Doubtful      []uint32 `protobuf:"varint,11,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful []uint32 `protobuf:"varint,11,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// The sender's steady clock, and the receiver's last stamp plus the time since it came, or 0. They show queues.
+	Stamp         uint64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Echo          uint64 `protobuf:"varint,13,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4479,6 +4500,20 @@ func (x *Census) GetDoubtful() []uint32 {
 		return x.Doubtful
 	}
 	return nil
+}
+
+func (x *Census) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Census) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
 }
 
 type Inspect struct {
@@ -5177,7 +5212,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"#\n" +
 	"\x05Leave\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xd8\x01\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\"\x87\x02\n" +
 	"\x04Beat\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.shardline.v1.HeadR\x05heads\x12\x14\n" +
@@ -5188,7 +5223,10 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05brisk\x18\a \x01(\bR\x05brisk\x12\x1e\n" +
 	"\n" +
 	"everywhere\x18\b \x03(\rR\n" +
-	"everywhere\"I\n" +
+	"everywhere\x12\x12\n" +
+	"\x04hold\x18\t \x01(\bR\x04hold\x12\x19\n" +
+	"\bslack_ms\x18\n" +
+	" \x01(\rR\aslackMs\"I\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x15\n" +
@@ -5361,13 +5399,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"m\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\"\x97\x01\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x17\n" +
 	"\aat_ease\x18\n" +
 	" \x01(\bR\x06atEase\x12\x1a\n" +
-	"\bdoubtful\x18\v \x03(\rR\bdoubtful\"Q\n" +
+	"\bdoubtful\x18\v \x03(\rR\bdoubtful\x12\x14\n" +
+	"\x05stamp\x18\f \x01(\x04R\x05stamp\x12\x12\n" +
+	"\x04echo\x18\r \x01(\x04R\x04echo\"Q\n" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
