@@ -3,9 +3,9 @@ package follow
 import "time"
 
 const (
-	// clubSize is the audience from which a channel's messages may wait for a round.
-	clubSize = 100
-	// Each channel may cause this many deliveries a second outside rounds, and save up for savingTime.
+	// From an audience of clubSize a channel's messages may wait for a round, and from hallSize they do.
+	clubSize, hallSize = 100, 1000
+	// A channel between those may cause this many deliveries a second outside rounds, and save up for savingTime.
 	promptRate = 1000
 	savingTime = 16 * time.Second
 	silence    = 4 * time.Second
@@ -24,7 +24,7 @@ type Thrift struct {
 // Prompt notes some messages, and reports whether they are to go at once.
 func (t *Thrift) Prompt(now time.Duration, messages, audience int) bool {
 	owed := max(t.paidAt-now, 0) + time.Duration(messages)*time.Duration(audience)*time.Second/promptRate
-	prompt := audience < clubSize || now >= t.silentAt || owed <= savingTime
+	prompt := audience < clubSize || now >= t.silentAt || audience < hallSize && owed <= savingTime
 	t.paidAt, t.silentAt = now+min(owed, savingTime), now+silence
 	return prompt
 }

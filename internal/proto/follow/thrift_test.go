@@ -17,7 +17,7 @@ func TestOnlyCostlyChannelsWaitForARound(t *testing.T) {
 		"900 in a flood":                  {900, 10 * time.Millisecond, 1000, 17, 20},
 		"the town square":                 {150_000, 60 * time.Millisecond, 1000, 1, 1},
 		"the town square, now and then":   {150_000, silence, 10, 10, 10},
-		"a large channel, once a second ": {5000, time.Second, 100, 3, 4},
+		"a large channel, once a second ": {5000, time.Second, 100, 1, 1},
 	} {
 		var thrift Thrift
 		prompt := 0
