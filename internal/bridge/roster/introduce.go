@@ -39,8 +39,9 @@ type place struct {
 	// root is whether the bridge means to go on pushing to it.
 	root bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
-	offers  int
-	offerAt time.Duration
+	// offeredAt is that of the last, until the member has a parent.
+	offers             int
+	offerAt, offeredAt time.Duration
 	// pushed counts the pushes to it since then.
 	pushed  int
 	ticket  *wire.Ticket
@@ -81,7 +82,9 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	if !m.eager || orphaned {
 		m.depth, m.offers, m.pushed = int(standing.Depth), 0, 0
 	}
-	r.enlist(m)
+	if r.enlist(m); !m.eager {
+		r.endOffer(now, m)
+	}
 	if orphaned {
 		m.depth = 0
 		m.doubtParent(now)
@@ -113,7 +116,7 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 		c.setRoot(m, true)
 		m.offerAt = now + rootTime
 	}
-	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && r.mayOffer(now, m) {
+	if !m.root && c.members >= meshMembers && c.relays.Len() > 0 && now >= m.offerAt && r.mayOffer(m) {
 		r.offer(now, m, relay)
 	}
 }
@@ -145,7 +148,7 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 		if parent = r.newParent(now, m, relay); parent == nil {
 			return
 		}
-		r.payForOffer(now, m)
+		r.beginOffer(now, m)
 	}
 	parent.promise(now, relay)
 	m.depth, m.given = parent.depth+1, parent

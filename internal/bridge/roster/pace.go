@@ -1,43 +1,53 @@
 package roster
 
 import (
+	"slices"
 	"time"
-
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// A new parent costs two peers a handshake, which is worth some forty pushes. So offers have a pace, or
-// the orphans of a crowd that has left would fill their machines. And they go first to the edges that will
-// carry most. Meanwhile the bridge pushes, which costs a peer no more than a parent would.
+// A new parent costs two peers a handshake, which is worth some forty pushes. So only a few are under
+// way at once. Meshes then form quickly on machines that have time, and slowly on those that have none,
+// as when a crowd has left its orphans behind. Meanwhile the bridge pushes, which costs a peer no more
+// than a parent would.
 const (
-	offersPerSecond = 300
-	offerBurst      = 800
-	// An edge soon pays if its channel has this audience, or once the bridge has pushed this often to its peer.
-	payingAudience = 2000
-	payingPushes   = 12
-	// A bridge with many times this many peers offers other edges at that fraction of the pace.
-	fewPeers = 500
+	// An edge may take only the first few places, unless it is likely to carry much.
+	fewPlaces, offerPlaces = 2, 48
+	// nearOffer is how long an offer takes between idle neighbours. Distant peers get more places in proportion.
+	nearOffer = 50 * time.Millisecond
 )
 
-// worth is 1 for an edge that just pays. It guesses a channel's audience from one circle: a club gathers in
-// its home shard, and a large channel's members are spread over all.
-func (r *Roster) worth(m *membership) float64 {
-	audience := m.circle.members * netmap.Seats
-	if m.peer.Shard != m.topic.home {
-		audience *= len(r.netmap.Shards)
-	}
-	return max(float64(audience)/payingAudience, float64(m.pushed)/payingPushes)
+// offering is the offers that have had no answer yet.
+type offering struct {
+	underWay []*membership
+	// quickest is the least time that one has taken, or 0.
+	quickest time.Duration
 }
 
-// mayOffer has an edge leave some of the burst to worthier ones.
-func (r *Roster) mayOffer(now time.Duration, m *membership) bool {
-	return r.offerPace.TokensAt(time.Time{}.Add(now)) > offerBurst/2/(1+r.worth(m))
+// mayOffer takes a large circle, or many pushes since the member had a parent, for a busy channel.
+func (o *offering) mayOffer(m *membership) bool {
+	places := min(fewPlaces+m.circle.members/2+2*m.pushed, offerPlaces)
+	return len(o.underWay) < places*int(max(o.quickest, nearOffer))/int(nearOffer)
 }
 
-func (r *Roster) payForOffer(now time.Duration, m *membership) {
-	cost := 1
-	if r.worth(m) < 1 {
-		cost = max(cost, (len(r.members)-r.standbys.Len())/fewPeers)
+func (o *offering) beginOffer(now time.Duration, m *membership) {
+	m.offeredAt, o.underWay = now, append(o.underWay, m)
+}
+
+// endOffer takes the word that a member has a parent.
+func (o *offering) endOffer(now time.Duration, m *membership) {
+	if m.offeredAt == 0 {
+		return
 	}
-	r.offerPace.ReserveN(time.Time{}.Add(now), cost)
+	if took := now - m.offeredAt; o.quickest == 0 || took < o.quickest {
+		o.quickest = took
+	}
+	m.offeredAt = 0
+	o.forgetOffers(now)
+}
+
+// forgetOffers frees the places of those that are answered or overdue.
+func (o *offering) forgetOffers(now time.Duration) {
+	o.underWay = slices.DeleteFunc(o.underWay, func(m *membership) bool {
+		return m.offeredAt == 0 || now-m.offeredAt > o.quickest+firstOfferWait/2
+	})
 }

@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -80,13 +78,12 @@ type Roster struct {
 
 	topics ordered.Map[string, *topic]
 	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
-	unsealed ordered.Map[*topic, *topic]
-	sealAt   time.Duration
-	memory   follow.Budget
-	// offerPace paces introductions, on a clock that begins at the zero time.
-	offerPace   *rate.Limiter
+	unsealed    ordered.Map[*topic, *topic]
+	sealAt      time.Duration
+	memory      follow.Budget
 	chasedUntil time.Duration
 
+	offering
 	beats
 	outages
 	handout
@@ -129,7 +126,7 @@ func (peer *member) answering(now time.Duration) bool { return now-peer.heard < 
 // New returns an empty roster.
 func New(config Config, m *netmap.Map) *Roster {
 	return &Roster{
-		Config: config, netmap: m, offerPace: rate.NewLimiter(offersPerSecond, offerBurst), sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: cmp.Or(config.WindowBytes, memoryBytes)},
+		Config: config, netmap: m, sealAt: wire.Never, memory: follow.Budget{Age: windowAge, Keep: keepTime, Limit: cmp.Or(config.WindowBytes, memoryBytes)},
 		members: map[wire.LinkID]*member{}, byKey: map[identity.Key]*member{}, counts: map[uint32]*headcount{},
 		lockouts: map[uint32]*lockouts{},
 	}
@@ -224,6 +221,7 @@ func (r *Roster) Tick(now time.Duration) {
 		r.sealDue(now)
 	}
 	if now >= r.slotAt() {
+		r.forgetOffers(now)
 		r.beatNextSlot(now)
 		r.sweepBans(now)
 		r.sweepRights(now)
