@@ -273,9 +273,18 @@ func (r *Replica) mayStep(from int, m *raftpb.Message) bool {
 	order := r.tail.compare(theirs)
 	if order > 0 || order == 0 && counting || r.eager() && cmp.Or(order, from-r.config.Seat) > 0 {
 		r.campaign()
+		r.takeAsBacking(from, m)
 		return false
 	}
 	return true
+}
+
+// takeAsBacking counts a weaker rival's pre-vote for this seat. It shows that the rival has no leader
+// either, which is all that its answer would, half a round trip later.
+func (r *Replica) takeAsBacking(rival int, m *raftpb.Message) {
+	if status := r.node.BasicStatus(); status.RaftState == raft.StatePreCandidate && m.GetTerm() == status.GetTerm()+1 {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(rival)), Term: m.Term})
+	}
 }
 
 func (r *Replica) eachFollower(visit func(seat int, progress tracker.Progress)) {

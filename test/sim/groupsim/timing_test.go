@@ -16,9 +16,9 @@ func TestFailoverTimes(t *testing.T) {
 		strike    func(w *world, leader *bridge)
 		near, far time.Duration
 	}{
-		{"killed", func(_ *world, leader *bridge) { leader.kill() }, 50 * ms, 1500 * ms},
-		{"frozen", func(_ *world, leader *bridge) { leader.process.frozen = true }, 1000 * ms, 2300 * ms},
-		{"cut off", (*world).isolate, 1000 * ms, 2300 * ms},
+		{"killed", func(_ *world, leader *bridge) { leader.kill() }, 50 * ms, 1100 * ms},
+		{"frozen", func(_ *world, leader *bridge) { leader.process.frozen = true }, 1000 * ms, 1800 * ms},
+		{"cut off", (*world).isolate, 1000 * ms, 1800 * ms},
 		{"deaf", func(w *world, leader *bridge) {
 			for _, other := range w.bridges {
 				w.block(other, leader, true)
