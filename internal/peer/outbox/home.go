@@ -108,6 +108,7 @@ func (h *home) fill(now time.Duration) {
 		return
 	}
 	for links := h.routes(); len(links) > 0; {
+		h.start(h.uplink.RTT())
 		line := &h.turns
 		if len(h.doubts) > 0 {
 			line = &h.doubts

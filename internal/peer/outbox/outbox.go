@@ -134,7 +134,7 @@ func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
 	at := o.homeOf(channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
-		h = &home{Outbox: o, Home: at, pace: newPace(o.uplink.RTT()), ghosts: map[string]ghost{}}
+		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, ghosts: map[string]ghost{}}
 		o.homes[at.Shard] = h
 	}
 	l := h.lanes.Get(channel)
@@ -213,8 +213,7 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 			h.expectCrowd(now)
 		}
 		if h.link == 0 || h.link != primary && h.link != standby {
-			h.stall = nil
-			h.restart(0, o.lastAttempt+1)
+			h.changeLink(now)
 		}
 		h.fill(now)
 	}

@@ -44,8 +44,11 @@ type pace struct {
 	reached uint64
 }
 
-func newPace(rtt time.Duration) pace {
-	return pace{limit: max(firstFlightBytes, int(farFirstFlightBytes*min(rtt, farthest)/farthest)), quickest: farBridges}
+// start sizes the first flight. Sends that are made before there is a link do not know their round trip.
+func (p *pace) start(rtt time.Duration) {
+	if p.limit == 0 {
+		p.limit = max(firstFlightBytes, int(farFirstFlightBytes*min(rtt, farthest)/farthest))
+	}
 }
 
 // note takes a leader's word, which came after a wait beyond the path's own time.

@@ -72,6 +72,17 @@ func (h *home) setBack(now time.Duration, problem *wire.Problem) {
 	h.stall.scoutAt = min(h.stall.scoutAt, now+max(setbackWait*h.stall.slowdown(now), min(problem.Retry(), time.Second)))
 }
 
+// changeLink sends all that fits over a new link, in case the old one was at fault. A stall goes on until
+// a leader speaks, since the home may be.
+func (h *home) changeLink(now time.Duration) {
+	stalled := h.stall
+	h.stall = nil
+	h.restart(0, h.lastAttempt+1)
+	if h.fill(now); stalled != nil && h.flying > 0 {
+		h.stall, stalled.scoutAt = stalled, now+h.patience(now)
+	}
+}
+
 // scout repeats the oldest sends. It does not wait for an answer's round trips between repeats: a bridge
 // passes attempts to a silent leader until it hears of the next, so a far peer would miss that moment by as long.
 func (h *home) scout(now time.Duration) {

@@ -111,6 +111,7 @@ export class Home<T extends Draft, L> {
 
   tick(moment: Moment<L>): void {
     const { now, primary, standby } = moment;
+    const { stall } = this;
     if (this.link === undefined || (this.link !== primary && this.link !== standby)) {
       if (this.link !== undefined) this.restart(undefined, this.sender.lastAttempt + 1);
       [this.link, this.stall] = [primary, undefined];
@@ -126,6 +127,8 @@ export class Home<T extends Draft, L> {
     }
     if (now >= this.resendAt(moment)) this.scout(moment);
     this.fill(moment);
+    // All that fits has gone over a new link, in case the old one was at fault. But the home may be.
+    if (stall && !this.stall && this.flying > 0) this.stall = { ...stall, scoutAt: now + this.pace.patienceMs(now) };
   }
 
   /** Handles a word about an attempt. */
