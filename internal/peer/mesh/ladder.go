@@ -58,7 +58,7 @@ func (n *Node) startLadder(now time.Duration, ch *channel) {
 	l.step = level
 	if l.newest > ch.window.Head.Seq {
 		l.step, l.target = awaitingParent, l.newest
-		l.next = now + parentTime + time.Duration(ch.depth())*(hopTime+n.Uplink.RTT()/2)
+		l.next = now + parentTime + time.Duration(ch.depth())*hopTime + time.Duration(ch.depth()-1)*n.Uplink.RTT()/2
 		if n.congested() {
 			// What the parent has sent may be in the node's own queue, and asking again would only lengthen that.
 			l.next = max(min(l.next, now+congestedParentTime), now+n.Uplink.Lag())
@@ -115,12 +115,15 @@ func (n *Node) askBridge(now time.Duration, ch *channel, pulls *pulls) {
 	}
 }
 
-// pullAll skips the ladder for a peer that is late already.
-func (n *Node) pullAll() {
+// pullAll skips the ladder for a peer that is late already. A parent that has gone with the old bridge
+// shows by its silence, before the next message needs it.
+func (n *Node) pullAll(now time.Duration) {
 	var pulls pulls
 	for ch := range n.channels.All {
 		if !ch.fed() {
-			pulls.add(n.bridge, ch)
+			if pulls.add(n.bridge, ch); !n.congested() {
+				n.ask(now, ch.parent, ch, &pulls)
+			}
 		}
 	}
 	pulls.send(n.Effects)

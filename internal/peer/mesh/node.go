@@ -183,7 +183,7 @@ func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
 	}
 	n.announce(now, n.channels.Values())
 	if link != 0 && now-n.beatAt > awayTime {
-		n.pullAll()
+		n.pullAll(now)
 	}
 }
 
