@@ -92,6 +92,7 @@ func (b *Bridge) watchTrunks(now time.Duration) {
 			b.hub.Send(id, &wire.Ping{})
 		}
 	}
+	b.feeds.Detour(now, func(seat string) bool { return b.hears(now, seat) })
 }
 
 func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {

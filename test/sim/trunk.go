@@ -64,6 +64,7 @@ func (b *bridge) watchTrunks() {
 			t.end.Send(&wire.Ping{})
 		}
 	}
+	b.feeds.Detour(b.clock(), b.hears)
 }
 
 func (b *bridge) endTrunk(t *trunk) {

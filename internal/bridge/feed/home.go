@@ -46,6 +46,8 @@ type home struct {
 	// trustedAt stands in for newsAt while a new seat's first runs are on their way. It is granted
 	// once, so that a bridge that keeps changing seats is still called stale.
 	trustedAt time.Duration
+	// detoured is set from a Detour until some seat gives its word.
+	detoured bool
 	// probedAt is the stamp of the source's last probe, and unechoed that of one that it has yet to show
 	// it got, or wire.Never. A source that has stopped hearing this bridge vouches for nothing later.
 	probedAt, unechoed time.Duration
@@ -71,7 +73,7 @@ func (r *Reader) overdue(now time.Duration, h *home, since time.Duration) time.D
 
 func (r *Reader) late(now time.Duration, h *home) bool {
 	// After a pause the silence was this bridge's own, and what the source sent meanwhile waits to be read.
-	return h.source == "" || r.overdue(now, h, max(h.since, r.wokeAt)) > lateBy
+	return h.source == "" || h.detoured || r.overdue(now, h, max(h.since, h.trustedAt, r.wokeAt)) > lateBy
 }
 
 // Fresh takes a seat's word. It returns the round trip that this shows.
@@ -87,6 +89,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	}
 	switch {
 	case from == h.source && min(echo, checked) >= h.since:
+		h.detoured = false
 		r.settleAhead(now, h)
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
@@ -100,20 +103,29 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 		if r.clock == 0 {
 			r.clock = h.clock
 		}
+	case h.detoured && h.source != "" && checked > h.freshAt:
+		// The home has a quorum again, and the source gets the time that a move to this seat would take.
+		h.detoured, h.trustedAt = false, checked
 	case from == h.source || echo <= h.since && h.source != "":
 	// A follower's check takes a round trip more than the leader's, so the chosen seat need not be the fresher.
 	case h.source == "" || r.late(now, h) && echo > h.freshAt || from == h.chosen && r.mayGoHome(now, h) && rtt < 2*h.rtt+lateBy:
-		if h.source != "" && r.late(now, h) {
-			r.Counters.Moves++
-		}
-		if r.leaveSource(h); h.freshAt >= h.since {
+		if h.freshAt >= h.since {
 			h.trustedAt = checked
 		}
-		h.source, h.since, h.rtt, h.path, h.unechoed = from, now, min(rtt, maxRTT), path, wire.Never
-		h.ahead, h.joined, h.left = ordered.Map[*cursor, *cursor]{}, h.cursors.Values(), nil
-		r.speak(now, h, true)
+		h.rtt, h.path = min(rtt, maxRTT), path
+		r.move(now, h, from)
 	}
 	return rtt
+}
+
+func (r *Reader) move(now time.Duration, h *home, seat string) {
+	if h.source != "" && r.late(now, h) {
+		r.Counters.Moves++
+	}
+	r.leaveSource(h)
+	h.source, h.since, h.unechoed, h.detoured = seat, now, wire.Never, false
+	h.ahead, h.joined, h.left = ordered.Map[*cursor, *cursor]{}, h.cursors.Values(), nil
+	r.speak(now, h, true)
 }
 
 // settleAhead needs the source to have sent all that a quorum has.

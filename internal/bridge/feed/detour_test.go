@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// electing returns a reader whose source, seat a, has been silent for a while, as have the others.
+func electing(t *testing.T) *listener {
+	l := &listener{}
+	l.Reader = NewReader("far", &netmap.Map{Limits: netmap.DefaultLimits(), Shards: []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}}}, l)
+	l.Follow("club", false)
+	l.answer("a")
+	l.answer("a")
+	l.Run(l.now, "a", &wire.Run{Channel: "club"}, newRig(t, 9).Slice(0, 7))
+	l.now, l.got = l.now+2*time.Second, ""
+	return l
+}
+
+func only(seat string) func(string) bool { return func(other string) bool { return other == seat } }
+
+func TestAFeedLeavesASilentSeatBeforeTheElectionEnds(t *testing.T) {
+	l := electing(t)
+	if l.Detour(l.now, func(string) bool { return true }); l.Source(0) != "a" {
+		t.Fatalf("it left a seat that answers for %q", l.Source(0))
+	}
+	l.Detour(l.now, only("b"))
+	if l.Run(l.now, "b", &wire.Run{Channel: "club"}, newRig(t, 9).Slice(7, 9)); l.got != "7-9 " || len(l.Stale(l.now)) != 1 {
+		t.Errorf("it handed on %q, and calls %v stale with no seat's word", l.got, l.Stale(l.now))
+	}
+	if l.Detour(l.now, only("c")); l.Source(0) != "b" {
+		t.Errorf("with no word between, it moved on to %q", l.Source(0))
+	}
+	// The new leader's word comes a round trip before a follower's.
+	if l.answer("c"); l.Source(0) != "b" || len(l.Stale(l.now)) > 0 {
+		t.Errorf("at the leader's word it is with %q, and calls %v stale", l.Source(0), l.Stale(l.now))
+	}
+}
+
+func TestADetourToASeatWithoutAQuorumEnds(t *testing.T) {
+	l := electing(t)
+	l.Detour(l.now, only("b"))
+	l.answer("c")
+	l.now += time.Second
+	if l.answer("c"); l.Source(0) != "c" {
+		t.Errorf("it is still with %q", l.Source(0))
+	}
+}
