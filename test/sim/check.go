@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// rollCallTime of a force is counted against the promise.
+	// rollCallTime of a force is counted against the promise even where its outage is excused.
 	rollCallTime = 300 * time.Millisecond
 	// A force takes two roll calls, an election and a refill.
 	forceTime, forceRoundTrips = 400 * time.Millisecond, 12
@@ -90,8 +90,9 @@ func (w *world) checkWaits(r *Report) {
 		r.violate("a forced shard had no leader for %v, which is over %v", w.forcedOutage, longest)
 	}
 	if w.RoundTrip > fastRoundTrip {
-		// No bridge serves a shard from a force until the survivor has refilled a second seat.
-		limit = promise + max(w.forcedOutage-rollCallTime, 0)
+		if limit = promise; w.ExcuseForce {
+			limit += max(w.forcedOutage-rollCallTime, 0)
+		}
 	}
 	if slowest := micros(all.Live.Max); slowest > limit {
 		r.violate("the slowest delivery took over %v: %v", limit, r.seconds.slowest)
@@ -110,9 +111,8 @@ func (w *world) checkCosts(r *Report) {
 	idle := r.Between(w.now-wire.PingEvery, w.now)
 	payloads := idle.Copies + idle.FeedIntake + idle.FromHistory
 	frames, others := float64(idle.Frames)/float64(w.Peers), float64(idle.Frames-idle.Beats)/float64(w.Peers)
-	// In a mix, seats may still be evening out their members, and a newcomer's channel starts a feed.
-	if frames > maxIdleFrames*wire.PingEvery.Seconds() || !w.scenario.strict && (payloads > 0 || others > maxIdleOthers) {
-		r.violate("traffic does not die away: %d payloads and %d frames in the last %v", payloads, idle.Frames, wire.PingEvery)
+	if payloads > 0 || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
+		r.violate("traffic does not die away: %d payloads and %d frames, %d of them beats, in the last %v", payloads, idle.Frames, idle.Beats, wire.PingEvery)
 	}
 	before, after := r.Between(w.Warmup, w.Warmup+w.Duration/10), r.Between(end-w.Duration/10, end)
 	if was, is := before.PerDelivery(before.FromPeers), after.PerDelivery(after.FromPeers); w.scenario.fault != nil && is < shareKept*was {
@@ -128,7 +128,7 @@ func (w *world) checkCosts(r *Report) {
 	if float64(calm.FeedIntake) > maxCalmFeedCopies*float64(calm.FeedIntake-calm.FeedDuplicates) {
 		r.violate("%d of the bridges' %d copies were duplicates", calm.FeedDuplicates, calm.FeedIntake)
 	}
-	if calm.Failovers+calm.FeedMoves > 0 {
-		r.violate("%d peers and %d feeds failed over although nothing failed", calm.Failovers, calm.FeedMoves)
+	if calm.Failovers+calm.FeedMoves+calm.Handovers > 0 {
+		r.violate("%d peers and %d feeds failed over, and %d peers were asked to move, although nothing failed", calm.Failovers, calm.FeedMoves, calm.Handovers)
 	}
 }

@@ -28,6 +28,7 @@ type group struct {
 }
 
 func (g *group) watch() {
+	before := g.leader
 	g.leader = nil
 	var term uint64
 	for _, name := range g.Seats {
@@ -37,7 +38,9 @@ func (g *group) watch() {
 		}
 	}
 	if g.leader != nil {
-		g.ledEpoch = g.Epoch
+		if g.ledEpoch = g.Epoch; g.leader != before {
+			g.world.narrate(g.world.now, "%s leads shard %d", g.leader.name, g.shard)
+		}
 	} else if g.ledEpoch != g.Epoch {
 		g.world.forcedOutage += watchEvery
 	}

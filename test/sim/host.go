@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
@@ -31,6 +32,7 @@ type host struct {
 	// hidden hosts drop inbound connections, like one behind a NAT.
 	hidden   bool
 	isBridge bool
+	watched  bool
 	door     door
 
 	// process is nil while the host is down, and life counts its starts.
@@ -50,7 +52,7 @@ type host struct {
 
 func (w *world) place(h *host, name string) {
 	number := len(w.hosts) + 1
-	*h = host{world: w, region: w.regions[number%len(w.regions)], name: name}
+	*h = host{world: w, region: w.regions[number%len(w.regions)], name: name, watched: slices.Contains(w.Watch, name)}
 	h.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 16), byte(number >> 8), byte(number)}), listenPort)
 	// The number keeps the bridges' short names apart.
 	binary.BigEndian.PutUint32(h.key[:], uint32(number))

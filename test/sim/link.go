@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -10,10 +11,11 @@ import (
 
 const (
 	listenPort = 7400
-	// TCP's own timers: the wait before a second SYN, and the bounds of a retransmission's, as links set them.
+	// TCP's own timers: the wait before a second SYN, and the bounds of a retransmission's. Linux before 6.15
+	// does not let a link lower the upper one.
 	synRetry      = time.Second
 	minRetransmit = 200 * time.Millisecond
-	maxRetransmit = time.Second
+	maxRetransmit = 2 * time.Minute
 	connectTries  = 2
 	loopback      = 50 * time.Microsecond
 )
@@ -108,7 +110,8 @@ func (e *end) connect(try int) {
 
 func (e *end) handshake(life int, deadline time.Duration) {
 	switch h := e.host; {
-	case h.process == nil || h.life != life || h.region.now >= deadline:
+	// TLS cannot finish with a caller that has hung up.
+	case h.process == nil || h.life != life || h.region.now >= deadline || slices.Contains(e.held, nil):
 		e.refuse()
 	case h.frozen || !e.passable():
 		e.later(minRetransmit, func() { e.handshake(life, deadline) })
@@ -240,7 +243,7 @@ func (e *end) reset() {
 func (e *end) show(direction string, message wire.Message) {
 	const longest = 200
 	h := e.host
-	if h.name != h.world.Watch {
+	if !h.watched {
 		return
 	}
 	text := fmt.Sprintf("%T %v", message, message)
@@ -252,5 +255,12 @@ func (e *end) show(direction string, message wire.Message) {
 	case *wire.Send:
 		text = fmt.Sprintf("*wire.Send %s key %s, attempt %d, behind %q", m.Channel, m.Key, m.Attempt, m.Behind.GetKey())
 	}
-	fmt.Fprintf(h.world.Frames, "%.3f %s %s: %s\n", h.region.now.Seconds(), direction, e.far.host.name, text[:min(len(text), longest)])
+	h.world.narrate(h.region.now, "%s %s %s: %s", h.name, direction, e.far.host.name, text[:min(len(text), longest)])
+}
+
+// narrate prints a line if any node is watched.
+func (w *world) narrate(at time.Duration, format string, args ...any) {
+	if len(w.Watch) > 0 {
+		fmt.Fprintf(w.Frames, "%.3f %s\n", at.Seconds(), fmt.Sprintf(format, args...))
+	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +29,8 @@ type peer struct {
 	core       *peercore.Core
 	subscription
 	liar *liar
+	// handovers counts this life's moves that a bridge asked for.
+	handovers uint64
 	// offline is set while the trace has it away, and queued are the posts that wait for its return.
 	offline bool
 	queued  []trace.Event
@@ -52,7 +53,7 @@ func (p *peer) start() {
 	if p.listens {
 		config.ListenPort = listenPort
 	}
-	p.core = peercore.New(config, p, checker{p.world})
+	p.core, p.handovers = peercore.New(config, p, checker{p.world}), 0
 	if p.netmap != nil {
 		p.core.SetMap(p.clock(), p.netmap)
 	}
@@ -79,20 +80,9 @@ func (p *peer) disturb() {
 
 func (p *peer) recover() {
 	if p.faults--; p.faults == 0 {
-		p.backAt = p.region.now
-		for _, l := range p.lanes {
-			if l.missed = 0; p.world.scenario.strict {
-				l.missed = l.head(l.home.Epoch)
-			}
+		if p.backAt = p.region.now; p.caughtUp {
+			p.liveFrom = p.backAt
 		}
-		p.noteLive()
-	}
-}
-
-// noteLive begins the promise again for a peer that is back, and has what it missed.
-func (p *peer) noteLive() {
-	if p.liveFrom == wire.Never && p.faults == 0 && p.caughtUp && !slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.cursor < l.missed }) {
-		p.liveFrom = p.region.now
 	}
 }
 
@@ -127,6 +117,8 @@ func (p *peer) receive(from *end, message wire.Message) {
 		}
 	case *wire.Beat:
 		count.Beats++
+	case *wire.Handover:
+		count.Handovers++
 	case *wire.Problem:
 		if m.Code == wire.Code_CODE_SHARD_FULL && p.core.Uplink.Membership.Pass.GetSignature() != nil {
 			count.Displaced++
@@ -146,7 +138,11 @@ func (p *peer) receive(from *end, message wire.Message) {
 // Send, Dial and Denied complete mesh.Effects.
 func (p *peer) Send(id wire.LinkID, message wire.Message) {
 	if _, promoted := message.(*wire.Promote); promoted {
-		p.region.count().Failovers++
+		if asked := p.core.Uplink.Tally.MovesHandover; asked == p.handovers {
+			p.region.count().Failovers++
+		} else {
+			p.handovers = asked
+		}
 	}
 	switch e := p.ends.Get(id); {
 	case e == nil:

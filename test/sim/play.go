@@ -66,6 +66,9 @@ func (p *peer) missBacklog() {
 
 func (w *world) perform(e trace.Event) {
 	p, c := w.peers[e.Peer], w.channels[e.Channel]
+	if len(e.Peers) > 1 || e.Op == trace.OpHeal || e.NamesBridges() {
+		defer func() { w.narrate(w.now, "%s of %d peers and %s", e.Op, len(e.Peers), w.namesHit(e)) }()
+	}
 	switch e.Op {
 	case trace.OpSend:
 		if p.offline {
@@ -138,6 +141,13 @@ func (w *world) bridgesOf(e trace.Event) (named []*bridge) {
 	return named
 }
 
+func (w *world) namesHit(e trace.Event) (names []string) {
+	for i := 0; e.NamesBridges() && i < len(w.lastHit); i++ {
+		names = append(names, w.lastHit[i].name)
+	}
+	return names
+}
+
 func (b *bridge) hit(e trace.Event) {
 	switch e.Op {
 	case trace.OpKill:
@@ -181,7 +191,7 @@ func (p *peer) join(c *channel) {
 	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.channel == c }) {
 		return
 	}
-	l := &lane{channel: c, cursor: c.head(c.home.Epoch), epoch: c.home.Epoch, fetching: true, joinedAt: p.world.now + promise}
+	l := &lane{channel: c, cursor: c.head(c.home.Epoch), epoch: c.home.Epoch, fetching: true, joinedAt: p.world.now}
 	p.lanes = append(p.lanes, l)
 	p.run(p.life, func() {
 		p.core.Mesh.Join([]string{c.name})

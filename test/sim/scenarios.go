@@ -23,8 +23,7 @@ type Scenario struct {
 	// calm is whether nothing fails, so that nothing should be repaired or fail over.
 	calm bool
 
-	// strict judges as the lab does. Every post must be acknowledged, and be on time after its sender's
-	// return too. A reader's absence lasts until it has what it missed.
+	// strict is whether every post must be acknowledged, and be on time after its sender's return too.
 	strict bool
 	load   Load
 

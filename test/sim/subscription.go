@@ -36,10 +36,8 @@ type lane struct {
 	fetching bool
 	// aside is set for a query, and for a channel that has been left. Neither is timed.
 	aside bool
-	// joinedAt is when a join was answered, or should have been. Later posts are owed on time.
+	// joinedAt is when the peer asked to join. Later posts are owed on time.
 	joinedAt time.Duration
-	// missed is the head as the peer came back, where its absence lasts until it has that.
-	missed uint64
 }
 
 type download struct {
@@ -99,7 +97,6 @@ func (p *peer) deliver(l *lane, through uint64) {
 		}
 	}
 	l.cursor = through
-	p.noteLive()
 }
 
 func (p *peer) tendDownloads() {
@@ -201,7 +198,6 @@ func (p *peer) answerRead(id uint64, frame *wire.Frame) {
 		for i, span := range d.spans {
 			if span.Problem == nil {
 				d.lanes[i].cursor, d.lanes[i].epoch = span.After.Seq, span.Epoch
-				d.lanes[i].joinedAt = min(d.lanes[i].joinedAt, p.region.now)
 				p.reach(d, i, span.After.Seq)
 			}
 		}
@@ -229,7 +225,7 @@ func (p *peer) noteCaughtUp() {
 		return
 	}
 	if p.caughtUp = true; p.faults == 0 {
-		p.noteLive()
+		p.liveFrom = p.region.now
 		p.region.second(p.backAt).CatchUp.Add((p.region.now - p.backAt).Microseconds(), 1)
 	}
 }

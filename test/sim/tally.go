@@ -23,9 +23,10 @@ type Figures struct {
 	FeedIntake, FeedDuplicates uint64
 	// Frames, Beats and WakeUps are the peers'.
 	Frames, Beats, WakeUps, Dials uint64
-	// Failovers are peers' moves to their standby, and FeedMoves bridges' moves to another seat.
-	Failovers, FeedMoves uint64
-	ReadsTurnedAway      uint64
+	// Failovers are peers' own moves to their standby, Handovers bridges' requests for one, and FeedMoves
+	// bridges' moves to another seat.
+	Failovers, Handovers, FeedMoves uint64
+	ReadsTurnedAway                 uint64
 	// Displaced counts the peers that a full shard turned away although they held its pass.
 	Displaced uint64
 	// The queues are how far the fullest machine of each kind was behind.
@@ -35,7 +36,7 @@ type Figures struct {
 func (f *Figures) counters() []*uint64 {
 	return []*uint64{
 		&f.Copies, &f.Pushes, &f.FromPeers, &f.FromBridge, &f.Repairs, &f.FromHistory, &f.FeedIntake, &f.FeedDuplicates,
-		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
+		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.Handovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
 	}
 }
 
@@ -94,8 +95,8 @@ func (d delivery) String() string {
 	if m == nil {
 		return "none"
 	}
-	return fmt.Sprintf("%s posted to %s at %v; saved after %v, and at %s after %v",
-		m.sender.name, m.channel.name, m.from, m.savedAt-m.from, d.reader.name, d.wait.Round(step))
+	return fmt.Sprintf("%s posted key %d to %s at %v; saved as %d in shard %d after %v, and at %s after %v",
+		m.sender.name, m.number, m.channel.name, m.from, m.ID().Seq(), m.channel.home.shard, m.savedAt-m.from, d.reader.name, d.wait.Round(step))
 }
 
 func (t *tally) second(at time.Duration) *Figures {

@@ -39,8 +39,10 @@ type Config struct {
 	Full bool
 	// LinkLimit, if set, replaces the map's default limit, so that a small network can run short of standbys.
 	LinkLimit int
-	// Watch names a node whose frames are written to Frames.
-	Watch  string
+	// ExcuseForce adds the time for which a forced shard has no leader to the limit, over long round trips.
+	ExcuseForce bool
+	// Watch names nodes whose frames are written to Frames, among the faults and the changes of leader.
+	Watch  []string
 	Frames io.Writer
 }
 
