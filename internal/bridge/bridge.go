@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -76,6 +77,8 @@ type Bridge struct {
 	metrics   *metrics
 	rollbacks *rollbackSigns
 	callBacks chan struct{}
+	// pressure has the bits of the feeds' last, for the seats.
+	pressure atomic.Uint64
 	// peerLinks is how many links of peers the open files allow.
 	peerLinks int
 	// checkers leaves a quarter of the processors free of signature checks.
@@ -129,10 +132,12 @@ func Start(config Config) (*Bridge, error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, config.Map)
 	b.sources = newSources(b, len(config.Map.Shards))
+	b.sources.setLimits(config.Map.Limits)
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
 		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience, Memory: config.Memory,
+		Pressure: func() float64 { return math.Float64frombits(b.pressure.Load()) },
 	})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -21,6 +22,7 @@ func (d driver) Tick(now time.Duration) {
 	if d.feeds.Tick(now) {
 		d.watchTrunks(now)
 	}
+	d.pressure.Store(math.Float64bits(d.feeds.Pressure()))
 	d.roster.Tick(now)
 }
 
@@ -58,6 +60,8 @@ func (e effects) Ask(bridge string, message wire.Message) {
 }
 
 func (e effects) Members(channel string) int { return e.bridge.roster.Subscribers(channel) }
+
+func (e effects) Peers() int { return e.bridge.roster.Peers() }
 
 func (e effects) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
 	e.bridge.roster.Deliver(now, channel, run, held)

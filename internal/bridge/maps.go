@@ -49,6 +49,7 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 	b.config.Logger.Info("adopted a map", "version", m.Version)
 	b.netmap.Store(m)
 	b.host.SetMap(m)
+	b.sources.setLimits(m.Limits)
 	b.spread(m, current)
 	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
 		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))

@@ -90,6 +90,8 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "feed_moves_total", "Feeds that left a seat which was late.", float64(c.FeedMoves), nil)
 	emit(counter, "feed_alarms_total", "Times that all seats of a late home were probed.", float64(c.FeedAlarms), nil)
 	emit(counter, "questions_total", "Requests that carried reads to homes.", float64(c.Questions), nil)
+	emit(counter, "peer_load_bytes_total", "What all channels' messages have cost the mean peer.", float64(c.LoadBytes), nil)
+	emit(counter, "pressed_seconds_total", "Time for which the network's load has held channels near their usual rates.", float64(c.PressedMs)/1000, nil)
 	emit(counter, "pushed_total", "Payloads pushed to peers.", float64(c.Pushed), nil)
 	emit(counter, "pulled_total", "Payloads sent to peers as repairs.", float64(c.Pulled), nil)
 	emit(counter, "pages_fetched_total", "Pages loaded into the history cache.", float64(c.PagesFetched), nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -40,6 +41,12 @@ func newSources(b *Bridge, shards int) *sources {
 		}
 	})
 	return s
+}
+
+func (s *sources) setLimits(limits netmap.Limits) {
+	for shard := range s.byShard {
+		s.use(&s.byShard[shard], func(_ time.Duration, source *feed.Source) { source.SetLimits(limits) })
+	}
 }
 
 // with uses a shard's source. It leaves the writes to another goroutine, which keeps system calls out of the seat's own.

@@ -72,6 +72,10 @@ type Counters struct {
 	FeedMoves  uint64 `json:"feed_moves"`
 	FeedAlarms uint64 `json:"feed_alarms"`
 	Questions  uint64 `json:"questions"`
+	// LoadBytes is what all channels' messages have cost the mean peer, with an allowance for packets.
+	// PressedMs is the time for which that has held channels near their usual rates.
+	LoadBytes uint64 `json:"load_bytes"`
+	PressedMs uint64 `json:"pressed_ms"`
 	// The rest count payloads, apart from PagesFetched.
 	FeedReceived   uint64 `json:"feed_received"`
 	FeedDuplicates uint64 `json:"feed_duplicates"`
@@ -111,6 +115,7 @@ func (b *Bridge) Status(channel string) Status {
 	c.Saved, c.Refused, c.Problems = b.metrics.sendCounts()
 	c.FeedReceived, c.FeedDuplicates = b.feeds.Counters.Received, b.feeds.Counters.Duplicates
 	c.FeedMoves, c.FeedAlarms, c.Questions = b.feeds.Counters.Moves, b.feeds.Counters.Alarms, b.feeds.Counters.Questions
+	c.LoadBytes, c.PressedMs = b.feeds.Counters.LoadBytes, b.feeds.Counters.PressedMs
 	c.Pushed, c.Pulled = b.roster.Counters.Pushed, b.roster.Counters.Pulled
 	return status
 }

@@ -72,6 +72,9 @@ func (b *bridge) tick() {
 		b.watchTrunks()
 	}
 	for s := range b.homes.All {
+		if s.process != nil {
+			s.process.Desk.SetPressure(b.clock(), b.feeds.Pressure())
+		}
 		if b.clock() >= s.Deadline() {
 			s.Tick(b.clock())
 		}
@@ -236,6 +239,8 @@ func (b *bridge) Deliver(now time.Duration, channel string, run chain.Run, held 
 func (b *bridge) Undo(channel string) {
 	b.region.violate("%s took %s for rolled back, which no scenario does", b.name, channel)
 }
+
+func (b *bridge) Peers() int { return b.roster.Peers() }
 
 func (b *bridge) Members(channel string) int { return b.roster.Subscribers(channel) }
 

@@ -76,6 +76,7 @@ func (h *home) follow(index int) {
 		h.process = seat.New(h, h.shard, b.disk(h.shard), replica.Config{Seat: index, KeepBytes: keepBytes, Rand: b.newRandom()}, h.layout)
 		h.process.StartTicking(time.Duration(b.region.random.Int64N(int64(replica.TickInterval))))
 	}
+	h.SetLimits(b.netmap.Limits)
 	h.process.Desk.SetMap(b.netmap.Shards[h.shard].Seats, b.netmap.Limits)
 	h.process.Turn(func() { h.process.Core.SetLayout(h.layout) })
 }

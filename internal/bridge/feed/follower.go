@@ -27,6 +27,7 @@ type follower struct {
 	// behind are the taps that the log could not serve when they last needed it.
 	behind  ordered.Map[*tap, *tap]
 	waiting []*wire.Run
+	peers   int
 
 	// stamp is its last probe's. Its clock is at least offset ahead of the seat's, by the better of its
 	// last two probes, and sample by the last.
@@ -56,6 +57,7 @@ func (s *Source) Probe(now time.Duration, from Follower, probe *wire.Probe) {
 		if f.tick == 0 {
 			s.standing++
 		}
+		s.countPeers(f, int(probe.Peers))
 		f.tick, f.phase = time.Duration(probe.TickMs)*time.Millisecond, time.Duration(probe.Due)-f.offset
 		f.freshAt, s.checkEvery = min(f.freshAt, f.next(now, f.tick)), f.tick/2
 		s.dueAt = min(s.dueAt, f.freshAt, s.checkedAt+s.checkEvery)
@@ -147,7 +149,7 @@ func (s *Source) vouch(now time.Duration, f *follower) {
 		f.told = s.last
 		f.Send(&wire.Fresh{
 			Shard: word.Shard, Epoch: word.Epoch, Leader: word.Leader, TimeMs: word.TimeMs,
-			Echo: f.stamp, Checked: int64(s.last.began + f.offset),
+			Echo: f.stamp, Checked: int64(s.last.began + f.offset), Load: uint32(s.load.At(now)),
 			TookMs: uint32((s.last.ended - s.last.began).Milliseconds()), HeldMs: uint32((now - s.last.ended).Milliseconds()),
 		})
 	}

@@ -57,6 +57,7 @@ type home struct {
 	leader    string
 	// clock is the home's group time less the driver's, or 0.
 	clock time.Duration
+	load  uint32
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -91,6 +92,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source && min(echo, checked) >= h.since:
 		h.detoured = false
 		r.settleAhead(now, h)
+		h.load = fresh.Load
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
 		} else if echo >= h.unechoed {
@@ -195,7 +197,7 @@ func (r *Reader) probeAll(now time.Duration, h *home) {
 func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
 	h.probedAt, h.unechoed = now, min(h.unechoed, now)
 	return &wire.Probe{
-		Shard: h.shard, Stamp: uint64(now), Prompt: prompt,
+		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, Peers: uint32(r.effects.Peers()),
 		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -26,8 +27,9 @@ type Effects interface {
 	Deliver(now time.Duration, channel string, run chain.Run, held bool)
 	// Undo says that a channel's home no longer has all that was delivered. A jump follows.
 	Undo(channel string)
-	// Members counts the bridge's peers in a channel.
+	// Members counts the bridge's peers in a channel, and Peers all of them.
 	Members(channel string) int
+	Peers() int
 }
 
 // Counters count since the reader began.
@@ -36,6 +38,8 @@ type Counters struct {
 	Received, Duplicates uint64
 	// Moves count the late sources that were left, Alarms the probes of all a home's seats, and Questions the Locates.
 	Moves, Alarms, Questions uint64
+	// LoadBytes is what messages have cost the mean peer, and PressedMs the time spent under pressure.
+	LoadBytes, PressedMs uint64
 }
 
 // Reader is a bridge's end of its feeds.
@@ -57,6 +61,11 @@ type Reader struct {
 	lateHomes int
 	// clock is network time less the driver's.
 	clock time.Duration
+
+	gauge   surge.Gauge
+	gaugeAt time.Duration
+	// own is the load of the bridge's own peers.
+	own surge.Load
 }
 
 type cursor struct {
@@ -68,6 +77,7 @@ type cursor struct {
 	sent follow.Head
 	// members is what the source was last told.
 	members int
+	load    surge.Load
 }
 
 // NewReader returns the feeds of the named bridge, which follow nothing yet.
@@ -145,7 +155,7 @@ func (r *Reader) take(now time.Duration, c *cursor, run chain.Run, held bool) in
 	}
 	news := run.Since(c.head.Seq)
 	c.head = c.sent
-	r.effects.Deliver(now, c.channel, news, held)
+	r.effects.Deliver(now, c.channel, news, r.surging(now, c, news.Bytes()) || held)
 	return news.Len()
 }
 
@@ -162,7 +172,10 @@ func (r *Reader) Tick(now time.Duration) (watched bool) {
 	if watched = now >= r.watchAt; watched {
 		r.watchHomes(now)
 	}
-	r.dueAt = r.watchAt
+	if now >= r.gaugeAt {
+		r.gaugeLoad(now)
+	}
+	r.dueAt = min(r.watchAt, r.gaugeAt)
 	for h := range r.waiting.All {
 		if now >= h.turnAt {
 			r.speak(now, h, false)

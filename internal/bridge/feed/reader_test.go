@@ -20,6 +20,7 @@ type listener struct {
 
 func (*listener) Tell(string, wire.Message) {}
 func (*listener) Ask(string, wire.Message)  {}
+func (*listener) Peers() int                { return 0 }
 func (*listener) Members(string) int        { return 0 }
 func (l *listener) Undo(string)             { l.got += "undo " }
 

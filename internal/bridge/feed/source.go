@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -42,6 +43,11 @@ type Source struct {
 	lately    lately
 	dueAt     time.Duration
 
+	limits netmap.Limits
+	load   surge.Load
+	// peers counts those of all followers.
+	peers int
+
 	// standing counts the followers that are written to each tick.
 	standing int
 	// waiters wait for the next check to begin. last is the newest that succeeded, or nil.
@@ -56,6 +62,7 @@ type channel struct {
 	taps    ordered.Map[*tap, *tap]
 	members int
 	thrift  follow.Thrift
+	load    surge.Load
 }
 
 // tap is one follower's cursor in one channel.
@@ -71,7 +78,7 @@ type tap struct {
 
 // NewSource returns a source without followers.
 func NewSource(seat Seat) *Source {
-	return &Source{seat: seat, channels: map[string]*channel{}, dueAt: wire.Never}
+	return &Source{seat: seat, channels: map[string]*channel{}, dueAt: wire.Never, limits: netmap.Limits{}.Filled()}
 }
 
 func (s *Source) follower(to Follower) *follower {
@@ -133,6 +140,7 @@ func (s *Source) Unfollow(to Follower, channels []string) {
 		for t := range f.taps.All {
 			s.remove(t)
 		}
+		s.countPeers(f, 0)
 		if s.followers.Delete(to); f.tick != 0 {
 			s.standing--
 		}
@@ -160,6 +168,7 @@ func (s *Source) Applied(now time.Duration, channel string, epoch uint32, run ch
 	if c == nil {
 		return
 	}
+	s.meter(now, c, run.Bytes())
 	held := !c.thrift.Prompt(now, run.Len(), s.Audience(channel))
 	waits := held || c.taps.Len() >= wideFollowers && c.members >= wideAudience
 	whole := c.frames(epoch, run, held)

@@ -46,6 +46,7 @@ func budgetsOf(b *netmap.Budgets) []budget {
 		{"user-read-rate", "channels that one user reads a second at a bridge (0: the default)", &b.UserReadRate},
 		{"user-places", "one user's devices in a shard (0: 64, or a tenth of a small shard)", &b.UserPlaces},
 		{"channel-delivery-rate", "a channel's bytes a second times its audience (0: the default)", &b.ChannelDeliveryRate},
+		{"peer-delivery-rate", "bytes a second for the mean peer from all channels, with 32 KiB for a packet (0: the default)", &b.PeerDeliveryRate},
 	}
 }
 

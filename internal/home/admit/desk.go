@@ -108,6 +108,9 @@ func (d *Desk) SetMap(names [netmap.Seats]string, limits netmap.Limits) {
 // SetOwnLimits gives the limits of single channels and prefixes.
 func (d *Desk) SetOwnLimits(own netmap.OwnLimits) { d.rates.own, d.rates.maps = own, d.rates.maps+1 }
 
+// SetPressure says how far the whole network is over its budget, from 0 to 1.
+func (d *Desk) SetPressure(now time.Duration, pressure float64) { d.rates.weather.Set(now, pressure) }
+
 // Offer queues a request.
 func (d *Desk) Offer(now time.Duration, request Request) {
 	d.now = now

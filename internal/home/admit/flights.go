@@ -176,8 +176,9 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 		for seq := saved.Run.After() + 1; seq <= saved.Run.Through(); seq++ {
 			record := saved.Run.Record(seq)
 			user := string(record.User())
-			d.queue.charge(d.now, d.users.open(user), (&wire.Send{Payload: record.Payload()}).HeldBytes())
-			d.rates.learnPost(d.now, user, saved.Channel, c)
+			bytes := (&wire.Send{Payload: record.Payload()}).HeldBytes()
+			d.queue.charge(d.now, d.users.open(user), bytes)
+			d.rates.learnPost(d.now, user, saved.Channel, bytes, c)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -54,6 +55,7 @@ type rates struct {
 	netmap.Limits
 	own      netmap.OwnLimits
 	audience Audience
+	weather  surge.Weather
 	// maps counts the maps, so that a channel's account can keep its own limits until the next.
 	maps int
 	// posters has when each user may post again in a channel that is in slow mode.
@@ -86,16 +88,37 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	if *mayPostAt = min(*mayPostAt, now+slow); now < *mayPostAt {
 		return overloaded(fmt.Sprintf("the channel is in slow mode: each user may post once in %v", slow), *mayPostAt-now)
 	}
-	charges := r.charges(send, u, c, 1-channelReserve*(1-favour))
+	share := 1 - channelReserve*(1-favour)
+	charges := r.charges(send, u, c, share)
 	for _, charge := range charges {
 		if wait := charge.wait(now); wait > 0 {
 			return overloaded(charge.over, wait)
 		}
 	}
+	if refusal := r.admitInSurge(now, send, c, share); refusal != nil {
+		return refusal
+	}
 	for _, charge := range charges {
 		charge.spent += charge.cost
 	}
 	*mayPostAt = now + slow
+	return nil
+}
+
+// admitInSurge holds a channel near its habit while the network is under pressure. The bucket also runs
+// down in calm, so the posts that make the pressure have used up their channels' bursts.
+func (r *rates) admitInSurge(now time.Duration, send *wire.Send, c *channel, share float64) *wire.Problem {
+	rate, burst := c.habit.Allowance(&r.weather, float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1)))
+	cost := c.habit.Cost(now, send.HeldBytes(), r.Tick())
+	post := charge{&c.surges, cost, share * burst, rate, "the network is delivering all that it can, and the channel is busier than usual"}
+	c.surges.spent = min(c.surges.spent, burst)
+	if wait := post.wait(now); r.weather.Pressure == 0 || c.limits.ByteRate > 0 {
+		post.promised = 0
+	} else if wait > 0 {
+		return overloaded(post.over, wait)
+	}
+	post.spent += cost
+	c.habit.Add(now, &r.weather, cost)
 	return nil
 }
 
@@ -125,8 +148,9 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [5]
 	}
 }
 
-// learnPost keeps a follower's note of a saved post, so that an election does not end a slow mode's waits.
-func (r *rates) learnPost(now time.Duration, user, channel string, c *channel) {
+// learnPost keeps a follower's note of a saved post, so that an election ends no habit, and no slow mode's waits.
+func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, c *channel) {
+	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
 	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 {
 		*r.poster(user, channel) = now + time.Duration(slow)*time.Second
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 )
 
 const (
@@ -47,10 +48,11 @@ type user struct {
 
 type channel struct {
 	account
-	deliveries bucket
-	audience   int
-	limits     netmap.ChannelLimits
-	limitsFrom int
+	deliveries, surges bucket
+	habit              surge.Habit
+	audience           int
+	limits             netmap.ChannelLimits
+	limitsFrom         int
 }
 
 // accounts holds those that were last seen.

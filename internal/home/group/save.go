@@ -29,6 +29,9 @@ const unseenBytes = 32 << 20
 
 // serve makes at most one entry, so that a flood of sends does not hold up Raft's traffic.
 func (s *seat) serve(now time.Duration) error {
+	if ask := s.host.config.Pressure; ask != nil {
+		s.desk.SetPressure(now, ask())
+	}
 	s.offer(now)
 	more, err := s.desk.Serve(now)
 	if errors.Is(err, store.ErrRotten) {

@@ -41,6 +41,8 @@ type Config struct {
 	Rebuilt func(shard uint32)
 	// Audience is asked for every send, in the seat's loop. It may be nil.
 	Audience func(shard uint32, channel string) (peers int, known bool)
+	// Pressure is asked at every turn of that loop. See surge.Gauge. It may be nil.
+	Pressure func() float64
 	// Served reports whether a quorum of a shard's seats has just answered this bridge.
 	Served func(shard uint32) bool
 	// Fatal reports a failure of the disk, after which the Host saves nothing.

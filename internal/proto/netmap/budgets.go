@@ -24,6 +24,8 @@ type Budgets struct {
 	UserPlaces int64 `json:"user_places,omitempty"`
 	// ChannelDeliveryRate bounds a channel's bytes a second times its audience.
 	ChannelDeliveryRate int64 `json:"channel_delivery_rate,omitempty"`
+	// PeerDeliveryRate is what all channels together may cost the mean peer a second, as package surge counts it.
+	PeerDeliveryRate int64 `json:"peer_delivery_rate,omitempty"`
 }
 
 // OwnLimits lists the channels and prefixes that have any. It is replaced whole, never changed in place.
@@ -50,6 +52,7 @@ func (l Limits) Filled() Limits {
 	l.UserJoinRate, l.UserReadRate = cmp.Or(l.UserJoinRate, 2000), cmp.Or(l.UserReadRate, 2000)
 	l.UserPlaces = cmp.Or(l.UserPlaces, max(min(64, int64(l.ShardPeers)/10), Seats))
 	l.ChannelDeliveryRate = cmp.Or(l.ChannelDeliveryRate, 256<<20)
+	l.PeerDeliveryRate = cmp.Or(l.PeerDeliveryRate, 128<<10)
 	return l
 }
 
@@ -67,7 +70,7 @@ func (all OwnLimits) For(channel string) (best ChannelLimits) {
 }
 
 func (b Budgets) check() error {
-	if min(b.UserByteRate, b.UserByteBurst, b.UserJoinRate, b.UserReadRate, b.UserPlaces, b.ChannelDeliveryRate) < 0 {
+	if min(b.UserByteRate, b.UserByteBurst, b.UserJoinRate, b.UserReadRate, b.UserPlaces, b.ChannelDeliveryRate, b.PeerDeliveryRate) < 0 {
 		return errors.New("every limit must be positive")
 	}
 	return nil

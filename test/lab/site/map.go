@@ -23,6 +23,7 @@ func (s *Site) Map(shards int, unlimited bool) (*netmap.Map, error) {
 		limits.UserMessageRate, limits.UserMessageBurst = outOfReach, outOfReach
 		limits.ChannelMessageRate, limits.ChannelMessageBurst = outOfReach, outOfReach
 		limits.ChannelByteRate, limits.ChannelByteBurst = outOfReach, outOfReach
+		limits.PeerDeliveryRate = outOfReach
 	}
 	bridges := make([]netmap.Bridge, s.Bridges)
 	for i := range bridges {

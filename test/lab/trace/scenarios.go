@@ -29,8 +29,10 @@ var Scenarios = []Scenario{
 	{"churn", "each second 1% of the peers drop out or freeze, for 1 to 5 s", Spec{}, modelWith(heavyChurn)},
 	{"storm", "a fifth of the peers return at once after 10 minutes", Spec{}, modelWith(storm)},
 	{"two-day-phones", "a quiet, a median and a town square phone return after two days", Spec{}, modelWith(twoDayPhones)},
-	{"overload", "ten times the posts in every channel, for the middle third", Spec{}, overload(fullChannels)},
-	{"overload-channel", "ten times the posts in the town square, for the middle third", Spec{}, overload(1)},
+	{"overload", "ten times the posts in every channel, for the middle third", Spec{}, overload(10, fullChannels)},
+	{"overload-30", "thirty times the posts in every channel, for the middle third", Spec{}, overload(30, fullChannels)},
+	{"overload-channel", "ten times the posts in the town square, for the middle third", Spec{}, overload(10, 1)},
+	{"overload-channel-30", "thirty times the posts in the town square, for the middle third", Spec{}, overload(30, 1)},
 	{"stand-in", "in turn: a bridge killed, a bridge frozen, the last fifth of the peers cut off", Spec{Peers: 50_000}, modelWith(standIn)},
 	{"every-op", "peak traffic with every op of the format", Spec{Peers: 300}, modelWith(everyOp)},
 	{"mixed", "a new mix of crowds, churn, partitions and bridge faults for each seed", Spec{}, mixed},
@@ -57,13 +59,13 @@ func modelWith(faults func(*generator)) func(*generator) {
 	}
 }
 
-// overload adds nine times the posts in the largest channels. The extra posts are not retried, so
+// overload multiplies the posts in the largest channels. The extra posts are not retried, so
 // the flood ends on time and a refused post that appears anyway can be caught.
-func overload(largest int) func(*generator) {
+func overload(times float64, largest int) func(*generator) {
 	return func(g *generator) {
 		modelWith(func(*generator) {})(g)
 		for i := range min(largest, len(g.channels)) {
-			g.talk(&g.channels[i], 9, period{g.at(1.0 / 3), g.at(2.0 / 3)}, true)
+			g.talk(&g.channels[i], times-1, period{g.at(1.0 / 3), g.at(2.0 / 3)}, true)
 		}
 	}
 }

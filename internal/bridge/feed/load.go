@@ -1,0 +1,47 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
+)
+
+// loadTicks is how long a home's word of its load counts.
+const loadTicks = 3
+
+// SetLimits gives the map's limits.
+func (s *Source) SetLimits(limits netmap.Limits) { s.limits = limits.Filled() }
+
+// meter counts saved bytes in the home's load. A seat's followers stand for the whole network.
+func (s *Source) meter(now time.Duration, c *channel, bytes int) {
+	s.load.Add(now, &c.load, surge.Saved{Bytes: bytes, Audience: c.members * netmap.Seats, Peers: s.peers * netmap.Seats}, s.limits)
+}
+
+func (s *Source) countPeers(f *follower, peers int) { s.peers, f.peers = s.peers+peers-f.peers, peers }
+
+// surging counts bytes that the bridge is about to deliver, and reports whether even small channels are to
+// wait for rounds. They would multiply the packets long before the homes have heard of each other's load.
+func (r *Reader) surging(now time.Duration, c *cursor, bytes int) bool {
+	limits, bridges := r.netmap.Limits.Filled(), len(r.netmap.Bridges)
+	r.own.Add(now, &c.load, surge.Saved{Bytes: bytes, Audience: c.members * bridges, Peers: r.effects.Peers() * bridges}, limits)
+	return r.gauge.Over() || r.own.At(now) > float64(limits.PeerDeliveryRate)
+}
+
+// gaugeLoad is due at each of the bridge's rounds, just before which the homes have spoken.
+func (r *Reader) gaugeLoad(now time.Duration) {
+	tick, load := r.netmap.Limits.Tick(), 0.0
+	for shard := range r.homes {
+		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt {
+			load += float64(h.load)
+		}
+	}
+	r.gauge.Add(tick, load, float64(r.netmap.Limits.Filled().PeerDeliveryRate))
+	r.gaugeAt = r.netmap.NextTick(r.name, now)
+	if r.Counters.LoadBytes += uint64(load * tick.Seconds()); r.Pressure() > 0 {
+		r.Counters.PressedMs += uint64(tick.Milliseconds())
+	}
+}
+
+// Pressure returns how far the whole network is over its budget, from 0 to 1.
+func (r *Reader) Pressure() float64 { return r.gauge.Pressure() }

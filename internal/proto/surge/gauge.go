@@ -1,0 +1,25 @@
+package surge
+
+import "time"
+
+const (
+	// tolerated is how far the network may run ahead of its budget, in seconds of that, with no pressure. It
+	// covers the posts that waited for an election, or for their senders' return.
+	tolerated = 0.6
+	// fullRange further ahead, the pressure is 1.
+	fullRange = 1.0
+)
+
+// Gauge adds up what the network has saved beyond its budget. The zero value is calm.
+type Gauge struct{ ahead float64 }
+
+// Add takes the load of all homes over a span.
+func (g *Gauge) Add(span time.Duration, load, budget float64) {
+	g.ahead = min(max(g.ahead+span.Seconds()*(load/budget-1), 0), tolerated+fullRange)
+}
+
+// Over reports whether the network is ahead of its budget at all.
+func (g *Gauge) Over() bool { return g.ahead > 0 }
+
+// Pressure is 0 in calm. At 1, a channel may do little more than it usually does.
+func (g *Gauge) Pressure() float64 { return max(g.ahead-tolerated, 0) / fullRange }
