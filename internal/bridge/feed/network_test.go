@@ -198,8 +198,11 @@ func (b *node) receive(from string, message wire.Message) {
 func (b *node) Tell(to string, message wire.Message) { b.way(to, true).Send(message) }
 func (b *node) Ask(to string, message wire.Message)  { b.Tell(to, message) }
 func (b *node) Undo(channel string)                  { panic(channel + " was taken for rolled back") }
-func (b *node) Peers() int                           { return 5000 }
-func (b *node) Members(channel string) int           { return b.members[channel] }
+
+// Peers is so many that these tests' traffic is no surge.
+func (b *node) Peers() int { return 50_000 }
+
+func (b *node) Members(channel string) int { return b.members[channel] }
 
 func (b *node) Deliver(_ time.Duration, channel string, run chain.Run, held bool) {
 	if run.Len() > 0 {
