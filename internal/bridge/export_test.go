@@ -1,9 +1,21 @@
 package bridge
 
-import "github.com/shardline/shardline/internal/bridge/history"
+import (
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
 
 // Served is for tests outside the package, which alone can import testnet.
 func (b *Bridge) Served(shard uint32) bool { return b.served(shard) }
 
 // Homes is the history server's way to the homes.
 func (b *Bridge) Homes() history.Home { return homes{b, b.notary} }
+
+// MoveFeed has the bridge follow a home from another seat, as that seat's word does, which may be a moment old.
+func (b *Bridge) MoveFeed(shard uint32, to string) {
+	now := b.hub.Lock()
+	defer b.hub.Unlock()
+	b.feeds.LinkDown(now, b.feeds.Source(shard))
+	b.feeds.Fresh(now, to, &wire.Fresh{Shard: shard, Echo: uint64(now), Checked: int64(now)})
+	b.reviewStay(shard)
+}

@@ -81,33 +81,48 @@ func (h homes) Recall(view history.View, head chain.ID, after, through uint64) [
 
 func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
 	b := h.bridge
-	run, problem := b.fetchPage(view, after, through)
-	if problem == nil && b.locator(view) == "" {
-		return chain.Run{}, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has lost the seat that located the read", b.name)
+	if locator := b.locator(view.Via); locator != "" {
+		if run, problem := h.fetchPage(view, locator, after, through); problem != nil || b.locator(view.Via) != "" {
+			return run, problem
+		}
 	}
-	return run, problem
+	return chain.Run{}, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has lost the seat that located the read", b.name)
 }
 
-// locator names the bridge whose seat gave a view, or is empty once the link to it has ended.
-func (b *Bridge) locator(view history.View) string {
+// locator names the bridge whose seat gave a span over a link, or is empty once that has ended.
+func (b *Bridge) locator(via wire.LinkID) string {
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	if t := b.trunks.byLink[view.Via]; t != nil {
+	if t := b.trunks.byLink[via]; t != nil {
 		return t.bridge
 	}
 	return ""
 }
 
-func (b *Bridge) fetchPage(view history.View, after, through uint64) (chain.Run, *wire.Problem) {
-	channel, epoch := view.Channel, view.Epoch
+// confirm has a seat show on a quorum's word that it has applied all that was acknowledged before the call.
+func (h homes) confirm(ctx context.Context, seat, channel string) *wire.Problem {
+	found := h.Locate(ctx, []*wire.Query{{Channel: channel}})[0]
+	if found.Problem == nil && h.bridge.locator(found.Via) != seat {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has changed its seat", h.bridge.name)
+	}
+	return found.Problem
+}
+
+// fetchPage trusts only the locator at once. Any other seat may have a message and lack its deletion.
+func (h homes) fetchPage(view history.View, locator string, after, through uint64) (chain.Run, *wire.Problem) {
+	b, channel, epoch := h.bridge, view.Channel, view.Epoch
 	shard := b.netmap.Load().Home(channel)
-	// If another seat had to locate the read, this bridge's own may have a message and lack its deletion.
-	if b.locator(view) == b.name {
+	if locator == b.name {
 		if run, problem := b.host.Page(channel, epoch, after, through); problem == nil {
 			return run, nil
 		}
 	}
 	frame, problem := askSource(b.hub.Context(), b, shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
+		if seat != locator {
+			if problem := h.confirm(ctx, seat, channel); problem != nil {
+				return nil, problem
+			}
+		}
 		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64) wire.Message {
 			return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
 		})
