@@ -16,6 +16,32 @@ Only the last was built; the others were turned down by reasoning. That 2.2 GB f
 A wrong guess: after a crash in a change of head, any draft was taken as proof that the newest sealed log was the head. The seeded test then lost the head
 of a folder that had a draft, and the storage went back in silence. A draft now names the log that it follows.
 
+## An index on the disk (format 3)
+
+Bounded logs still held every key in memory and read every file to open. The logs stay, and the keys now go into a B-tree whose pages are never changed, and lie in the logs too.
+Writes only append, and are kept in a small map. A change of head merges that map into the tree. Each page's parent knows the weight and the oldest log below it, so there is no table of live bytes.
+
+| option | why not |
+| --- | --- |
+| Change the tree at each write | A write would have to read, and could fail after its append. Opening would read a page for each write in the head |
+| Sorted tables with the values in them | An old folder would have to be copied whole |
+| Several sorted indexes, merged in the background | More files and states for the crash tests, for write rates that a device does not have |
+
+`bench/storage.ts`: 2,000 channels take turns, with one entry of 300 bytes for each message. One busy core; the peak includes tsx, at about 100 MiB.
+
+| keys | | open, ms | first write, ms | heap, MiB | peak, MiB | disk, MiB | filling, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 0.2.0 | 835 to 1,090 | 2 to 4 | 26 | 177 | 41 | 2.7 |
+| | now | 164 to 200 | 2 | 11 | 118 | 43 | 4.6 |
+| 1,000,000 | 0.2.0 | 11,700 to 12,600 | 2 to 3 | 164 | 343 | 419 | 30 |
+| | now | 80 to 118 | 19 to 21 | 9 | 112 | 515 | 53 |
+
+The price is in writing: 1.7 times the time, and a change of head took up to 0.7 s where it took 0.4. With 8,192 keys to a head and a read for each page it was 4.6 times, and 1.5 s.
+The first opening of 0.2.0's folders took 1.8 s and 20 s, with a heap of 10 MiB, peaks of 194 and 229 MiB, and 1 and 28 MiB more disk. So that one opening does need disk in proportion, 7% here.
+Avoiding it would mean eating the old logs during the conversion, and a log of format 1 from its end. That was not built.
+
+The benchmark found an older fault: a batch that put one array twice held its bytes once, and the second value was then reported as damaged. The client never did that.
+
 ## The lock
 
 A process ID means nothing across containers: both were process 1, and each took the other for its own dead forerunner. A heartbeat (`proper-lockfile`) gives a

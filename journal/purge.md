@@ -56,3 +56,14 @@ of that rule gave a one-byte key an end before itself, and the migration's flush
 
 Resuming a snapshot needed two rules that were not in the first design. What is staged may begin after a hole that another leader still has to fill. And the log can write a
 payload back over a staged record that was erased, so a channel's staged part is given up once the log moves its head.
+
+## A feed that moves in the middle of a read
+
+A read's range came from one seat, on a quorum's word, and its pages from whichever seat then fed the bridge. That one could have the message and lack the deletion. It was thought
+to last milliseconds, but the page was cached under the new revision, so later readers got it too.
+
+| option | result |
+| --- | --- |
+| Fail the read, so that the peer asks again | Built first. `TestOneBridgesFaultCostsAReadNoMoreThanADelivery` failed in two runs of three, with 2.4 and 4.3 s |
+| Name the located head in `Fetch` | A revision is read after its snapshot, so it can be newer than that head. And seats of 0.2.0 would ignore the field |
+| The new seat first confirms a quorum (chosen) | One more round trip, only for reads that a move has overtaken. That test passed four runs of four |

@@ -1,7 +1,7 @@
 import { base64url } from "jose";
 import { bigEndian, concat, equal, fromUtf8, view } from "./bytes.js";
 import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
-import { damagedError, ifSound } from "./errors.js";
+import { damagedError, ifSound, isDamage } from "./errors.js";
 import type { Cursor } from "./id.js";
 import { Purger } from "./purger.js";
 import { type Change, type Entry, sortable, under } from "./storage.js";
@@ -126,6 +126,14 @@ export class Archive {
   /** Drops the payloads of stored messages. No other write of the channel may begin meanwhile. */
   async erase(channel: string, seqs: readonly number[], series: Series): Promise<void> {
     await this.writer.idle();
+    const changes = await this.erasures(channel, seqs).catch((error) => {
+      if (isDamage(error)) return [{ clear: under(runsPrefix(channel)) }];
+      throw error;
+    });
+    await this.writer.write(changes, false, series);
+  }
+
+  private async erasures(channel: string, seqs: readonly number[]): Promise<Change[]> {
     const changes: Change[] = [];
     let done = 0;
     for (const seq of [...seqs].sort((a, b) => a - b)) {
@@ -137,7 +145,7 @@ export class Archive {
       else if (erased !== records) changes.push({ put: key, value: erased.bytes });
       done = records?.through ?? done;
     }
-    await this.writer.write(changes, false, series);
+    return changes;
   }
 
   /** The first entry that ends at `seq` or soon after. A storage reads only from a range's end, so the range grows. */
@@ -181,7 +189,10 @@ export class Archive {
   private async *backward(channel: string, perLookup = RUNS_PER_LOOKUP): AsyncGenerator<Records> {
     let later: Records | undefined;
     for (let range = under(runsPrefix(channel)); ; ) {
-      const entries = await this.writer.storage.last(range, perLookup);
+      const entries = await this.writer.storage.last(range, perLookup).catch((error) => {
+        if (isDamage(error)) return [];
+        throw error;
+      });
       if (!entries[0]) return;
       range = { from: range.from, to: entries[0][0] };
       for (const [key, bytes] of entries.reverse()) {

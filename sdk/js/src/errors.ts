@@ -52,6 +52,8 @@ export function asError(thrown: unknown): Error {
 
 export const damagedError = (what: string) => new ShardlineError("damaged", `the storage is damaged at ${what}`);
 
+export const isDamage = (error: unknown) => error instanceof ShardlineError && error.code === "damaged";
+
 /** What a decoder makes of stored bytes, or undefined if they are damaged. */
 export function ifSound<T>(decode: () => T): T | undefined {
   try {

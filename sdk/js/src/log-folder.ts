@@ -1,57 +1,68 @@
-import { type FileHandle, open, readdir, rename, rm, statfs } from "node:fs/promises";
+import { open, readdir, rename, rm, statfs } from "node:fs/promises";
 import { join } from "node:path";
-import { crc32 } from "node:zlib";
-import { damagedError } from "./errors.js";
-import { LogFile, READ_AHEAD_BYTES, readAt, sourceOf, withFile, writeAt } from "./log-file.js";
-import { encodeLog, LogDecoder, type Sealed } from "./log-format.js";
-import { LogIndex, type Spot } from "./log-index.js";
-import type { Change, Entry } from "./storage.js";
+import { damagedError, isDamage } from "./errors.js";
+import { KeyTree, type Page } from "./key-tree.js";
+import { LogDraft } from "./log-draft.js";
+import { LogFile, sourceOf, withFile } from "./log-file.js";
+import { type Batch, LogDecoder, type Sealed } from "./log-format.js";
+import { type Item, LogIndex, oldestOf, weightOf } from "./log-index.js";
+import { LogReader } from "./log-reader.js";
+import type { Change, Entry, KeyRange } from "./storage.js";
 
 const HEAD = "log";
+/** An empty file that tells the next opener of damage which has stopped a write. */
+const DAMAGED = "damaged";
 /** The draft of the head that follows this log. */
 const draftName = (number: number) => `log.${number}.next`;
 const sealedName = (number: number) => `log.${number}`;
 const sealedNumbers = (names: string[]) =>
   names.flatMap((name) => /^log\.(\d+)$/.exec(name)?.slice(1) ?? []).map(Number);
 
-/** Groups a log's entries into few reads. Each read costs a turn of the event loop, and every post waits behind them. */
-function stretches(entries: [string, Spot][]) {
-  const found: { at: number; end: number; entries: [string, Spot][] }[] = [];
-  for (const entry of entries.sort(([, a], [, b]) => a.at - b.at)) {
-    const { at, length } = entry[1];
-    const last = found.at(-1);
-    if (!last || at + length - last.at > READ_AHEAD_BYTES) found.push({ at, end: at + length, entries: [entry] });
-    else {
-      last.end = Math.max(last.end, at + length);
-      last.entries.push(entry);
-    }
-  }
-  return found;
-}
+/** Everything that bounds memory follows from the size of a log. */
+const limitsFor = (logBytes: number) => ({
+  logBytes,
+  slackBytes: logBytes / 16,
+  moveBytes: (logBytes * 5) / 8,
+  pageKeys: Math.min(Math.max(logBytes >> 12, 2), 64),
+  /** Each may cost the next change of head a page. */
+  headKeys: Math.max(logBytes / 1024, 8),
+  replayKeys: Math.max(logBytes / 256, 8),
+});
 
 /**
  * A storage's files: the head, `log`, which takes the writes, and the sealed logs that it names, `log.N`.
- * Only keys are held in memory. When the head is full a new one takes its place, and begins with a bounded part of
- * what is still current in the oldest logs, so that those can go. Logs go oldest first, since a later one may
- * hold the removal of an earlier one's key. Calls must not overlap.
+ * Only the keys of the head's writes are held in memory, and only those are read at the start. When the head is full
+ * a new one takes its place. It begins with the tree's changed pages, and a bounded part of what is still current
+ * in the oldest logs, so that those can go. Calls must not overlap.
  */
 export class LogFolder {
-  readonly index = new LogIndex();
+  private readonly limits: ReturnType<typeof limitsFor>;
+  private readonly reader = new LogReader(
+    (log) => this.path(log === this.number ? HEAD : sealedName(log)),
+    (log) => (log === this.number ? this.head?.file : log === this.draft?.log ? this.draft.file : undefined),
+  );
+  private tree: KeyTree;
+  private recent = new LogIndex();
   private head?: LogFile;
+  private draft?: LogDraft;
   private number = 0;
   private earlier: readonly Sealed[] = [];
-  /** The head's length when it was made. */
-  private startBytes = 0;
+  /** The length at which the head is full. */
+  private fullBytes = 0;
   /** A change of head has failed after the old one had given up its name. */
   private parked = false;
 
   constructor(
     private readonly dir: string,
-    private readonly logBytes: number,
-  ) {}
+    logBytes: number,
+  ) {
+    this.limits = limitsFor(logBytes);
+    this.tree = this.treeOf([]);
+  }
 
   async load(): Promise<void> {
     const names = await readdir(this.dir);
+    if (names.includes(DAMAGED)) throw damagedError(`a part of ${this.dir} that a write has needed`);
     if (!names.includes(HEAD)) {
       const newest = Math.max(...sealedNumbers(names));
       if (newest < 0) return this.renewHead();
@@ -64,38 +75,32 @@ export class LogFolder {
     const file = await open(this.path(HEAD), "r+");
     this.head = new LogFile(file, { bytes: 0, crc: 0 });
     const decoder = await LogDecoder.open(await sourceOf(file, this.path(HEAD)));
-    ({ number: this.number, earlier: this.earlier } = decoder.lineage ?? { number: 0, earlier: [] });
-    for (const sealed of this.earlier) await this.replaySealed(sealed, names);
-    for await (const batch of decoder.batches()) this.index.apply(this.number, batch);
+    const { number = 0, earlier = [], root } = decoder.lineage ?? {};
+    [this.number, this.earlier, this.tree] = [number, earlier, this.treeOf(root ?? [])];
+    const present = new Set(sealedNumbers(names));
+    const missing = earlier.find((sealed) => !present.has(sealed.number));
+    if (missing) throw damagedError(`${this.path(sealedName(missing.number))}, which is missing`);
+    const { logBytes, slackBytes } = this.limits;
+    this.fullBytes = decoder.end.bytes + Math.min(logBytes, weightOf(this.tree.root) + slackBytes);
+    if (!root) for (const sealed of earlier) await this.replaySealed(sealed);
+    await this.replay(number, decoder.batches());
     this.head = new LogFile(file, decoder.end, !decoder.tidy);
-    await this.removeLeftovers();
+    await (this.draft ? this.renewHead() : this.removeLeftovers());
   }
 
-  async read(entries: [string, Spot][]): Promise<Entry[]> {
-    const values = new Map<Spot, Uint8Array>();
-    for (const log of new Set(entries.map(([, spot]) => spot.log))) {
-      const readAll = async (file: FileHandle) => {
-        for (const stretch of stretches(entries.filter(([, spot]) => spot.log === log))) {
-          const bytes = await readAt(file, stretch.at, stretch.end - stretch.at);
-          for (const [key, spot] of stretch.entries) {
-            const value = bytes.subarray(spot.at - stretch.at).subarray(0, spot.length);
-            if (crc32(value) !== spot.crc) throw damagedError(`the entry ${key} in ${this.dir}`);
-            values.set(spot, new Uint8Array(value));
-          }
-        }
-      };
-      if (this.head && log === this.number) await readAll(this.head.file);
-      else await withFile(this.path(sealedName(log)), "r", readAll);
-    }
-    return entries.map(([key, spot]) => [key, values.get(spot) as Uint8Array]);
+  async last(range: KeyRange, limit: number): Promise<Entry[]> {
+    const items = await this.tree.last(range, limit, this.recent);
+    const values = await this.reader.read(items);
+    return items.map(({ key }, i) => [key, values[i] as Uint8Array]);
   }
 
   async write(changes: readonly Change[], sync: boolean): Promise<void> {
-    const slackBytes = this.logBytes / 16;
-    const fullBytes = Math.min(this.logBytes, this.startBytes + this.index.liveBytes + slackBytes);
-    if (!this.head || this.head.spent || this.head.end.bytes >= fullBytes) await this.renewHead();
+    const { head, recent } = this;
+    if (!head || head.spent || head.end.bytes >= this.fullBytes || recent.size >= this.limits.headKeys) {
+      await this.renewHead();
+    }
     const batch = await (this.head as LogFile).append(changes, sync);
-    this.index.apply(this.number, batch);
+    this.recent.apply(this.number, batch);
   }
 
   get newest(): number {
@@ -112,36 +117,100 @@ export class LogFolder {
   }
 
   async close(): Promise<void> {
+    await Promise.allSettled([this.reader.closeFiles(), this.draft?.abandon()]);
     await this.head?.close();
   }
 
-  private async replaySealed(sealed: Sealed, names: string[]): Promise<void> {
+  /** Before format 3 there was no tree, so all logs are read to make one. */
+  private replaySealed(sealed: Sealed): Promise<void> {
     const path = this.path(sealedName(sealed.number));
-    if (!names.includes(sealedName(sealed.number))) throw damagedError(`${path}, which is missing`);
-    await withFile(path, "r", async (file) => {
+    return withFile(path, "r", async (file) => {
       const decoder = await LogDecoder.open(await sourceOf(file, path));
-      for await (const batch of decoder.batches(sealed)) this.index.apply(sealed.number, batch);
+      await this.replay(sealed.number, decoder.batches(sealed));
     });
+  }
+
+  /** Keys that are too many for memory go into the next head's draft. The logs stay as they are until that is whole. */
+  private async replay(log: number, batches: AsyncIterable<Batch>): Promise<void> {
+    for await (const batch of batches) {
+      this.recent.apply(log, batch);
+      if (this.recent.size < this.limits.replayKeys) continue;
+      const draft = await this.openDraft();
+      this.tree = await this.tree.with(this.recent.cleared, this.recent.puts.values(), draft.addPage);
+      this.recent = new LogIndex();
+      await draft.flush();
+    }
   }
 
   private async renewHead(purging = false): Promise<void> {
     const old = this.head;
     await old?.seal();
     const logs = old ? [...this.earlier, { number: this.number, ...old.end }] : [];
-    const moved = await this.entriesToMove(logs, purging);
-    const leftIn = ({ number }: Sealed) =>
-      moved.reduce((left, [, { log, weight }]) => left - (log === number ? weight : 0), this.index.liveIn(number));
-    const firstKept = logs.findIndex((log) => leftIn(log) > 0);
-    const lineage = { number: this.number + 1, earlier: firstKept < 0 ? [] : logs.slice(firstKept) };
-    const changes = (await this.read(moved)).map(([put, value]) => ({ put, value }));
-    const { bytes, end, batch } = encodeLog(lineage, changes);
-    const file = await this.install(bytes, lineage.earlier.length > 0);
-    ({ number: this.number, earlier: this.earlier } = lineage);
-    this.head = new LogFile(file, end);
-    this.startBytes = end.bytes;
-    this.index.apply(this.number, batch);
-    await old?.close();
+    const moving = purging || (await this.movingPays(logs));
+    const draft = await this.openDraft();
+    try {
+      await this.install(draft, logs, moving);
+    } catch (error) {
+      await draft.abandon();
+      if (isDamage(error)) await withFile(this.path(DAMAGED), "w", async () => {});
+      throw error;
+    } finally {
+      this.draft = undefined;
+    }
+    // Until its name is on the disk, the new head must take no write.
+    const head = this.head as LogFile;
+    head.spent = true;
+    await Promise.all([old?.close(), this.reader.closeFiles()]);
+    await this.syncNames();
+    head.spent = false;
     await this.removeLeftovers();
+  }
+
+  /** A small storage moves whole. A large one moves a part if most of its bytes are spent, and the disk has the room. */
+  private async movingPays(logs: Sealed[]): Promise<boolean> {
+    // At most this, since the head may have replaced or removed some of the tree's.
+    const liveBytes = weightOf([...this.tree.root, ...this.recent.puts.values()]);
+    if (liveBytes <= this.limits.moveBytes) return true;
+    if (logs.reduce((sum, { bytes }) => sum + bytes, 0) < 2 * liveBytes) return false;
+    // A log of format 1 can have any size, and frees nothing until all of it has moved.
+    const { bavail, bsize } = await statfs(this.dir);
+    return bavail * bsize >= Math.min(logs[0]?.bytes ?? 0, liveBytes) + this.limits.logBytes;
+  }
+
+  /** Fills the draft and makes it the head. The old head is sealed under its number, or else replaced. */
+  private async install(draft: LogDraft, logs: Sealed[], moving: boolean): Promise<void> {
+    const { logBytes, slackBytes, moveBytes } = this.limits;
+    const moved = moving ? await this.tree.oldest(moveBytes, this.recent) : [];
+    const puts = new Map<string, Item>(this.recent.puts.entries());
+    // A damaged value moves as it is, with its CRC, so that it stops only those who read it.
+    for await (const [item, bytes] of this.reader.unchecked(moved)) {
+      puts.set(item.key, { ...item, log: draft.log, at: await draft.add(bytes) });
+    }
+    const tree = await this.tree.with(this.recent.cleared, puts.values(), draft.addPage);
+    const oldest = oldestOf(tree.root);
+    const earlier = logs.filter(({ number }) => number >= oldest);
+    const head = await draft.finish({ number: draft.log, earlier, root: tree.root });
+    if (earlier.length > 0) {
+      await this.syncNames();
+      if (!this.parked) await rename(this.path(HEAD), this.path(sealedName(this.number)));
+      this.parked = true;
+      await this.syncNames();
+    }
+    await rename(draft.path, this.path(HEAD));
+    [this.head, this.number, this.earlier, this.parked] = [head, draft.log, earlier, false];
+    [this.tree, this.recent] = [tree, new LogIndex()];
+    // While values move, writes must not outrun them.
+    const movedBytes = weightOf(moved);
+    this.fullBytes = head.end.bytes + (moving ? Math.min(logBytes - movedBytes, movedBytes + slackBytes) : logBytes);
+  }
+
+  private async openDraft(): Promise<LogDraft> {
+    this.draft ??= await LogDraft.open(this.path(draftName(this.number)), this.number + 1);
+    return this.draft;
+  }
+
+  private treeOf(root: Page): KeyTree {
+    return new KeyTree(root, this.limits.pageKeys, (pages) => this.reader.pagesAt(pages));
   }
 
   private async removeLeftovers(): Promise<void> {
@@ -149,45 +218,6 @@ export class LogFolder {
     for (const name of await readdir(this.dir)) {
       if (/^log\.(\d+|\d+\.next|new)$/.test(name) && !kept.has(name)) await rm(this.path(name));
     }
-  }
-
-  /** A small storage moves whole. A large one moves a part if most of its bytes are spent, and the disk has the room. */
-  private async entriesToMove(logs: Sealed[], purging: boolean): Promise<[string, Spot][]> {
-    const { index } = this;
-    const maxBytes = (this.logBytes * 5) / 8;
-    const numbers = logs.map(({ number }) => number);
-    if (index.liveBytes > maxBytes && !purging) {
-      if (logs.reduce((sum, { bytes }) => sum + bytes, 0) < 2 * index.liveBytes) return [];
-      // A log of format 1 can have any size, and frees nothing until all of it has moved.
-      const { bavail, bsize } = await statfs(this.dir);
-      if (bavail * bsize < index.liveIn(numbers[0] ?? 0) + this.logBytes) return [];
-    }
-    return index.oldest(numbers, maxBytes);
-  }
-
-  /** Makes these bytes the head, and returns it open. The old head is sealed under its number, or else replaced. */
-  private async install(bytes: Uint8Array, keepOld: boolean): Promise<FileHandle> {
-    const draft = this.path(draftName(this.number));
-    const file = await open(draft, "w+", 0o600);
-    try {
-      await writeAt(file, 0, bytes);
-      await file.sync();
-      if (keepOld) {
-        await this.syncNames();
-        if (!this.parked) await rename(this.path(HEAD), this.path(sealedName(this.number)));
-        this.parked = true;
-        await this.syncNames();
-      }
-      await rename(draft, this.path(HEAD));
-      await this.syncNames();
-    } catch (error) {
-      // The draft keeps its name, but must not keep a full disk full.
-      await file.close();
-      await withFile(draft, "w", async () => {});
-      throw error;
-    }
-    this.parked = false;
-    return file;
   }
 
   private syncNames(): Promise<void> {

@@ -1,21 +1,26 @@
 import { deserialize, serialize } from "node:v8";
-import { crc32 } from "node:zlib";
+import { crc32, deflateRawSync, inflateRawSync } from "node:zlib";
 import { bigEndian, concat, equal, randomBytes, utf8 } from "./bytes.js";
 import { damagedError, ShardlineError } from "./errors.js";
+import type { Page } from "./key-tree.js";
 import type { Change } from "./storage.js";
 
-// log:   signature (8) | salt (4) | mark | batches
+// log:   signature (8) | salt (4) | mark | the heap's end (8) | heap | batches
 // mark:  the log's length at its last sync (8) | CRC-32 (4)
-// batch: length (4) | CRC-32 (4) | changes, or in the first of format 2 a Lineage
+// heap:  values that have moved here, and pages of the tree. Whatever points to one has its CRC-32.
+// batch: length (4) | CRC-32 (4) | changes, or in the first a Lineage
+//
+// Format 2 has no heap, nor its end. Format 1 has no Lineage either.
 //
 // A torn batch and a damaged one look alike, so the mark tells them apart: a bad batch before it is
 // damage. It is rewritten in place, since damage to the log's end would take a trailing mark along.
 // Each batch's CRC goes on from the one before, and the first from the salt, so that a batch from
 // another place or an older log is bad too.
-const SIGNATURES = [utf8("SHLNLOG1"), utf8("SHLNLOG2")] as const;
+const SIGNATURES = [utf8("SHLNLOG1"), utf8("SHLNLOG2"), utf8("SHLNLOG3")] as const;
 const SALT_AT = 8;
 export const MARK_AT = SALT_AT + 4;
-const FIRST_BATCH_AT = MARK_AT + 12;
+const MARK_END = MARK_AT + 12;
+export const HEAP_AT = MARK_END + 8;
 const BATCH_HEADER_BYTES = 8;
 
 /** Where a log's sound batches end, and the last one's CRC. */
@@ -29,10 +34,12 @@ export interface Sealed extends End {
   readonly number: number;
 }
 
-/** A log's number, and the logs that are read before it, oldest first. */
+/** A log's number, and the logs that it builds on, oldest first. */
 export interface Lineage {
   readonly number: number;
   readonly earlier: readonly Sealed[];
+  /** The tree of all that was written before this log's batches. Format 2 has none. */
+  readonly root?: Page;
 }
 
 /** Changes, with the bytes that hold them and where those lie in their log. */
@@ -55,13 +62,29 @@ export function encodeBatch<Content>(end: End, content: Content) {
   return { bytes, body, at, end: { bytes: at + body.length, crc } };
 }
 
-/** A whole new log, marked as synced. */
-export function encodeLog(lineage: Lineage, changes: readonly Change[]) {
+/** What stands before and after a new log's heap. It is marked as synced. */
+export function encodeFrame(heapEnd: number, lineage: Lineage) {
   const salt = randomBytes(MARK_AT - SALT_AT);
-  const first = encodeBatch({ bytes: FIRST_BATCH_AT, crc: crc32(salt) }, lineage);
-  const { bytes, body, at, end } = encodeBatch(first.end, changes);
-  const whole = concat(SIGNATURES[1], salt, encodeMark(end.bytes), first.bytes, bytes);
-  return { bytes: whole, end, batch: { changes, body, at } };
+  const { bytes: trailer, end } = encodeBatch({ bytes: heapEnd, crc: crc32(salt) }, lineage);
+  return { header: concat(SIGNATURES[2], salt, encodeMark(end.bytes), bigEndian(heapEnd, 8)), trailer, end };
+}
+
+type Row = [key: string, log: number, at: number, length: number, crc: number, weight?: number, oldest?: number];
+
+/** Neighbouring keys share most of their bytes, so a page deflates to a fraction. */
+export function encodePage(page: Page): Uint8Array {
+  const rows = page.map(
+    ({ key, log, at, length, crc, below }): Row =>
+      below ? [key, log, at, length, crc, below.weight, below.oldest] : [key, log, at, length, crc],
+  );
+  return deflateRawSync(JSON.stringify(rows), { level: 1, windowBits: 12, memLevel: 5, chunkSize: 2048 });
+}
+
+export function decodePage(bytes: Uint8Array): Page {
+  const rows: Row[] = JSON.parse(inflateRawSync(bytes, { chunkSize: 4000 }).toString());
+  return rows.map(([key, log, at, length, crc, weight, oldest = 0]) =>
+    weight === undefined ? { key, log, at, length, crc } : { key, log, at, length, crc, below: { weight, oldest } },
+  );
 }
 
 /** A file's bytes. What a read returns is cut at the file's end. */
@@ -91,32 +114,37 @@ export class LogDecoder {
     private readonly source: Source,
     header: Buffer,
   ) {
-    this.end = { bytes: FIRST_BATCH_AT, crc: crc32(header.subarray(SALT_AT, MARK_AT)) };
+    this.end = { bytes: MARK_END, crc: crc32(header.subarray(SALT_AT, MARK_AT)) };
     this.mark = Buffer.from(header.subarray(MARK_AT));
     const marked = Number(this.mark.readBigUint64BE());
     if (Number.isSafeInteger(marked) && equal(this.mark, encodeMark(marked))) this.marked = marked;
   }
 
   static async open(source: Source): Promise<LogDecoder> {
-    const header = await source.read(0, FIRST_BATCH_AT);
+    const header = await source.read(0, MARK_END);
     const format = 1 + SIGNATURES.findIndex((signature) => equal(header.subarray(0, SALT_AT), signature));
-    if (header.length < FIRST_BATCH_AT || format === 0) {
+    if (header.length < MARK_END || format === 0) {
       // An app answers damage by deleting the storage, with its unsent posts.
       if (await isUnnumbered(source, header)) {
         throw new ShardlineError("incompatible", `${source.path} is older than format 1`);
       }
-      throw damagedError(`the start of ${source.path}, unless that log has a later format than 2`);
+      throw damagedError(`the start of ${source.path}, unless that log has a later format than 3`);
     }
     const decoder = new LogDecoder(source, header);
-    const first = format === 2 ? await decoder.next() : undefined;
+    if (format === 3) {
+      const heapEnd = await source.read(MARK_END, HEAP_AT - MARK_END);
+      if (source.size < HEAP_AT || heapEnd.readBigUint64BE() > source.size) throw decoder.damage();
+      decoder.end = { ...decoder.end, bytes: Number(heapEnd.readBigUint64BE()) };
+    }
+    const first = format > 1 ? await decoder.next() : undefined;
     decoder.lineage = first && deserialize(first.body);
-    if (format === 2 && !decoder.lineage?.earlier) throw decoder.damage();
+    if (format > 1 && !decoder.lineage?.earlier) throw decoder.damage();
     return decoder;
   }
 
   /** The log can take more as it is: it is of the present format, and neither its end nor its mark is torn. */
   get tidy(): boolean {
-    return this.lineage !== undefined && this.end.bytes === this.source.size && this.marked !== undefined;
+    return this.lineage?.root !== undefined && this.end.bytes === this.source.size && this.marked !== undefined;
   }
 
   /**

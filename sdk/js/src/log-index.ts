@@ -1,74 +1,65 @@
 import { crc32 } from "node:zlib";
 import type { Batch } from "./log-format.js";
+import { RangeSet } from "./range-set.js";
 import { SortedMap } from "./sorted-map.js";
 import { clearedBy } from "./storage.js";
 
 /** About what a batch spends on a change, besides its key and value. */
 const CHANGE_BYTES = 32;
 
-/** Where a value lies. */
+/** Where some bytes lie. */
 export interface Spot {
   readonly log: number;
   readonly at: number;
   readonly length: number;
   readonly crc: number;
-  /** What the entry takes up in a log. */
-  readonly weight: number;
 }
 
-/** Each key's current value in a series of logs, and how much of each log is still current. It does no IO. */
-export class LogIndex {
-  readonly spots = new SortedMap<Spot>();
-  liveBytes = 0;
-  private readonly liveByLog = new Map<number, number>();
+/** A key's value, or a page of the `KeyTree` under its first key. */
+export interface Item extends Spot {
+  readonly key: string;
+  /** Set for a page: the weight of the values below it, and the oldest log that holds one. No page below it is older. */
+  readonly below?: { readonly weight: number; readonly oldest: number };
+}
 
-  liveIn(log: number): number {
-    return this.liveByLog.get(log) ?? 0;
+export const byKey = (a: Item, b: Item) => (a.key < b.key ? -1 : 1);
+
+/** What the entries take up in a log. */
+export const weightOf = (items: readonly Item[]) =>
+  items.reduce((sum, { key, length, below }) => sum + (below?.weight ?? key.length + length + CHANGE_BYTES), 0);
+
+export const oldestOf = (items: readonly Item[]) =>
+  items.reduce((oldest, { log, below }) => Math.min(oldest, below?.oldest ?? log), Infinity);
+
+/** The changes that the `KeyTree` does not have yet. Its puts are later than its removals. It does no IO. */
+export class LogIndex {
+  readonly puts = new SortedMap<Item>();
+  readonly cleared = new RangeSet();
+
+  get size(): number {
+    return this.puts.size + this.cleared.size;
+  }
+
+  /** Whether the tree's value of this key is out of date. */
+  outdates(key: string): boolean {
+    return this.puts.get(key) !== undefined || this.cleared.has(key);
   }
 
   apply(log: number, { changes, body, at }: Batch): void {
-    let offset = 0;
+    const offsets = new Map<Uint8Array, number>();
+    let searched = 0;
     for (const change of changes) {
       if (!("put" in change)) {
-        for (const spot of this.spots.clear(clearedBy(change))) this.count(spot, -1);
+        this.puts.clear(clearedBy(change));
+        this.cleared.add(clearedBy(change));
         continue;
       }
-      const { put, value } = change;
-      const { length } = value;
-      // If the same bytes happen to come earlier in the batch, they serve as well.
-      offset = body.indexOf(value, offset);
-      const spot = { log, at: at + offset, length, crc: crc32(value), weight: put.length + length + CHANGE_BYTES };
-      offset += length;
-      const replaced = this.spots.get(put);
-      if (replaced) this.count(replaced, -1);
-      this.spots.set(put, spot);
-      this.count(spot, 1);
+      const { put: key, value } = change;
+      // A batch has the bytes only once of an array that is put twice. Any that are the same serve as well.
+      const offset = offsets.get(value) ?? body.indexOf(value, searched);
+      searched = Math.max(searched, offset + value.length);
+      offsets.set(value, offset);
+      this.puts.set(key, { key, log, at: at + offset, length: value.length, crc: crc32(value) });
     }
-  }
-
-  /** All that is current in the oldest logs, as far as `maxBytes` go, and one entry at least. */
-  oldest(logs: readonly number[], maxBytes: number): [string, Spot][] {
-    let roomBytes = maxBytes;
-    const partly = logs.find((log) => {
-      if (this.liveIn(log) > roomBytes) return true;
-      roomBytes -= this.liveIn(log);
-      return false;
-    });
-    const chosen: [string, Spot][] = [];
-    for (const [key, spot] of this.spots.entries()) {
-      if (partly === undefined || spot.log < partly) chosen.push([key, spot]);
-      else if (spot.log === partly && roomBytes > 0) {
-        chosen.push([key, spot]);
-        roomBytes -= spot.weight;
-      }
-    }
-    return chosen;
-  }
-
-  private count({ log, weight }: Spot, sign: 1 | -1): void {
-    this.liveBytes += sign * weight;
-    const live = this.liveIn(log) + sign * weight;
-    if (live > 0) this.liveByLog.set(log, live);
-    else this.liveByLog.delete(log);
   }
 }

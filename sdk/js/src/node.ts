@@ -27,15 +27,12 @@ export class FileStorage implements Storage {
     return storage;
   }
 
-  get(key: string): Promise<Uint8Array | undefined> {
-    return this.inTurn(async () => {
-      const spot = this.logs.index.spots.get(key);
-      return spot && (await this.logs.read([[key, spot]]))[0]?.[1];
-    });
+  async get(key: string): Promise<Uint8Array | undefined> {
+    return (await this.last({ from: key, to: `${key}\0` }, 1))[0]?.[1];
   }
 
   last(range: KeyRange, limit: number): Promise<Entry[]> {
-    return this.inTurn(() => this.logs.read(this.logs.index.spots.last(range, limit)));
+    return this.inTurn(() => this.logs.last(range, limit));
   }
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {

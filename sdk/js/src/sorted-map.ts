@@ -4,7 +4,7 @@ import type { KeyRange } from "./storage.js";
 const CHUNK_KEYS = 512;
 
 /** How many of `count` ascending items are below. */
-function rank(count: number, isBelow: (index: number) => boolean): number {
+export function rank(count: number, isBelow: (index: number) => boolean): number {
   let low = 0;
   for (let high = count; low < high; ) {
     const middle = (low + high) >>> 1;
@@ -18,28 +18,37 @@ const rankIn = (chunk: string[], key: string) => rank(chunk.length, (i) => (chun
 
 /** A map that also knows the order of its keys. */
 export class SortedMap<Value> {
-  private readonly values = new Map<string, Value>();
+  private readonly byKey = new Map<string, Value>();
   /** None is empty. */
   private readonly chunks: string[][] = [];
 
+  get size(): number {
+    return this.byKey.size;
+  }
+
   get(key: string): Value | undefined {
-    return this.values.get(key);
+    return this.byKey.get(key);
   }
 
   /** In no order. */
   entries(): Iterable<[string, Value]> {
-    return this.values.entries();
+    return this.byKey.entries();
+  }
+
+  /** In no order. */
+  values(): Iterable<Value> {
+    return this.byKey.values();
   }
 
   set(key: string, value: Value): void {
-    if (!this.values.has(key)) {
+    if (!this.byKey.has(key)) {
       const at = this.chunkOf(key);
       const chunk = this.chunks[at] ?? [];
       this.chunks[at] = chunk;
       chunk.splice(rankIn(chunk, key), 0, key);
       if (chunk.length > CHUNK_KEYS) this.chunks.splice(at + 1, 0, chunk.splice(CHUNK_KEYS / 2));
     }
-    this.values.set(key, value);
+    this.byKey.set(key, value);
   }
 
   /** The last `limit` entries of a range, in ascending order. */
@@ -49,25 +58,19 @@ export class SortedMap<Value> {
       const chunk = this.chunks[at] ?? [];
       for (const key of chunk.slice(0, rankIn(chunk, to)).reverse()) {
         if (key < from || found.length >= limit) return found.reverse();
-        found.push([key, this.values.get(key) as Value]);
+        found.push([key, this.byKey.get(key) as Value]);
       }
     }
     return found.reverse();
   }
 
-  /** Returns the values that it has removed. */
-  clear({ from, to }: KeyRange): Value[] {
-    const removed: Value[] = [];
+  clear({ from, to }: KeyRange): void {
     for (let at = this.chunkOf(to), first = this.chunkOf(from); at >= first; at--) {
       const chunk = this.chunks[at] ?? [];
       const start = rankIn(chunk, from);
-      for (const key of chunk.splice(start, rankIn(chunk, to) - start)) {
-        removed.push(this.values.get(key) as Value);
-        this.values.delete(key);
-      }
+      for (const key of chunk.splice(start, rankIn(chunk, to) - start)) this.byKey.delete(key);
       if (chunk.length === 0) this.chunks.splice(at, 1);
     }
-    return removed;
   }
 
   /** The last chunk that begins at or before the key, or else the first. */

@@ -96,3 +96,29 @@ test("a change of head, behind which posts wait, moves thousands of entries in a
   const stored = new Map(await storage.last(under(""), Infinity));
   expect(entries.every(({ put, value }) => Buffer.from(value).equals(stored.get(put) as Uint8Array))).toBe(true);
 });
+
+test("opening a storage of many keys and writing to it reads little, and keeps few in memory", async () => {
+  const storage = await FileStorage.open(dir);
+  for (let n = 0; n < 300_000; n += 1000) {
+    const changes = Array.from({ length: 1000 }, (_, i) => `${i % 16}/${sortable(n + i)}`);
+    await storage.write(
+      changes.map((put) => ({ put, value: new Uint8Array(100) })),
+      false,
+    );
+  }
+  await storage.close();
+  const folder = await open(dir);
+  const reads = vi.spyOn(Object.getPrototypeOf(folder), "read");
+  onTestFinished(() => reads.mockRestore());
+  await folder.close();
+  await (await FileStorage.open(dir)).close();
+  // The values alone take 30 MB.
+  expect(reads.mock.calls.reduce((sum, [, , length]) => sum + Number(length), 0)).toBeLessThan(6e6);
+  const { answer } = await openElsewhere(
+    ["env", "NODE_OPTIONS=--max-old-space-size=32"],
+    dir,
+    `storage.write([{ put: "more", value: new Uint8Array(1) }], true).then(() => storage.get("7/${sortable(7)}"))
+      .then((value) => value.length)`,
+  );
+  expect(answer).toBe("100");
+});

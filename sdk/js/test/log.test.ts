@@ -1,6 +1,7 @@
+import { readdirSync, readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
-import { type Change, MemoryStorage, type Storage, under } from "../src/storage.js";
+import { type Change, MemoryStorage, type Storage, sortable, under } from "../src/storage.js";
 import { type Files, ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
@@ -148,9 +149,85 @@ test.each(CASES)("damage is reported, or costs nothing that was synced: %o", asy
   let reported = 0;
   for (const { files, allowed } of await trial.live()) {
     if (!files.log) continue;
-    const outcome = await trial.open(trial.damage(files)).then(contentOf, (error) => error.code);
+    const outcome = await trial
+      .open(trial.damage(files))
+      .then(contentOf)
+      .catch((error) => error.code);
     if (outcome === "damaged") reported++;
     else expect(allowed).toContain(outcome);
   }
   expect(reported).toBeGreaterThan(0);
+});
+
+/** The folders were written with logs of 1,500 bytes. */
+async function sample(format: number): Promise<{ files: Files; content: string }> {
+  const folder = new URL(`data/many-keys-${format}/`, import.meta.url);
+  const files = Object.fromEntries(readdirSync(folder).map((name) => [name, readFileSync(new URL(name, folder))]));
+  const key = (n: number) => `key ${String(n).padStart(2, "0")}`;
+  const model = new MemoryStorage();
+  await model.write([
+    ...Array.from({ length: 60 }, (_, n) => ({ put: key((n * 7) % 60), value: new Uint8Array([1, n]) })),
+    { clear: { from: key(10), to: key(20) } },
+    { put: key(15), value: new Uint8Array([2]) },
+    { remove: key(40) },
+    { put: key(0), value: new Uint8Array([3]) },
+  ]);
+  return { files, content: await contentOf(model) };
+}
+
+test.each([2, 3].flatMap((format) => [16 << 20, 500].map((logBytes) => ({ format, logBytes }))))(
+  "a sample folder opens whole, also after a crash in its first opening or change of head: %o",
+  async ({ format, logBytes }) => {
+    const { files, content } = await sample(format);
+    const remains = [files];
+    disk = new ForgetfulDisk(seeded(1), DIR, files);
+    disk.afterStep = () => remains.push(disk.content(), disk.afterPowerCut());
+    const storage = await FileStorage.open(DIR, { logBytes });
+    await storage.write([], true);
+    await storage.purge();
+    expect(disk.content().log?.toString("latin1", 0, 8)).toBe("SHLNLOG3");
+    for (const left of remains) expect(await contentOf(await new Trial(1, logBytes).open(left))).toBe(content);
+  },
+);
+
+test.each([1, 2, 3, 4])("a deep tree reads as memory does, and its logs stay in proportion: %i", async (seed) => {
+  const random = seeded(seed);
+  const below = (bound: number) => Math.floor(random() * bound);
+  const range = (from = below(600)) => ({ from: sortable(from), to: sortable(from + below(random() < 0.9 ? 8 : 200)) });
+  const logBytes = 1 << (12 + (seed % 4));
+  disk = new ForgetfulDisk(random, DIR);
+  let storage = await FileStorage.open(DIR, { logBytes });
+  const model = new MemoryStorage();
+  for (let step = 0; step < 400; step++) {
+    const value = new Uint8Array(below(300)).fill(step);
+    const changes: Change[] = Array.from({ length: below(12) }, () => ({ put: sortable(below(600)), value }));
+    changes.splice(below(6), 0, random() < 0.5 ? { clear: range() } : { remove: sortable(below(600)) });
+    for (const target of [storage, model]) await target.write(changes, false);
+    if (random() < 0.02) await storage.purge();
+    if (random() < 0.05) storage = await storage.close().then(() => FileStorage.open(DIR, { logBytes }));
+    const [asked, limit] = [range(), below(20)];
+    expect(String(await storage.last(asked, limit))).toBe(String(await model.last(asked, limit)));
+    expect(Buffer.concat(Object.values(disk.content())).length).toBeLessThan(3 * 600 * 200 + logBytes);
+  }
+  expect(await contentOf(storage)).toBe(await contentOf(model));
+});
+
+test("a damaged value stops only its readers, and a damaged page is reported at the next opening too", async () => {
+  const { files } = await sample(3);
+  const trial = new Trial(1, 16 << 20);
+  let storage = await trial.open(files);
+  await storage.write([{ put: "key 23", value: Buffer.from("sound") }], true);
+  await storage.purge();
+  const harm = (log: Buffer) => Buffer.from(log.toString("latin1").replace("sound", "wrong"), "latin1");
+  storage = await trial.open(
+    Object.fromEntries(Object.entries(disk.content()).map(([name, log]) => [name, harm(log)])),
+  );
+  await storage.purge();
+  await expect(storage.get("key 23")).rejects.toMatchObject({ code: "damaged" });
+  expect(await storage.get("key 24")).toHaveLength(2);
+
+  const sealed = Object.keys(files).filter((name) => name !== "log");
+  storage = await trial.open({ ...files, ...Object.fromEntries(sealed.map((name) => [name, Buffer.alloc(0)])) });
+  await expect(storage.purge()).rejects.toMatchObject({ code: "damaged" });
+  await expect(trial.open(disk.content())).rejects.toMatchObject({ code: "damaged" });
 });
