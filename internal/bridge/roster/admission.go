@@ -66,10 +66,10 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 		return
 	}
 	arrival.user = arrival.Rights.User
-	peer := &member{link: link, Arrival: arrival, heard: now, slot: r.Rand.IntN(len(r.slots))}
+	peer := &member{link: link, Arrival: arrival, heard: now}
+	r.schedule(peer, (r.Rand.IntN(beatSlots)+beatSlots-1-r.slot)%beatSlots+1)
 	r.members[link], r.byKey[peer.Key] = peer, peer
 	r.standbys.Put(peer, peer)
-	r.slots[peer.slot].Put(peer, peer)
 	if primary {
 		r.promote(now, peer, false)
 	} else {
@@ -121,6 +121,7 @@ func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {
 	peer.primary = true
 	r.standbys.Delete(peer)
 	r.countIn(now, peer)
+	peer.held = r.mustHold(peer.Shard)
 	r.Effects.Send(peer.link, &wire.Welcome{
 		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
 	})

@@ -43,7 +43,9 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	r.beatAt, r.tickedAt = max(r.beatAt, now-wire.BeatEvery)+slotTime, now
 	r.tellOutages(now)
 	for peer := range r.slots[r.slot].All {
-		r.beatAndWait(now, peer, due)
+		if r.turns >= peer.dueTurn {
+			r.beatAndWait(now, peer, due)
+		}
 	}
 	r.handOutMap()
 	r.hintSilentSeats(now)
@@ -63,29 +65,35 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 
 // rideAlong adds a beat that is half due to a write that is leaving anyway.
 func (r *Roster) rideAlong(now time.Duration, peer *member) {
-	if ahead := (peer.slot - r.slot + beatSlots) % beatSlots; ahead > 0 && ahead <= beatSlots/2 {
+	if ahead := peer.dueTurn - r.turns; ahead > 0 && ahead <= (beatSlots+int(r.slack/slotTime))/2 {
 		r.beatAndWait(now, peer, now)
 	}
 }
 
 // beatAndWait beats, and puts the peer where the wheel will be when its next beat is due.
 func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration) {
-	slot := r.slot
-	if peer.alone {
-		slot = (r.slot + beatSlots/2) % beatSlots
+	turns := beatSlots
+	if peer.brisk = peer.alone; peer.brisk {
+		turns /= 2
 	}
-	if slot != peer.slot {
-		r.slots[peer.slot].Delete(peer)
-		r.slots[slot].Put(peer, peer)
-	}
-	peer.slot, peer.brisk = slot, peer.alone
+	r.schedule(peer, turns+r.slackTurns())
 	r.beat(now, peer, due)
 }
 
+func (r *Roster) schedule(peer *member, turns int) {
+	if slot := (r.slot + turns) % beatSlots; slot != peer.slot || peer.dueTurn == 0 {
+		r.slots[peer.slot].Delete(peer)
+		r.slots[slot].Put(peer, peer)
+		peer.slot = slot
+	}
+	peer.dueTurn = r.turns + turns
+}
+
 func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
+	peer.held = peer.primary && r.mustHold(peer.Shard)
 	beat := &wire.Beat{
 		TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Everywhere: r.count(peer.Shard).everywhere,
-		DueMs: uint32(due.Milliseconds()), Brisk: peer.brisk,
+		DueMs: uint32(due.Milliseconds()), Brisk: peer.brisk, Hold: peer.held, SlackMs: uint32(r.slack.Milliseconds()),
 	}
 	for m := range peer.joined.All {
 		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
@@ -112,7 +120,7 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 }
 
 func (r *Roster) echo(now time.Duration, peer *member, stamp uint64) *wire.Beat {
-	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Echo: stamp}
+	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Echo: stamp, SlackMs: uint32(r.slack.Milliseconds())}
 	if peer.primary {
 		beat.Stale = r.Feeds.Stale(now)
 		beat.Everywhere = r.staleEverywhere(now, peer.Shard, beat.Stale)

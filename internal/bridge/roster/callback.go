@@ -11,7 +11,7 @@ const callAgain = 20 * time.Second
 
 func (r *Roster) callBack(now time.Duration, peer *member) {
 	address := peer.Address
-	if address.Port() != 0 && !peer.reachable && !peer.calling && now >= peer.callAt && r.netmap.MayDial(address.String()) {
+	if address.Port() != 0 && !peer.reachable && !peer.calling && !peer.held && now >= peer.callAt && r.netmap.MayDial(address.String()) {
 		peer.calling = true
 		r.Effects.CallBack(peer.link, address.String(), peer.Key)
 	}

@@ -38,6 +38,10 @@ type headcount struct {
 	byUser map[string]int
 	// everywhere are the homes that were stale on all seats at the last slot.
 	everywhere []uint32
+	// spare is how many members a second may have a handshake that could wait.
+	spare float64
+	// arrivals are the members who have come since the last count.
+	arrivals int
 }
 
 type report struct {
@@ -45,17 +49,20 @@ type report struct {
 	at      time.Duration
 	// uneasyAt is when the seat was last away or had no time for more members.
 	uneasyAt time.Duration
-	// cutOff is set once the link that brought it has ended.
-	cutOff bool
+	// known is set once one has come, and cutOff once the link that brought it has ended.
+	known, cutOff bool
 	// hinted is set once the standbys have been told that no later one has come.
 	hinted bool
 	// doubtedAt is when the seat last said that a home's news was overdue.
 	doubtedAt map[uint32]time.Duration
+	// heard is whether it was when the strain was last reviewed.
+	heard bool
+	path
 }
 
 func (r *Roster) count(shard uint32) *headcount {
 	if r.counts[shard] == nil {
-		r.counts[shard] = &headcount{drawn: map[string]int{}, byUser: map[string]int{}}
+		r.counts[shard] = &headcount{drawn: map[string]int{}, byUser: map[string]int{}, spare: leastSpare}
 	}
 	return r.counts[shard]
 }
@@ -66,6 +73,7 @@ func (r *Roster) countIn(now time.Duration, peer *member) {
 	count := r.count(peer.Shard)
 	count.draw(peer.DrawnBy, 1)
 	count.countUser(peer.user, 1)
+	count.noteArrival()
 	if count.own++; peer.Returning && count.present()-count.told.members > r.netmap.Limits.ShardPeers/censusSteps {
 		r.tellCount(now, peer.Shard)
 	}
@@ -113,7 +121,8 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 			if !census.AtEase || last.at == 0 || last.cutOff || now-last.at >= censusLife {
 				last.uneasyAt = now
 			}
-			*last = report{members: int(census.Members), at: now, uneasyAt: last.uneasyAt, doubtedAt: last.doubtedAt}
+			last.members, last.at, last.known, last.cutOff, last.hinted = int(census.Members), now, true, false, false
+			last.time(now, census)
 			last.noteDoubts(census.Doubtful)
 		}
 	}
@@ -125,6 +134,7 @@ func (r *Roster) BridgeDown(bridge string) {
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		if seat := slices.Index(r.netmap.Shards[shard].Seats[:], bridge); seat >= 0 {
 			r.count(shard).others[seat].cutOff = true
+			r.count(shard).holdSpares()
 		}
 	}
 }
@@ -134,7 +144,8 @@ func (r *Roster) vacateSeats(m *netmap.Map) {
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		for seat, name := range r.netmap.Shards[shard].Seats {
 			if m.Shards[shard].Seats[seat] != name {
-				r.count(shard).others[seat].cutOff = true
+				other := &r.count(shard).others[seat]
+				other.cutOff, other.path = true, path{}
 			}
 		}
 	}
@@ -152,6 +163,7 @@ func (c *headcount) vacated(now time.Duration) (places int) {
 
 // tellCounts is also how the seats know that the others are there.
 func (r *Roster) tellCounts(now time.Duration) {
+	r.reviewStrain(now)
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		r.tellCount(now, shard)
 		r.handOver(now, shard)
@@ -161,9 +173,12 @@ func (r *Roster) tellCounts(now time.Duration) {
 func (r *Roster) tellCount(now time.Duration, shard uint32) {
 	count := r.count(shard)
 	count.told = report{members: count.present(), at: now}
-	for _, name := range r.netmap.Shards[shard].Seats {
+	for seat, name := range r.netmap.Shards[shard].Seats {
 		if name != r.Name {
-			r.Effects.Tell(name, &wire.Census{Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count), Doubtful: r.Feeds.Doubtful(now)})
+			r.Effects.Tell(name, &wire.Census{
+				Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count), Doubtful: r.Feeds.Doubtful(now),
+				Stamp: uint64(now), Echo: count.others[seat].echo(now),
+			})
 		}
 	}
 }

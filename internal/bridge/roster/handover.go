@@ -23,7 +23,7 @@ const (
 // atEase reports whether this seat has time for members that could stay where they are.
 func (r *Roster) atEase(now time.Duration, count *headcount) bool {
 	crowded := count.booked > now+backlogTime
-	return !r.draining && !crowded && len(r.stale) == 0 && len(r.members) < r.netmap.Limits.BridgeLinks*15/16
+	return !r.draining && !crowded && r.slack == 0 && len(r.stale) == 0 && len(r.members) < r.netmap.Limits.BridgeLinks*15/16
 }
 
 // lighterSeat returns the lightest seat that is steady, if it has far fewer members than this one.

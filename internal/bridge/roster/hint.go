@@ -19,7 +19,7 @@ func (r *Roster) hintSilentSeats(now time.Duration) {
 		for seat, other := range count.others {
 			switch {
 			case other.at == 0 || other.cutOff:
-			case now-max(other.at, r.resumedAt) < seatSilence:
+			case now-max(other.at, r.resumedAt) < seatSilence+2*min(other.queue(), maxSlack):
 				heard++
 			case !other.hinted:
 				silent = seat

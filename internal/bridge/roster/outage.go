@@ -3,6 +3,8 @@ package roster
 import (
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A home that elects a leader is stale on every bridge at once. If each of its subscribers then looked for
@@ -40,20 +42,24 @@ func (other *report) noteDoubts(homes []uint32) {
 	}
 }
 
-// mayHave is also true of a seat that is not heard, since this bridge may be the one cut off.
-func (other *report) mayHave(now time.Duration, home uint32) bool {
+// has reports whether the seat has had a home for some time.
+func (other *report) has(home uint32, since time.Duration) bool {
 	listedAt, listed := other.doubtedAt[home]
-	return !listed || other.cutOff || now-other.at >= seatSilence || other.at-listedAt >= clearTime
+	return !listed || other.at-listedAt >= since
 }
 
-// staleEverywhere returns those of the homes that no other seat of the shard may have.
+// staleEverywhere returns those of the homes that no other seat of the shard may have. A bridge that hears
+// neither may be the one cut off. One that has a queue expects homes to come and go, here and there.
 func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
-		elsewhere := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
-		for seat, name := range r.netmap.Shards[shard].Seats {
-			elsewhere = elsewhere || name != r.Name && r.count(shard).others[seat].mayHave(now, home)
+		elsewhere := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime+2*r.slack })
+		heard := false
+		for seat := range r.count(shard).others {
+			if other := &r.count(shard).others[seat]; r.hears(now, other) {
+				heard, elsewhere = true, elsewhere || other.has(home, clearTime+r.slack)
+			}
 		}
-		if !elsewhere {
+		if heard && !elsewhere {
 			everywhere = append(everywhere, home)
 		}
 	}
@@ -80,22 +86,31 @@ func (r *Roster) tellOutages(now time.Duration) {
 		count := r.count(shard)
 		told := without(before, count.everywhere)
 		count.everywhere = r.staleEverywhere(now, shard, r.stale)
-		if news := append(without(without(r.stale, count.everywhere), told), ended...); len(news) > 0 {
-			r.beatFollowers(now, shard, news)
+		if news := without(without(r.stale, count.everywhere), told); len(news)+len(ended) > 0 && r.slack == 0 {
+			r.beatFollowers(now, shard, news, ended)
 		}
 	}
 }
 
-func (r *Roster) beatFollowers(now time.Duration, shard uint32, homes []uint32) {
-	follows := func(m *membership) bool { return slices.Contains(homes, m.topic.home) }
+func (r *Roster) beatFollowers(now time.Duration, shard uint32, stale, ended []uint32) {
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
-			if peer.Shard == shard && peer.urgedUntil <= now+(urgentBurst-1)*urgentEvery && slices.ContainsFunc(peer.joined.Values(), follows) {
-				peer.urgedUntil = max(peer.urgedUntil, now) + urgentEvery
+			if peer.Shard == shard && (peer.follows(stale) || peer.follows(ended) && !r.mustHold(shard)) && peer.mayUrge(now) {
 				r.beat(now, peer, now)
 			}
 		}
 	}
+}
+
+func (peer *member) follows(homes []uint32) bool {
+	return slices.ContainsFunc(peer.joined.Values(), func(m *membership) bool { return slices.Contains(homes, m.topic.home) })
+}
+
+func (peer *member) mayUrge(now time.Duration) bool {
+	if peer.urgings == nil {
+		peer.urgings = rate.NewLimiter(rate.Every(urgentEvery), urgentBurst)
+	}
+	return peer.urgings.AllowN(time.Time{}.Add(now), 1)
 }
 
 func without(homes, others []uint32) []uint32 {

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -82,6 +84,8 @@ type Roster struct {
 	sealAt      time.Duration
 	memory      follow.Budget
 	chasedUntil time.Duration
+	// slack is how much later than usual beats may come.
+	slack time.Duration
 
 	offering
 	beats
@@ -99,13 +103,16 @@ type member struct {
 	heard   time.Duration
 	// silent is whether it is left out of its shard's count.
 	silent bool
-	slot   int
+	// slot is its place on the wheel, where it is passed over until the wheel's turns reach dueTurn.
+	slot, dueTurn int
+	// held is whether its last beat put off the handshakes that can wait.
+	held bool
 	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
 	alone, brisk bool
-	// urgedUntil paces its beats out of turn.
-	urgedUntil time.Duration
-	train      follow.Train
-	joined     ordered.Map[string, *membership]
+	// urgings paces its beats out of turn, once it has had one.
+	urgings *rate.Limiter
+	train   follow.Train
+	joined  ordered.Map[string, *membership]
 
 	// reachable is whether a call back has succeeded, and calling whether one is under way.
 	reachable, calling bool

@@ -125,10 +125,12 @@ func TestPeersAreOnlyStirredUpWhereAnotherSeatMayHaveTheStaleHome(t *testing.T) 
 		doubtful   map[string][]uint32
 		everywhere bool
 	}{
-		"all lack it":      {map[string][]uint32{"b": {0}, "c": {0}}, true},
-		"one has it":       {map[string][]uint32{"b": {0}, "c": nil}, false},
-		"one lacks others": {map[string][]uint32{"b": {0}, "c": {1, 2}}, false},
-		"one is not heard": {map[string][]uint32{"b": {0}}, false},
+		"all lack it":                          {map[string][]uint32{"b": {0}, "c": {0}}, true},
+		"one has it":                           {map[string][]uint32{"b": {0}, "c": nil}, false},
+		"one lacks others":                     {map[string][]uint32{"b": {0}, "c": {1, 2}}, false},
+		"one has failed":                       {map[string][]uint32{"b": {0}}, true},
+		"one has failed, and the other has it": {map[string][]uint32{"b": nil}, false},
+		"neither is heard":                     {nil, false},
 	} {
 		r := newTape()
 		r.admit(1, true, false)
@@ -142,7 +144,7 @@ func TestPeersAreOnlyStirredUpWhereAnotherSeatMayHaveTheStaleHome(t *testing.T) 
 			}
 		}
 		said := r.echo(r.now, r.members[1], 1).Everywhere
-		if stirred := r.members[1].urgedUntil != 0; stirred == c.everywhere || len(said) > 0 != c.everywhere {
+		if stirred := r.members[1].urgings != nil; stirred == c.everywhere || len(said) > 0 != c.everywhere {
 			t.Errorf("%s: the peer was stirred up: %v, and is told that %v are stale everywhere", name, stirred, said)
 		}
 	}
@@ -171,7 +173,7 @@ func TestSeatsThatAreOftenALittleLateKeepNobodyOnABridgeThatLacksAHome(t *testin
 		r.Census(r.now, "b", &wire.Census{Doubtful: []uint32{0}})
 		r.Census(r.now, "c", &wire.Census{Doubtful: []uint32{0}})
 	}
-	if said := r.echo(r.now, r.members[1], 1).Everywhere; len(said) > 0 || r.members[1].urgedUntil == 0 {
+	if said := r.echo(r.now, r.members[1], 1).Everywhere; len(said) > 0 || r.members[1].urgings == nil {
 		t.Errorf("the peer is still left to wait, and told that %v are stale everywhere", said)
 	}
 }

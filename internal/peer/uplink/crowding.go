@@ -38,24 +38,34 @@ func (u *Uplink) urgentAt() time.Duration {
 	}
 	// A dial takes three round trips where a ping takes one, so it begins before the doubt does.
 	silent, suspect := u.doubtAt()-u.rtt, wire.Never
-	if u.primary.stale > 0 {
+	if u.primary.stale > 0 && u.stalePatience() == 0 {
 		suspect = 0
-	} else if u.primary.awaited {
+	} else if u.primary.stale > 0 {
+		suspect = u.primary.staleSince + 2*u.stalePatience()
+	} else if u.primary.awaited && u.alone() {
 		suspect = u.overdueAt(&u.primary) - u.rtt - pingTime*2/3
 	}
 	return min(silent, max(suspect, u.crowding.yieldUntil))
 }
 
 func (u *Uplink) standbyDueAt() time.Duration {
-	if u.crowding.turnedAway {
-		return min(u.standby.dialAt, max(u.urgentAt(), u.restUntil))
+	needed, spare := u.urgentAt(), max(u.standby.dialAt, u.search.spareAt)
+	switch {
+	case !u.primary.welcomed && u.crowding.turnedAway:
+		return 0
+	case !u.primary.welcomed:
+		return u.standby.dialAt
+	case spare < needed:
+		return spare
+	case u.crowding.turnedAway:
+		return max(needed, u.search.at)
 	}
-	return u.standby.dialAt
+	return max(u.standby.dialAt, needed, u.search.at)
 }
 
-// Stalled has the primary checked for a send that cannot be hedged, because the standby was turned away.
+// Stalled has the primary checked for a send that cannot be hedged, because the bridges have no room or no time for a standby.
 func (u *Uplink) Stalled(now time.Duration) {
-	if u.crowding.turnedAway {
+	if u.crowding.turnedAway || u.search.spareAt == wire.Never {
 		u.Suspect(now)
 	}
 }

@@ -18,13 +18,9 @@ const (
 	maxLeisure = 2 * time.Second
 	// catchUpRoundTrips are taken off that wait, so that a distant peer has what it missed as early.
 	catchUpRoundTrips = 6
-	// Such a peer's standby waits for the crowd to have caught up, and is then spread more widely.
-	crowdWait   = 5 * time.Second
-	crowdSpread = 10 * time.Second
 	// standbySpread keeps the standbys of a whole shard from being dialled at once.
 	standbySpread = 2 * time.Second
-	// Two moves within restlessTime suggest that all the bridges are overloaded. The next standby
-	// then waits, so that the handshakes of peers that keep moving don't deepen the overload.
+	// restlessTime is how long a member that has lost its bridge counts as failing over.
 	restlessTime = 5 * time.Second
 	// hedgeTime is how long a first bridge may take before a second is dialled beside it.
 	hedgeTime = time.Second
@@ -69,7 +65,7 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 	case c == &u.guest || u.netmap == nil || len(u.grants) == 0:
 		return wire.Never
 	case c == &u.third:
-		return u.thirdAt()
+		return max(u.thirdAt(), u.search.at)
 	case u.leisure > 0 && !u.Effects.Sending():
 		if c == &u.primary {
 			return c.dialAt + u.leisure
@@ -184,7 +180,9 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 		hello.Primary = u.primary.bridge.Key.Signer()
 	}
 	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
-	u.countDial(c)
+	if u.countDial(c); c.urgent && u.primary.welcomed {
+		u.payForDial(now)
+	}
 	u.Effects.Send(c.link, hello)
 	if c == &u.primary {
 		u.Effects.PrimaryChanged(now, c.link, shard)
@@ -201,13 +199,9 @@ func (u *Uplink) drawnBy(shard uint32) string {
 	return ""
 }
 
-// standbyWait puts the standby off while the handshakes of others are more pressing. For
-// newcomers the door does that.
+// standbyWait gives a member that returns the time to fetch what it missed.
 func (u *Uplink) standbyWait(c *conn) time.Duration {
-	switch {
-	case u.leisure > 0 || c.hadPass && !c.urgent && c.inLineUntil != 0:
-		return crowdWait + u.jitter(crowdSpread)
-	case c.hadPass && u.servedAt == 0 && u.movedAt == 0:
+	if c.hadPass && u.servedAt == 0 && u.movedAt == 0 {
 		return backlogTime + u.jitter(standbySpread)
 	}
 	return u.jitter(standbySpread)
@@ -243,6 +237,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 			u.hangUp(&u.standby)
 		}
 		u.standby.dialAt = max(u.standby.dialAt, now+standbyWait)
+		u.awaitBeat(now)
 	case !u.primary.welcomed || now >= u.doubtAt() && !waited:
 		u.drop(now, &u.primary, 0)
 	case c.urgent || u.primary.stale > 0:
@@ -317,7 +312,9 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 		// Silence is more likely a partition than an old map, and the seats will need the handshakes.
 		wait = max(wait, seedEvery)
 	}
-	c.dialAt = now + wait
+	if c.dialAt = now + wait; wasUp {
+		u.awaitBeat(now)
+	}
 	switch {
 	case c == &u.standby && wasUp && now < u.doubtAt():
 		c.dialAt += u.jitter(standbySpread)
@@ -326,10 +323,6 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	case c == &u.primary && u.standby.welcomed:
 		u.primary, u.standby = u.standby, conn{dialAt: c.dialAt + u.jitter(standbySpread)}
 		u.primary.heard, u.primary.awaited = now, false
-		if u.movedAt != 0 && now-u.movedAt < restlessTime {
-			u.restUntil = now + standbySpread + u.jitter(standbySpread)
-			u.standby.dialAt = max(u.standby.dialAt, u.restUntil)
-		}
 		u.movedAt = now
 		u.Effects.Send(u.primary.link, &wire.Promote{MapVersion: u.netmap.Version})
 		fallthrough

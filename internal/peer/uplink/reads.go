@@ -39,7 +39,7 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 			u.readUntil[u.netmap.Home(query.Channel)] = now + wire.BeatEvery
 		}
 	}
-	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd(now) {
+	if w.checks++; (w.checks <= 2 || u.primary.staleForReads && waited < stalledRead) && !u.comparing() && !u.inCrowd() {
 		suspect := u.primary.staleForReads || u.primary.awaited && waited >= lateRead
 		if u.ping(now, &u.primary); suspect {
 			u.ping(now, &u.standby)
@@ -54,8 +54,8 @@ func (u *Uplink) Await(now time.Duration, w *ReadWait, queries []*wire.Query) ti
 func (u *Uplink) comparing() bool { return u.primary.stale > 0 && u.standby.awaited }
 
 // inCrowd reports whether the standby has been put off to spare the bridges.
-func (u *Uplink) inCrowd(now time.Duration) bool {
-	return !u.standby.welcomed && u.standby.failures == 0 && u.standby.dialAt > now+standbySpread
+func (u *Uplink) inCrowd() bool {
+	return !u.standby.welcomed && u.standby.failures == 0 && u.search.spareAt == wire.Never
 }
 
 // fetchStandby asks the standby, or hurries one that is still to come, if the primary has lost a late read's home.
@@ -64,7 +64,7 @@ func (u *Uplink) fetchStandby(now time.Duration) {
 	case !u.primary.staleForReads || u.standby.answeredAt != 0 && u.standby.pinged >= u.primary.pinged:
 	case u.standby.welcomed:
 		u.ping(now, &u.standby)
-	case u.standby.failures == 0 && !u.inCrowd(now):
+	case u.standby.failures == 0 && !u.inCrowd():
 		u.hastenStandby(now)
 	}
 }

@@ -128,6 +128,7 @@ func TestALateReadAsksAStandbyThatHasJustCome(t *testing.T) {
 	u.SetGrants([]string{"grant"})
 	u.Tick(0)
 	u.Receive(0, 1, wire.Wrap(&wire.Welcome{}))
+	u.Receive(0, 1, wire.Wrap(&wire.Beat{}))
 	const comes = lateRead - 200*time.Millisecond
 	u.standby.dialAt = comes
 	var wait ReadWait

@@ -46,7 +46,7 @@ func (u *Uplink) stalePatience() time.Duration {
 	case u.primary.staleSince < u.crowding.flappingUntil:
 		return longestPatience
 	}
-	return min(8*max(max(u.standby.queued, u.Lag())-calmQueue, 0), longestPatience)
+	return min(max(8*(max(u.standby.queued, u.Lag())-calmQueue), 2*u.standby.slack, u.primary.slack), longestPatience)
 }
 
 // staleForLong reports whether the standby was last asked after the primary had been stale for some time.
@@ -86,7 +86,7 @@ func (u *Uplink) thirdAt() time.Duration {
 	case u.doubtAt() == wire.Never:
 		return wire.Never
 	}
-	needed := u.doubtAt() + u.slowness() + 2*u.Lag()
+	needed := u.doubtAt() + u.slowness() + u.primary.slack + 2*u.Lag()
 	if primary.staleForChannels && u.stalePatience() == 0 {
 		needed = min(needed, primary.staleSince+electionTime)
 	}
@@ -125,7 +125,7 @@ func (u *Uplink) handOver(now time.Duration) {
 	if !u.handover.holds(now) || standby.bridge.Name != u.handover.to || standby.answeredAt < u.handover.at {
 		return
 	}
-	if u.handover = (handover{}); standby.stale == 0 && u.slowness() == 0 && !u.Effects.Sending() {
+	if u.handover = (handover{}); standby.stale == 0 && standby.slack == 0 && u.slowness() == 0 && !u.Effects.Sending() {
 		u.primary.end = handedOver
 		u.drop(now, &u.primary, 0)
 	}

@@ -97,9 +97,10 @@ type Uplink struct {
 	thirdRestUntil time.Duration
 	// servedAt is when a primary that has since been dropped was last heard, and mapTook how long the first map did.
 	servedAt, mapTook time.Duration
-	// movedAt is when a standby last took over, and restUntil the earliest that the next is dialled.
-	movedAt, restUntil time.Duration
-	rtt, lag           time.Duration
+	// movedAt is when a standby last took over.
+	movedAt  time.Duration
+	rtt, lag time.Duration
+	search   search
 	// clock is network time less the driver's.
 	clock time.Duration
 }
@@ -132,6 +133,8 @@ type conn struct {
 	rhythm rhythm
 	// brisk is whether its last beat promised the next in half the time.
 	brisk bool
+	// slack is how much later than usual it has said that it may speak.
+	slack time.Duration
 	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.
 	rtt time.Duration
 	// stale is how many of the peer's home shards its last beat called stale: those of joined
@@ -146,7 +149,7 @@ type conn struct {
 
 // New returns an uplink that dials on its first Tick.
 func New(config Config) *Uplink {
-	return &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}}
+	return &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}, search: newSearch()}
 }
 
 // SetMap takes a newer map, and leaves bridges that have lost their seats.

@@ -39,7 +39,7 @@ func (u *Uplink) doubtAt() time.Duration {
 	if u.primary.brisk {
 		beatTime /= 2
 	}
-	silent := min(u.primary.heard+beatTime+beatSlack+u.rtt, u.overdueAt(&u.primary))
+	silent := min(u.primary.heard+beatTime+u.primary.slack+beatSlack+u.rtt, u.overdueAt(&u.primary))
 	if u.primary.hinted > u.primary.heard {
 		silent = min(silent, u.primary.hinted+hintTime+2*min(u.rtt+u.Lag(), maxRTT))
 	}
@@ -53,7 +53,7 @@ func (u *Uplink) overdueAt(c *conn) time.Duration {
 	if !c.awaited {
 		return wire.Never
 	}
-	return max(c.pinged, c.flowed) + pingTime + 2*min(u.rtt+u.Lag(), maxRTT)
+	return max(c.pinged, c.flowed) + pingTime + c.slack + 2*min(u.rtt+u.Lag(), maxRTT)
 }
 
 // watchAt returns when the standby is to be asked or given up, and when the primary is.
@@ -127,7 +127,7 @@ func (u *Uplink) Tick(now time.Duration) {
 }
 
 func (u *Uplink) hastenStandby(now time.Duration) {
-	u.standby.dialAt = min(u.standby.dialAt, max(now, u.restUntil))
+	u.standby.dialAt = min(u.standby.dialAt, now)
 }
 
 // Deadline returns when Tick is next due.
@@ -162,8 +162,10 @@ func (u *Uplink) keepAlive(now time.Duration) {
 	u.primary.spoke = now
 }
 
+// standbyForgotten differs from peer to peer, since a fault has them all ping at once.
 func (u *Uplink) standbyForgotten(now time.Duration) bool {
-	return u.standby.welcomed && !u.standby.awaited && now-u.standby.pinged >= timedPingEvery
+	early := time.Duration(u.Self.Hop() % uint64(wire.PingEvery))
+	return u.standby.welcomed && !u.standby.awaited && now-u.standby.pinged >= timedPingEvery-early
 }
 
 // hint takes the standby's word that a seat has fallen silent.
@@ -182,16 +184,20 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	}
 	u.setClock(now, c, beat.TimeMs)
 	u.noteStale(now, c, beat)
+	slack := min(time.Duration(beat.SlackMs)*time.Millisecond, wire.BeatEvery)
 	if c == &u.primary && beat.Echo == 0 {
 		u.timeBeat(now, beat.DueMs)
-		c.brisk = beat.Brisk
+		c.brisk, c.slack = beat.Brisk, slack
+		u.noteHold(beat.Hold)
+	} else if c == &u.standby || slack > c.slack {
+		c.slack = slack
 	}
 	switch {
 	case beat.Echo != 0:
 		c.awaited, c.answeredAt = false, now
 		c.queued = min(now-c.pinged-min(c.rtt, maxRTT), overloadGrace)
 		u.measure(c, now-c.pinged)
-		if c == &u.standby && now-u.slowness() >= u.doubtAt() {
+		if c == &u.standby && now-u.slowness()-c.slack >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
 		} else if c == &u.primary {
 			u.fetchStandby(now)

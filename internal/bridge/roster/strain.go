@@ -1,0 +1,129 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A bridge that is short of packets or processor time must send less, and its peers must ask for less.
+// The seats time their counts, which wait in the same queues as everything else. While a queue stands, a
+// bridge spreads its beats and rounds out, and its shards put off the handshakes that can wait (journal/strain.md).
+const (
+	// standingQueue is the delay that no round's burst explains, if queueSamples counts in a row have met it.
+	standingQueue = 50 * time.Millisecond
+	queueSamples  = 3
+	// pathMemory is how many counts it takes until a longer way passes for the usual one.
+	pathMemory = 512
+	// maxSlack is the most that beats are put off. A peer whose parent has gone is then still on time.
+	maxSlack = 1200 * time.Millisecond
+	// With each count, the slack rises by slackRise or falls by slackFall.
+	slackRise = maxSlack / 4
+	slackFall = maxSlack / 25
+	// leastSpare is the handshakes a second that a seat allows its members even so, and spareRise their growth with each count.
+	leastSpare = 30
+	spareRise  = 1.1
+	// crowdArrivals between two counts have handshakes of their own, and need as many spare ones.
+	crowdArrivals = 20
+	// A seat that fails with more than fewMembers sends a crowd, for which slack is made before its queue
+	// can show: all of it for manyMembers.
+	fewMembers, manyMembers = 700, 1400
+)
+
+// path is the way to another seat and back.
+type path struct {
+	// stamp is that of the seat's last count.
+	stamp  uint64
+	usual  time.Duration
+	queues [queueSamples]time.Duration
+}
+
+func (p *path) time(now time.Duration, census *wire.Census) {
+	if p.stamp = census.Stamp; census.Echo == 0 {
+		return
+	}
+	took := max(now-time.Duration(census.Echo), 1)
+	if p.usual == 0 || took < p.usual {
+		p.usual = took
+	}
+	copy(p.queues[1:], p.queues[:])
+	p.queues[0] = took - p.usual
+	p.usual += min(p.queues[0], standingQueue) / pathMemory
+}
+
+func (p *path) queue() time.Duration { return slices.Min(p.queues[:]) }
+
+// echo is what lets the seat time the way from its end.
+func (other *report) echo(now time.Duration) uint64 {
+	if other.stamp == 0 || other.cutOff {
+		return 0
+	}
+	return other.stamp + uint64(now-other.at)
+}
+
+func (r *Roster) hears(now time.Duration, other *report) bool {
+	return other.known && !other.cutOff && now-other.at < seatSilence+2*min(max(other.queue(), r.slack), maxSlack)
+}
+
+// reviewStrain runs with each count. A queue on the way to every other seat is this bridge's own.
+func (r *Roster) reviewStrain(now time.Duration) {
+	var heard, queued, homeless int
+	for _, shard := range r.netmap.ShardsOf(r.Name) {
+		count := r.count(shard)
+		spare := min(count.spare*spareRise, 2*count.beatRate())
+		for seat := range count.others {
+			other := &count.others[seat]
+			wasHeard := other.heard
+			switch other.heard = r.hears(now, other); {
+			case other.heard && other.queue() > standingQueue:
+				heard, queued, spare = heard+1, queued+1, min(spare, count.spare/2)
+			case other.heard:
+				heard++
+			case wasHeard:
+				homeless, spare = homeless+other.members, 0
+			}
+		}
+		count.spare, count.arrivals = max(spare, leastSpare), 0
+	}
+	if queued < heard {
+		r.slack -= slackFall
+	} else if heard > 0 {
+		r.slack += slackRise
+	}
+	r.slack = min(max(r.slack, maxSlack*time.Duration(homeless-fewMembers)/(manyMembers-fewMembers), 0), maxSlack)
+}
+
+func (c *headcount) holdSpares() { c.spare = leastSpare }
+
+func (c *headcount) noteArrival() {
+	if c.arrivals++; c.arrivals > crowdArrivals {
+		c.holdSpares()
+	}
+}
+
+func (c *headcount) beatRate() float64 { return float64(c.own) / wire.BeatEvery.Seconds() }
+
+// mustHold draws whether a beat puts off its peer's standby and call back.
+func (r *Roster) mustHold(shard uint32) bool {
+	count := r.count(shard)
+	return count.spare < count.beatRate() && r.Rand.Float64()*count.beatRate() >= count.spare
+}
+
+// slackTurns draws how many slots later than usual a peer's next beat comes.
+func (r *Roster) slackTurns() int {
+	turns := int(r.slack / slotTime)
+	if turns == 0 {
+		return 0
+	}
+	return turns - r.Rand.IntN(turns/2+1)
+}
+
+// roundAt returns the tick of the next round. With over half the slack, that is every second one.
+func (r *Roster) roundAt(now time.Duration) time.Duration {
+	at, tick := r.netmap.NextTick(r.Name, now), r.netmap.Limits.Tick()
+	if r.slack > maxSlack/2 && tick <= maxSlack/2 && at/tick%2 == 1 {
+		at += tick
+	}
+	return at
+}

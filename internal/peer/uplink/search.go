@@ -1,0 +1,45 @@
+package uplink
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A handshake costs a bridge as many packets as several seconds of a member's traffic. So a peer that has a
+// primary dials a spare standby only when that bridge's beat allows it, and has a budget for all other reasons.
+const (
+	// searchBurst dials may follow a first at once, and then one in each searchEvery.
+	searchBurst = 2
+	searchEvery = 10 * time.Second
+)
+
+// search paces the dials that a peer makes beside a primary.
+type search struct {
+	budget *rate.Limiter
+	// at is the earliest for any, and spareAt for one that nothing waits for.
+	at, spareAt time.Duration
+}
+
+func newSearch() search { return search{budget: rate.NewLimiter(rate.Every(searchEvery), searchBurst)} }
+
+// payForDial books the next one, so that its time is known.
+func (u *Uplink) payForDial(now time.Duration) {
+	clock := time.Time{}.Add(now)
+	if wait := u.search.budget.ReserveN(clock, 1).DelayFrom(clock); wait > 0 {
+		u.search.at = now + wait + u.jitter(wait)
+	}
+}
+
+func (u *Uplink) noteHold(hold bool) {
+	if u.search.spareAt = 0; hold {
+		u.search.spareAt = wire.Never
+	}
+}
+
+// awaitBeat follows a change of links. Whatever caused it may have hit thousands, and the last beat knew nothing of it.
+func (u *Uplink) awaitBeat(now time.Duration) {
+	u.search.spareAt = max(u.search.spareAt, now+wire.BeatEvery+u.primary.slack+beatSlack)
+}
