@@ -1054,10 +1054,12 @@ func (*Frame_Progress) isFrame_Kind() {}
 func (*Frame_Handover) isFrame_Kind() {}
 
 type Problem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
-	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	RetryMs       uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=shardline.v1.Code" json:"code,omitempty"`
+	Detail  string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryMs uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
+	// In the span of a home that gave no answer: for how much longer it may only be electing. Zero once it is stalled.
+	ElectingMs    uint32 `protobuf:"varint,4,opt,name=electing_ms,json=electingMs,proto3" json:"electing_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *Problem) GetDetail() string {
 func (x *Problem) GetRetryMs() uint32 {
 	if x != nil {
 		return x.RetryMs
+	}
+	return 0
+}
+
+func (x *Problem) GetElectingMs() uint32 {
+	if x != nil {
+		return x.ElectingMs
 	}
 	return 0
 }
@@ -5140,11 +5149,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
 	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
 	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
-	"\x04kind\"d\n" +
+	"\x04kind\"\x85\x01\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
-	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\"9\n" +
+	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\x12\x1f\n" +
+	"\velecting_ms\x18\x04 \x01(\rR\n" +
+	"electingMs\"9\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +

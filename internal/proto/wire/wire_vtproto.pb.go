@@ -1092,6 +1092,11 @@ func (m *Problem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElectingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElectingMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryMs))
 		i--
@@ -5214,6 +5219,9 @@ func (m *Problem) SizeVT() (n int) {
 	if m.RetryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryMs))
 	}
+	if m.ElectingMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElectingMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8765,6 +8773,25 @@ func (m *Problem) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectingMs", wireType)
+			}
+			m.ElectingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElectingMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
