@@ -148,11 +148,10 @@ func totalsOf(members []*member) (sum totals) {
 
 // killRelays ends a third of the relays. Half of those crash, and half vanish, so that their
 // children lose messages without a sign.
-func killRelays(members []*member, cables []cable) (survivors []*member, orphans int) {
+func killRelays(members []*member, cables []cable) (survivors []*member) {
 	relays := 0
 	for i, m := range members {
-		children := m.Status().Channels[0].Children
-		relay := children > 0
+		relay := m.Status().Channels[0].Children > 0
 		if relay {
 			relays++
 		}
@@ -163,11 +162,9 @@ func killRelays(members []*member, cables []cable) (survivors []*member, orphans
 			cables[i].pulled.Store(true)
 		default:
 			survivors = append(survivors, m)
-			continue
 		}
-		orphans += children
 	}
-	return survivors, orphans
+	return survivors
 }
 
 func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
@@ -199,25 +196,15 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 		t.Error("want at most 1.1 copies, 80% from peers, a depth of 3, few roots and a bounded fan-out")
 	}
 
-	survivors, orphans := killRelays(members, cables)
-	killed := totalsOf(survivors)
-	crier.post(t, posts)
-	crier.awaitHeard(t, survivors)
-	// An orphan learns of its loss at the next beat, and has only the bridge until it is given a parent.
-	repaired := totalsOf(survivors)
-	fromBridges := len(survivors)*posts - (repaired.fromPeers - killed.fromPeers)
-	t.Logf("after %d relays with %d children died: %d deliveries from bridges, %+v", size-len(survivors), orphans, fromBridges, repaired)
-	if size-len(survivors) < 4 || repaired.repairs == killed.repairs || fromBridges > (orphans+steady.roots)*posts || repaired.roots > size/10 {
-		t.Error("the bridges must feed the orphans, and the orphans those below them")
-	}
-
+	survivors := killRelays(members, cables)
+	before = totalsOf(survivors)
 	crier.post(t, posts)
 	crier.awaitHeard(t, survivors)
 	healed := totalsOf(survivors)
-	share = float64(healed.fromPeers-repaired.fromPeers) / float64(len(survivors)*posts)
-	t.Logf("healed: %.0f%% from peers, %+v", 100*share, healed)
-	if share < 0.9 || healed.roots > size/10 {
-		t.Error("other relays, and not the bridges, must take over from dead ones")
+	share = float64(healed.fromPeers-before.fromPeers) / float64(len(survivors)*posts)
+	t.Logf("after %d relays died: %.0f%% from peers, %+v", size-len(survivors), 100*share, healed)
+	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
+		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
 }
 

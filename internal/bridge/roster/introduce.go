@@ -34,8 +34,9 @@ type place struct {
 	// promised counts the members on their way to it, and promisedLeaves the leaves among them.
 	promised, promisedLeaves int
 	promisedAt, doubtedUntil time.Duration
-	// given is the parent that it was last offered.
-	given *membership
+	// given is the parent that it was last offered, and children are those who were offered this one.
+	given    *membership
+	children ordered.Map[*membership, *membership]
 	// root is whether the bridge means to go on pushing to it.
 	root bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
@@ -152,6 +153,7 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 	}
 	parent.promise(now, relay)
 	m.depth, m.given = parent.depth+1, parent
+	parent.children.Put(m, m)
 	if m.ticket == nil {
 		r.renew(now, m)
 	}
@@ -162,6 +164,27 @@ func (r *Roster) offer(now time.Duration, m *membership, relay bool) {
 // doubtParent notes that the member is without the parent that it was given.
 func (m *membership) doubtParent(now time.Duration) {
 	if m.given != nil {
-		m.given.doubtedUntil, m.given = now+doubtTime, nil
+		m.given.doubtedUntil = now + doubtTime
+		m.forgetParent()
+	}
+}
+
+func (m *membership) forgetParent() {
+	if m.given != nil {
+		m.given.children.Delete(m)
+		m.given = nil
+	}
+}
+
+// warnSiblings follows a member's repair. Its parent's other children would learn only at their own next beats.
+func (r *Roster) warnSiblings(now time.Duration, m *membership) {
+	if m.given == nil || now < m.given.doubtedUntil {
+		return
+	}
+	m.given.doubtedUntil = now + doubtTime
+	for sibling := range m.given.children.All {
+		if !sibling.eager && sibling.told < m.topic.window.Head.Seq && sibling != m {
+			r.beatAndWait(now, sibling.peer, now)
+		}
 	}
 }

@@ -19,6 +19,7 @@ func (r *Roster) pull(now time.Duration, peer *member, heads []*wire.Head) {
 			m.has = max(m.has, head.Seq)
 			r.noteRepair(m)
 			r.Counters.Pulled += r.serve(m, &budget)
+			r.warnSiblings(now, m)
 		}
 	}
 }

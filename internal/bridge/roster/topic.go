@@ -70,7 +70,7 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 	if !peer.primary {
 		return
 	}
-	budget, meshed := answerBytes, false
+	budget := answerBytes
 	for _, want := range wants {
 		m := peer.joined.Get(want.Channel)
 		if m == nil {
@@ -85,18 +85,14 @@ func (r *Roster) join(now time.Duration, peer *member, wants []*wire.Want) {
 		if m.undone, m.claim = m.topic.undone, (claim{m.has, want.Hash, now}); !r.stillOnChain(now, m) {
 			continue
 		}
-		if m.setEager(want.Eager); m.eager {
-			r.Counters.Pushed += r.serve(m, &budget)
+		// One with a parent is served too: it has come from another bridge, and its tree may have failed with that one.
+		m.setEager(want.Eager)
+		r.Counters.Pushed += r.serve(m, &budget)
+		if m.eager {
 			r.introduce(now, m)
 		} else if !m.topic.window.Head.Known {
-			// No beat can tell it the head yet, so it is served once, when the feed begins.
 			m.topic.eager.Put(m, m)
 		}
-		meshed = meshed || !m.eager
-	}
-	if meshed {
-		// The peer has come from another bridge, and its parents may have failed with that one.
-		r.beat(now, peer, now)
 	}
 }
 
@@ -135,7 +131,10 @@ func (r *Roster) leave(m *membership) {
 	m.circle.setRoot(m, false)
 	m.circle.relays.Delete(m)
 	m.circle.members--
-	m.given = nil
+	m.forgetParent()
+	for child := range m.children.All {
+		child.forgetParent()
+	}
 	m.peer.joined.Delete(t.name)
 	t.members--
 }
