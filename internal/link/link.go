@@ -122,7 +122,7 @@ func (l *Link) write(frames []byte) error {
 		return err
 	}
 	if len(frames) > l.wholeBytes {
-		return l.socket.gather(write)
+		return l.socket.gather(len(frames), write)
 	}
 	return write()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,9 +123,10 @@ func (s *socket) read(p []byte) (count int, err error) {
 	return count, err
 }
 
-// gather runs write, and passes all that it writes to the kernel at once.
-func (s *socket) gather(write func() error) error {
+// gather runs write, and passes all that it writes, about so many bytes, to the kernel at once.
+func (s *socket) gather(bytes int, write func() error) error {
 	whole := takeBuffer()
+	*whole = slices.Grow(*whole, bytes+bytes/64)
 	defer returnBuffer(whole)
 	s.mu.Lock()
 	s.gathered = whole

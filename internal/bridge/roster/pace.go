@@ -14,6 +14,8 @@ const (
 	fewPlaces, offerPlaces = 2, 48
 	// nearOffer is how long an offer takes between idle neighbours. Distant peers get more places in proportion.
 	nearOffer = 50 * time.Millisecond
+	// offerPatience frees a place in any case. The queue may be the bridge's own, which each edge shortens.
+	offerPatience = 250 * time.Millisecond
 )
 
 // offering is the offers that have had no answer yet.
@@ -48,6 +50,6 @@ func (o *offering) endOffer(now time.Duration, m *membership) {
 // forgetOffers frees the places of those that are answered or overdue.
 func (o *offering) forgetOffers(now time.Duration) {
 	o.underWay = slices.DeleteFunc(o.underWay, func(m *membership) bool {
-		return m.offeredAt == 0 || now-m.offeredAt > o.quickest+firstOfferWait/2
+		return m.offeredAt == 0 || now-m.offeredAt > o.quickest+offerPatience
 	})
 }

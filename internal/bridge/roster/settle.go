@@ -13,7 +13,7 @@ const (
 	backlogTime = 4 * time.Second
 )
 
-// bookSettling gives a new member the time from which it is called back and introduced. Once all
+// bookSettling gives a new member the time from which it is called back and, if it is new, introduced. Once all
 // turns are taken, the rest of a crowd are spread among them.
 func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) {
 	const free = settleBurst * settleEvery
