@@ -13,7 +13,7 @@ import (
 )
 
 // stragglerTime is how long a call waits for its other channels once one has answered. Together with
-// the bridge's own wait it outlasts any one bridge's fault.
+// the time that the bridge allows for an election, it outlasts any one bridge's fault.
 const stragglerTime = 1500 * time.Millisecond
 
 // Head is a channel's newest message. Seq and ID are zero if it has none.

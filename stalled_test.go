@@ -2,6 +2,7 @@ package shardline_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,65 @@ func TestAStalledOrDeniedChannelHoldsUpNoOther(t *testing.T) {
 		n.Cables.Heal()
 		next(t, s, shardline.EventResumed)
 		expect(t, s, stalled, 3, 6)
+	})
+}
+
+func channelsInEveryHome(n *testnet.Network) (channels []string) {
+	for home := range uint32(len(n.Map.Shards)) {
+		channels = append(channels, localnet.ChannelIn(n.Map, home, "club"))
+	}
+	return channels
+}
+
+// peerAt returns a peer whose bridge is one of these.
+func peerAt(t *testing.T, n *testnet.Network, bridges ...string) *shardline.Peer {
+	for {
+		peer := n.Peer(t, inShard(0))
+		if time.Sleep(5 * time.Second); slices.Contains(bridges, peer.Status().Bridge) {
+			return peer
+		}
+	}
+}
+
+// The peer's bridge answers early that it has no quorum. The first votes are held up, so the election takes two rounds.
+func TestASlowElectionOverLongRoundTripsIsNoStall(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 300 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		seats, leader := n.Map.Shards[0].Seats, n.Leader(t, 0)
+		others := slices.DeleteFunc(slices.Clone(seats[:]), func(seat string) bool { return seat == leader })
+		peer, from := peerAt(t, n, others...), map[string]shardline.Position{}
+		for _, channel := range channelsInEveryHome(n) {
+			from[channel] = shardline.Now()
+		}
+		n.Cables.Cut(func(from, to string) bool {
+			return from == leader || to == leader || from == others[1] && to == others[0]
+		})
+		time.AfterFunc(3*time.Second, func() { n.Cables.Freeze(leader) })
+		start := time.Now()
+		s := must(peer.Subscribe(t.Context(), from))(t)
+		took, channel := time.Since(start), localnet.ChannelIn(n.Map, 0, "club")
+		// The second round begins at a random time, and one that ends later than this may be called a stall.
+		if _, placed := s.Cursors()[channel]; took < 3*time.Second || !placed && took < 6*time.Second {
+			t.Fatalf("after %v the channel has a place: %v", took, placed)
+		} else if placed {
+			post(t, peer, channel, 1, 1)
+			// A stalled event would come first.
+			expect(t, s, channel, 1, 1)
+		}
+	})
+}
+
+func TestAHomeThatIsKnownToBeStalledIsNotWaitedForAsOneThatElects(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		down := n.Map.Shards[0].Seats[:2]
+		peer := peerAt(t, n, n.Map.Shards[0].Seats[2])
+		n.Cables.Cut(func(from, to string) bool { return slices.Contains(down, from) || slices.Contains(down, to) })
+		time.Sleep(20 * time.Second)
+		start := time.Now()
+		_, err := peer.Heads(t.Context(), channelsInEveryHome(n))
+		if _, partial := errors.AsType[*shardline.PartialError](err); !partial || time.Since(start) > 1600*time.Millisecond {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
 	})
 }

@@ -119,4 +119,8 @@ With the same product, seeds 405 and 406 then held in all 59 scenarios between t
 
 At 7e24bcf, `far` failed `available`: a stream that began 0.5 s before a bridge froze was told, 3.9 s later, that two channels were stalled. They were only electing, and nothing was missed.
 A call gave its other channels 1.5 s and four round trips after the first answer, and counted on the bridge having waited 2.5 s before that. By the times, this answer came after about 1.2 s.
-The 2.5 s now count from the call's start, whenever the answer comes. No test forces that timing.
+The first mend counted the 2.5 s from the call's start. That copied the bridge's constant into the peer, left TypeScript out, and made a home that had been stalled for minutes hold up a call for 3.7 s.
+Only the bridge knows how long a home has been silent, so its problem now says for how much longer that may be an election, and both clients add that. The stalled home costs under 1.6 s again.
+One that stalls just as the call begins costs a little more than before, by arithmetic 6.7 s for 5.2 over 300 ms round trips, since the bridge counts silence from when a word was due.
+
+A frozen leader alone did not force the fault: in 28 timings over 300 ms the slowest call took 3.9 s, against a limit of 4.2. The test holds up the first votes, so that the election takes two rounds.

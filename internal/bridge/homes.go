@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -39,6 +41,7 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 		}
 		b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
 			answers <- func() {
+				answer.Problem = b.withElection(shard, answer.Problem)
 				for n, i := range indices {
 					spans[i] = b.spanOf(m, shard, own[n], answer, n)
 				}
@@ -55,6 +58,18 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 		}
 	}
 	return spans
+}
+
+// withElection returns a copy of a home's problem that tells the peer how long to hold up its other channels.
+func (b *Bridge) withElection(shard uint32, problem *wire.Problem) *wire.Problem {
+	if problem == nil {
+		return nil
+	}
+	now := b.hub.LockBehind()
+	defer b.hub.Unlock()
+	problem = proto.CloneOf(problem)
+	problem.ElectingMs = uint32(b.feeds.Electing(now, shard).Milliseconds())
+	return problem
 }
 
 func (b *Bridge) spanOf(m *netmap.Map, shard uint32, query *wire.Query, answer feed.Answer, n int) history.Located {

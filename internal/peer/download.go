@@ -21,9 +21,6 @@ const (
 	earlyMessages = 1000
 )
 
-// homeWait is how long a bridge waits for a silent home before it answers a read.
-const homeWait = 2500 * time.Millisecond
-
 // ErrUnavailable ends a download that ran out of patience.
 var ErrUnavailable = errors.New("no bridge could answer")
 
@@ -34,7 +31,7 @@ type Download struct {
 	Descending bool
 	// Patience is how long it may go without progress. Zero is for ever.
 	Patience time.Duration
-	// Stragglers, if set, is how long the other queries have once one has its range, besides round trips.
+	// Stragglers, if set, is how long the other queries have once one has its range, besides elections and round trips.
 	Stragglers time.Duration
 	// OutlastsDenial has a denied query tried again, as one whose home did not answer is.
 	OutlastsDenial bool
@@ -81,6 +78,8 @@ type download struct {
 	wait     uplink.ReadWait
 	// located is whether any query has got its range.
 	located bool
+	// electing is for how long, by the last spans, a home that gave none may only be electing.
+	electing time.Duration
 }
 
 // Fetch runs a download to its end.
@@ -96,8 +95,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	if patience == 0 {
 		patience = wire.Never / 2
 	}
-	began := time.Now()
-	deadline := began.Add(patience)
+	deadline := time.Now().Add(patience)
 	d.progress = func() { deadline, failures, d.wait = time.Now().Add(patience), 0, uplink.ReadWait{} }
 	for standby := false; len(d.parts) > 0; {
 		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
@@ -111,9 +109,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			break
 		}
 		if d.located && d.Stragglers > 0 {
-			// A home in an election may be given up sooner than a silent one, and needs no less time.
-			unspent := max(homeWait-time.Since(began), 0)
-			deadline, d.Stragglers = time.Now().Add(unspent+d.Stragglers+4*p.roundTrip()), 0
+			deadline, d.Stragglers = time.Now().Add(d.electing+d.Stragglers+4*p.roundTrip()), 0
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
@@ -236,6 +232,7 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 
 // takeSpans returns the problem of a query that is to be tried again, apart from any error.
 func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err error) {
+	d.electing = 0
 	for i, span := range spans {
 		t := d.parts[i]
 		if span.Problem.GetCode() == wire.Code_CODE_DENIED && !d.endsOnDenial(t.query.Channel) {
@@ -243,6 +240,7 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		}
 		if span.Problem != nil && !span.Problem.Permanent() {
 			setback, t.through = span.Problem, t.after
+			d.electing = max(d.electing, time.Duration(setback.ElectingMs)*time.Millisecond)
 			continue
 		}
 		if span.Epoch != t.epoch || span.ResetTo != nil || span.ExpiredThrough != 0 {

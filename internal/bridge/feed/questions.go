@@ -46,7 +46,7 @@ type locate struct {
 // calls answer once, within about CallTime, and at once if the home has been silent for that long already.
 func (r *Reader) Locate(now time.Duration, shard uint32, queries []*wire.Query, answer func(Answer)) {
 	h := &r.homes[shard]
-	if r.overdue(now, h, max(h.trustedAt, r.wokeAt)) > CallTime && r.late(now, h) {
+	if r.Electing(now, shard) == 0 && r.late(now, h) {
 		answer(r.noAnswer(h))
 		return
 	}
@@ -54,6 +54,12 @@ func (r *Reader) Locate(now time.Duration, shard uint32, queries []*wire.Query, 
 	if r.wantTurn(h); now >= h.turnAt {
 		r.speak(now, h, false)
 	}
+}
+
+// Electing returns for how much longer a home that gives no answer may only be electing. After that it is stalled.
+func (r *Reader) Electing(now time.Duration, shard uint32) time.Duration {
+	h := &r.homes[shard]
+	return min(max(CallTime-r.overdue(now, h, max(h.trustedAt, r.wokeAt)), 0), CallTime)
 }
 
 func (r *Reader) noAnswer(h *home) Answer {

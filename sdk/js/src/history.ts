@@ -80,8 +80,10 @@ class Request implements Reader {
   /** Those of the present read. */
   private asked: Gathering[] = [];
   private review: Review = (problem) => problem;
-  /** Since when some channels have had their whole answer, and the rest none. */
+  /** Since when some channels have had their whole answer, and the rest none, beyond what an election explains. */
   private partialAt?: number;
+  /** For how long, by the last spans, a home that gave none may only be electing. */
+  private electingMs = 0;
 
   constructor(
     private readonly gatherings: Gathering[],
@@ -112,6 +114,7 @@ class Request implements Reader {
 
   spans(spans: Span[]): void {
     this.spansDue = Infinity;
+    this.electingMs = Math.max(0, ...spans.map(({ problem }) => problem?.electingMs ?? 0));
     for (const [i, span] of spans.entries()) {
       const gathering = this.asked[i] as Gathering;
       gathering.problem = span.problem && fromProblem(this.review(span.problem));
@@ -133,7 +136,7 @@ class Request implements Reader {
     if (unsettled.length === 0) return void this.finish();
     const now = performance.now();
     const stragglersOnly = unsettled.every(({ problem }) => problem);
-    if (stragglersOnly && this.gatherings.some(({ complete }) => complete)) this.partialAt ??= now;
+    if (stragglersOnly && this.gatherings.some(({ complete }) => complete)) this.partialAt ??= now + this.electingMs;
     this.state = "waiting";
     const problem = unsettled.find(({ problem }) => problem)?.problem;
     this.error = error ?? problem ?? new ShardlineError("unavailable", "the answer was cut short");

@@ -9,7 +9,7 @@ import type { Series } from "./writer.js";
 /** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
 const MAX_BACKLOG_BYTES = 12 << 20;
 const STUCK_MS = 1000;
-/** A channel that has had only problems for this long is in more than an election. */
+/** A channel that has had only problems for this long, beyond what its bridge allows for an election, is stalled. */
 const STALLED_MS = 1500;
 
 export type ChannelEvent =
@@ -119,13 +119,13 @@ export class Delivery implements Sink, Subscription {
   }
 
   /** A bridge has answered a read of the channel, with this problem or with none. */
-  answered(error?: ShardlineError): void {
+  answered(error?: ShardlineError, electingMs = 0): void {
     if (!error) {
       if (this.trouble?.told) this.enqueue({ kind: "resumed" });
       this.trouble = undefined;
       return;
     }
-    this.trouble ??= { since: performance.now(), told: false };
+    this.trouble ??= { since: performance.now() + electingMs, told: false };
     if (this.trouble.told || performance.now() - this.trouble.since < STALLED_MS) return;
     this.trouble.told = true;
     this.enqueue({ kind: "stalled", error });

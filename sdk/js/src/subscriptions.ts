@@ -258,7 +258,7 @@ export class Subscriptions {
       channel.read = undefined;
       const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
       const error = span.problem ? fromProblem(review(span.problem)) : otherEpoch;
-      if (error.transient) channel.delivery.answered(error);
+      if (error.transient) channel.delivery.answered(error, span.problem?.electingMs);
       this.setBack(channel, error);
       return;
     }

@@ -36,6 +36,7 @@ export class Model implements Stage {
   private readonly clients: Client[] = [];
   private failure?: { victim: string; fault: Fault; at: number };
   private stalled = false;
+  private election?: { home: number; at: number; ms: number };
   private apart?: { bridges: (string | undefined)[]; at: number };
   private tunnel = { up: false, down: false };
 
@@ -80,6 +81,11 @@ export class Model implements Stage {
     this.stalled = true;
   }
 
+  /** One home has no leader for this long. */
+  elect(home: number, ms: number): void {
+    this.election = { home, at: performance.now(), ms };
+  }
+
   /** From now on these bridges reach no home. */
   cutOff(...bridges: (string | undefined)[]): void {
     this.apart = { bridges, at: performance.now() };
@@ -99,6 +105,10 @@ export class Model implements Stage {
 
   outage(bridge: string, home: number): { sinceMs: number; leftMs: number } {
     if (this.stalled) return { sinceMs: Infinity, leftMs: Infinity };
+    if (this.election?.home === home) {
+      const sinceMs = performance.now() - this.election.at;
+      return { sinceMs, leftMs: Math.max(this.election.ms - sinceMs, 0) };
+    }
     if (this.apart?.bridges.includes(bridge)) return { sinceMs: performance.now() - this.apart.at, leftMs: Infinity };
     if (!this.failure) return { sinceMs: 0, leftMs: 0 };
     const { victim, fault, at } = this.failure;

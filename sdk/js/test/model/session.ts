@@ -127,7 +127,9 @@ export class Session implements FarEnd {
     const { model, socket } = this;
     const plans = queries.map(({ channel, after, limit }) => {
       const limitMs = SEATS[model.map.home(channel)]?.includes(this.bridge) ? CONFIRM_MS : CALL_MS;
-      const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE } : undefined;
+      const { sinceMs } = model.outage(this.bridge, model.map.home(channel));
+      const electingMs = Math.ceil(Math.max(CALL_MS - Math.max(sinceMs + limitMs - STALE_MS, 0), 0));
+      const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE, electingMs } : undefined;
       const problem = this.expired ? DENIED : failure;
       return { log: model.log(channel), after, limit, problem, ms: Math.min(this.waitMs(channel), limitMs) };
     });
