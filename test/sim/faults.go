@@ -69,6 +69,7 @@ func everyone(*host) bool       { return true }
 func otherBridges(h *host) bool { return h.isBridge }
 func onlyPeers(h *host) bool    { return !h.isBridge }
 func someBridges(h *host) bool  { return h.isBridge && h.key[7]%2 == 0 }
+func somePeers(h *host) bool    { return !h.isBridge && h.key[7]%8 == 0 }
 
 // powerCut kills a bridge without closing its links.
 func powerCut(w *world) func() {

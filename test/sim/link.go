@@ -151,6 +151,7 @@ func (e *end) Send(message wire.Message) {
 	e.show("to", message)
 	if e.sentAt != r.now {
 		e.host.charge(writeWork)
+		r.count().addWrite(e.host, e.far.host)
 		e.sentAt, e.dueAt = r.now, max(e.dueAt, r.now+e.host.oneWay(e.far.host))
 	}
 	r.post(event{at: e.dueAt, host: e.far.host, end: e.far, message: message})

@@ -88,6 +88,8 @@ func (r *Report) String() string {
 	line("a bridge a second", "%.0f pushes, %.0f from feeds (%.1f twice), %.0f beats, %.0f from history",
 		each(f.Pushes, r.Bridges), each(f.FeedIntake, r.Bridges), each(f.FeedDuplicates, r.Bridges),
 		each(f.Beats, r.Bridges), each(f.FromHistory, r.Bridges))
+	line("writes a second", "%.2f for each peer; a bridge makes %.0f to peers and %.0f to bridges",
+		each(f.Writes, r.Peers), each(f.BridgeWrites, r.Bridges), each(f.TrunkWrites, r.Bridges))
 	line("failovers", "%d peers, %d feeds", f.Failovers, f.FeedMoves)
 	line("links a peer", "%s", spread(r.PeerLinks))
 	line("links a bridge", "%s", spread(r.BridgeLinks))

@@ -83,6 +83,9 @@ var Scenarios = withChaos([]Scenario{
 	single("lossy-links", promise, lossyLinks),
 	single("broken-links", promise, breakLinks),
 
+	// Neither the other seats nor the meshes feel this cut, so each peer has only its own timer.
+	{Name: "paths-broken", target: promise, script: single("", promise, cutBridge(true, true, somePeers)).script},
+
 	congested("congested-relays-frozen", upon(0.3, true, freezePeer)),
 	congested("congested-relays-withhold", upon(0.3, true, corrupt(withhold))),
 	congested("congested-bridge-frozen", freezeBridge),

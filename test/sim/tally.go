@@ -23,6 +23,8 @@ type Figures struct {
 	FeedIntake, FeedDuplicates uint64
 	// Frames, Beats and WakeUps are the peers'.
 	Frames, Beats, WakeUps, Dials uint64
+	// Writes are those on peers' links, and BridgeWrites the bridges' share of them. TrunkWrites are between bridges.
+	Writes, BridgeWrites, TrunkWrites uint64
 	// Failovers are peers' own moves to their standby, Handovers bridges' requests for one, and FeedMoves
 	// bridges' moves to another seat.
 	Failovers, Handovers, FeedMoves uint64
@@ -37,6 +39,7 @@ func (f *Figures) counters() []*uint64 {
 	return []*uint64{
 		&f.Copies, &f.Pushes, &f.FromPeers, &f.FromBridge, &f.Repairs, &f.FromHistory, &f.FeedIntake, &f.FeedDuplicates,
 		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.Handovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
+		&f.Writes, &f.BridgeWrites, &f.TrunkWrites,
 	}
 }
 
@@ -59,6 +62,17 @@ func (f *Figures) addCopies(before, after mesh.Counters, pushed bool) {
 	f.FromPeers += after.FromPeers - before.FromPeers
 	f.FromBridge += after.FromBridge - before.FromBridge
 	f.Repairs += after.RepairsFromPeers + after.RepairsFromBridge - before.RepairsFromPeers - before.RepairsFromBridge
+}
+
+func (f *Figures) addWrite(from, to *host) {
+	switch {
+	case from.isBridge && to.isBridge:
+		f.TrunkWrites++
+	case from.isBridge:
+		f.Writes, f.BridgeWrites = f.Writes+1, f.BridgeWrites+1
+	default:
+		f.Writes++
+	}
 }
 
 // PerDelivery divides a count by the live deliveries.
