@@ -63,9 +63,12 @@ func (u *Uplink) standbyDueAt() time.Duration {
 	return max(u.standby.dialAt, needed, u.search.at)
 }
 
-// Stalled has the primary checked for a send that cannot be hedged, because the bridges have no room or no time for a standby.
+// Stalled is for a send that cannot be hedged. It hurries the standby, or has the primary checked if the
+// bridges have no room or no time for one.
 func (u *Uplink) Stalled(now time.Duration) {
 	if u.crowding.turnedAway || u.search.spareAt == wire.Never {
 		u.Suspect(now)
+	} else if u.standby.failures == 0 {
+		u.hastenStandby(now)
 	}
 }

@@ -183,6 +183,10 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 	if u.countDial(c); c.urgent && u.primary.welcomed {
 		u.payForDial(now)
 	}
+	if u.doubting {
+		// Each way of a link that was cut resumes at its own retransmission, so hearing the primary again proves too little.
+		u.ping(now, &u.primary)
+	}
 	u.Effects.Send(c.link, hello)
 	if c == &u.primary {
 		u.Effects.PrimaryChanged(now, c.link, shard)
@@ -294,6 +298,7 @@ func (u *Uplink) hangUp(c *conn) {
 func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	wasUp, tried := c.welcomed, now-c.opened
 	u.failedAt[c.bridge.Name] = now
+	u.refundDial(now, c)
 	if u.countDrop(now, c); c == &u.primary && wasUp {
 		u.servedAt = c.heard
 	}

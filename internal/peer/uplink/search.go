@@ -33,6 +33,14 @@ func (u *Uplink) payForDial(now time.Duration) {
 	}
 }
 
+// refundDial follows one that nobody answered, while the primary is silent too and was at ease when last heard.
+// The peer is then cut off, and its dials cost no bridge anything. Its old links may sleep on long after the heal.
+func (u *Uplink) refundDial(now time.Duration, c *conn) {
+	if u.doubting && !c.welcomed && c.end != refused && c.inLineUntil == 0 && now-c.opened >= hedgeTime && u.search.spareAt != wire.Never {
+		u.search.budget, u.search.at = newSearch().budget, 0
+	}
+}
+
 func (u *Uplink) noteHold(hold bool) {
 	if u.search.spareAt = 0; hold {
 		u.search.spareAt = wire.Never
