@@ -14,12 +14,15 @@ const reachBack = 4 * time.Second
 type lately struct {
 	older, newer map[string]uint64
 	turnMs       int64
+	// notedAt is when the newest came.
+	notedAt time.Duration
 }
 
-func (l *lately) note(channel string, run chain.Run) {
+func (l *lately) note(now time.Duration, channel string, run chain.Run) {
 	if run.Len() == 0 {
 		return
 	}
+	l.notedAt = now
 	if ms := run.Record(run.Through()).ID().Stamp().UnixMilli(); ms >= l.turnMs {
 		l.older, l.newer, l.turnMs = l.newer, map[string]uint64{}, ms+reachBack.Milliseconds()
 	}
@@ -28,7 +31,10 @@ func (l *lately) note(channel string, run chain.Run) {
 	}
 }
 
-func (l *lately) began(channel string) (after uint64, ok bool) {
+func (l *lately) began(now time.Duration, channel string) (after uint64, ok bool) {
+	if now-l.notedAt > 2*reachBack {
+		return 0, false
+	}
 	if after, ok = l.older[channel]; !ok {
 		after, ok = l.newer[channel]
 	}

@@ -119,7 +119,7 @@ func (s *Source) Follow(to Follower, epoch uint32, want *wire.Want) {
 	t := &tap{follower: f, channel: c, epoch: epoch, sent: math.MaxUint64}
 	if want.After != nil {
 		t.sent = *want.After
-	} else if after, ok := s.lately.began(c.name); ok && want.Eager {
+	} else if after, ok := s.lately.began(s.checkedAt, c.name); ok && want.Eager {
 		t.sent = after
 	}
 	c.taps.Put(t, t)
@@ -163,7 +163,7 @@ func (s *Source) remove(t *tap) {
 // Applied passes newly saved records on to the channel's followers. It decides here, for the whole
 // network, whether they wait for rounds.
 func (s *Source) Applied(now time.Duration, channel string, epoch uint32, run chain.Run) {
-	s.lately.note(channel, run)
+	s.lately.note(now, channel, run)
 	c := s.channels[channel]
 	if c == nil {
 		return

@@ -82,6 +82,9 @@ func (r *Roster) tellOutages(now time.Duration) {
 		}
 		return over
 	})
+	if len(ended) > 0 && r.slack == 0 {
+		r.pushLate(now, ended)
+	}
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		count := r.count(shard)
 		told := without(before, count.everywhere)
@@ -90,6 +93,16 @@ func (r *Roster) tellOutages(now time.Duration) {
 			r.beatFollowers(now, shard, news, ended)
 		}
 	}
+}
+
+// pushLate does not wait for the tick with what some homes' feeds have brought, or the beat would name none of it.
+func (r *Roster) pushLate(now time.Duration, homes []uint32) {
+	for t := range r.unsealed.All {
+		if slices.Contains(homes, t.home) {
+			t.sealAt = now
+		}
+	}
+	r.sealDue(now)
 }
 
 func (r *Roster) beatFollowers(now time.Duration, shard uint32, stale, ended []uint32) {
