@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"net/url"
 	"slices"
 	"testing"
@@ -29,6 +30,11 @@ func TestAStreamOverAStalledShardServesTheRestAndMissesNothing(t *testing.T) {
 	heads := decoded[httpapi.Heads](newContract(t, peer).call(503, "POST /v1/heads", string(asked))).Heads
 	if len(heads) != 2 || heads[0].Problem == nil || heads[0].Problem.Code != httpapi.CodeUnavailable || heads[1].Seq != 1 {
 		t.Fatalf("the heads are %+v", heads)
+	}
+	again, err := peer.Client.Heads(patient(t), stalled, good)
+	if problem, _ := errors.AsType[*httpapi.Problem](err); problem == nil || problem.Code != httpapi.CodeUnavailable ||
+		len(again) != 2 || again[0].Problem == nil || again[0].Problem.Code != httpapi.CodeUnavailable || again[1] != heads[1] {
+		t.Fatalf("the API's client gives %+v and %v", again, err)
 	}
 	reader := cluster.NewReader(t, peer, url.Values{"channel": {good, stalled}})
 	ledger.Post(peer, good)

@@ -135,7 +135,10 @@ func (h *home) launch(now time.Duration, l *lane, links []wire.LinkID) {
 	} else {
 		inDoubt := len(send.open) > 0
 		for _, link := range links {
-			send.flying = h.attempt(now, l, link, inDoubt)
+			if send.flying = h.stillTrusted(now, l, link, len(links)); send.flying == nil {
+				send.flying = h.attempt(now, l, link, inDoubt)
+			}
+			l.trustsFrom = min(l.trustsFrom, send.flying.number)
 		}
 	}
 	h.flight, h.unheld = append(h.flight, send.flying), append(h.unheld, send.flying)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -21,6 +22,8 @@ const (
 	quickTime = 5 * time.Second
 	// longestSilence is the slowest pace, at which the end of a stall is still soon found.
 	longestSilence = 1500 * time.Millisecond
+	// trustPerRoundTrip leaves a peer that is half as far as the farthest no trust in an unanswered attempt.
+	trustPerRoundTrip = 2 * longestSilence / farthest
 )
 
 var homeSilent = &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE, Detail: "the channel's shard does not answer"}
@@ -81,6 +84,21 @@ func (h *home) changeLink(now time.Duration) {
 	if h.fill(now); stalled != nil && h.flying > 0 {
 		h.stall, stalled.scoutAt = stalled, now+h.patience(now)
 	}
+}
+
+// stillTrusted returns the next send's unanswered attempt on one of two links, while a repeat there would gain little.
+// It would queue behind the rest of a burst, and a bridge reports what it has lost with a leader, a round trip later.
+func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID, links int) *attempt {
+	burst := l.sent+1 < len(l.queue) && len(l.queue[l.sent+1].open) > 0
+	if !burst || links < 2 || now-h.stall.since >= longestSilence-trustPerRoundTrip*h.uplink.RTT() {
+		return nil
+	}
+	for _, made := range slices.Backward(l.queue[l.sent].open) {
+		if !made.answered && made.link == link && made.epoch == h.Epoch {
+			return made
+		}
+	}
+	return nil
 }
 
 // scout repeats the oldest sends. It does not wait for an answer's round trips between repeats: a bridge

@@ -25,6 +25,8 @@ const SETBACK_MS = 40;
 /** How long a stall keeps its full pace, and the slowest pace, at which its end is still soon found. */
 const QUICK_MS = 5000;
 const LONGEST_SILENCE_MS = 1500;
+/** Leaves a client that is half as far as the farthest no trust in an unanswered attempt. */
+const TRUST_PER_ROUND_TRIP = (2 * LONGEST_SILENCE_MS) / FARTHEST_MS;
 /** How often the posts that wait are looked at. */
 const REVIEW_MS = 100;
 /** A post that has waited this long for room, besides the path's time, may be late. */
@@ -197,8 +199,22 @@ export class Home<T extends Draft, L> {
     slot.held = undefined;
     slot.flying = slot.open.find(({ link, number }) => link === this.link && number >= slot.lane.trustsFrom);
     const doubted = inDoubt(slot);
-    if (!slot.flying) for (const link of this.routes(moment)) slot.flying = this.attempt(slot, link, doubted, moment);
+    for (const link of slot.flying ? [] : this.routes(moment)) {
+      slot.flying = this.stillTrusted(slot, link, moment) ?? this.attempt(slot, link, doubted, moment);
+      slot.lane.trustsFrom = Math.min(slot.lane.trustsFrom, slot.flying.number);
+    }
     if (slot.flying) for (const list of [this.flight, this.unheld]) list.push(slot.flying);
+  }
+
+  /**
+   * A post's unanswered attempt on one of two links, while a repeat there would gain little. It would
+   * queue behind the rest of a burst, and a bridge reports what it has lost with a leader, a round trip later.
+   */
+  private stillTrusted(slot: Slot<T>, link: L, moment: Moment<L>): Attempt<T> | undefined {
+    const trustMs = LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * moment.rttMs;
+    if (!this.stall || this.routes(moment).length < 2 || moment.now - this.stall.since >= trustMs) return undefined;
+    if (!slot.lane.slots[slot.lane.sent + 1]?.open.length) return undefined;
+    return slot.open.filter((made) => made.link === link).at(-1);
   }
 
   private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs }: Moment<L>): Attempt<T> {

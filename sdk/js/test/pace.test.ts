@@ -45,10 +45,7 @@ test("a crowd keeps a slow bridge busy, with a short queue and few repeats", () 
 });
 
 test("a pause of the bridge repeats only the posts that were hedged", () => {
-  const { repeated, repeats } = drain(1, 1, 200, { fromMs: 1000, untilMs: 3000 });
-  expect(repeated).toBe(1);
-  // Twice, over both links.
-  expect(repeats).toBeLessThanOrEqual(4);
+  expect(drain(1, 1, 200, { fromMs: 1000, untilMs: 3000 })).toMatchObject({ repeated: 1, repeats: 1 });
 });
 
 /** The slowest save of a client that posts 8 times a second in 16 channels, and in 16 more whose home is `stalled`. */
