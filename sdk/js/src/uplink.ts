@@ -81,7 +81,7 @@ export class Uplink implements LinkOwner {
   state(now: number): State {
     if (!this.enabled) return "offline";
     if (!this.primary?.welcomed) return "connecting";
-    return this.watchdog.suspect(this.primary, now) ? "stale" : "connected";
+    return this.watchdog.newsless || !this.served(now) ? "stale" : "connected";
   }
 
   /** Why a bridge has lately turned down the grant, or the device's key. */
@@ -135,7 +135,7 @@ export class Uplink implements LinkOwner {
     }
     const role = this.primary ? Role.STANDBY : Role.PRIMARY;
     const { shard, drawnBy } = this.dialler;
-    const urgent = role === Role.STANDBY && this.state(performance.now()) !== "connected";
+    const urgent = role === Role.STANDBY && !this.served(performance.now());
     link.urgent = urgent;
     const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
     link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
@@ -184,12 +184,17 @@ export class Uplink implements LinkOwner {
     if (transient(this.error) || !transient(reason)) this.error = reason;
   }
 
+  /** No other bridge would do better than the primary. */
+  private served(now: number): boolean {
+    return this.primary?.welcomed === true && !this.watchdog.suspect(this.primary, now);
+  }
+
   private dial(now: number): void {
     const { lack } = this.grants;
     if (lack) this.noteError(lack);
     if (this.standby || (lack && this.map)) return;
     const others = [...this.links];
-    const target = this.dialler.next(now, others, this.state(now) === "connected");
+    const target = this.dialler.next(now, others, this.served(now));
     if (!target) return;
     try {
       const link = new Link(this.settings.WebSocket, target, this.identity, this);
@@ -207,8 +212,7 @@ export class Uplink implements LinkOwner {
   private attach(link: Link, promoted: boolean): void {
     this.primary = link;
     link.heardAt = performance.now();
-    this.watchdog.staleHomes = [];
-    this.watchdog.ignoredSince = undefined;
+    this.watchdog.newPrimary();
     this.client.attached(promoted);
   }
 
@@ -287,7 +291,8 @@ export class Uplink implements LinkOwner {
     const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
     if (link === primary) {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
-      watchdog.primaryReported(stale, now);
+      watchdog.primaryReported(stale, now, beat.everywhere);
+      watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
     } else if (primary && beat.silent === signerOf(primary)) {
       watchdog.hintedAt = now;
       primary.ping();

@@ -5,6 +5,8 @@ type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs">;
 /** A missed beat, with slack. */
 const SILENCE_MS = 1900;
 const HINT_MS = 300;
+/** One beat. */
+const LONGEST_SLACK_MS = 1600;
 const GIVE_UP_MS = 10_000;
 const PROBE_GAP_MS = 500;
 const ANSWER_MS = 1000;
@@ -25,8 +27,10 @@ const FLAP_PATIENCE_MS = 2500;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
-  /** Homes of this client's channels of which the primary has had no news. */
+  /** Homes of this client's channels of which the primary has had no news, if another seat may have one of them. */
   staleHomes: number[] = [];
+  /** The primary has had no news of such a home, whether or not another seat has. */
+  newsless = false;
   /** Since when the primary has ignored a read's ping. It may be heard and yet be deaf. */
   ignoredSince?: number;
   /** When the standby last said that the primary's seat has fallen silent. */
@@ -38,11 +42,14 @@ export class Watchdog {
   private thirdSeatAt = -Infinity;
   /** How much longer the primary is given because the standby is slow too. Where all are slow, a move only adds to their work. */
   private slownessMs = 0;
+  /** The primary has a queue, and has said that its next word may come this much later. */
+  private slackMs = 0;
 
   silent(primary: Timings, now: number): boolean {
-    const answerDue = Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + primary.rttMs;
+    const answerDue =
+      Math.max(this.ignoredSince ?? Infinity, primary.flowedAt) + ANSWER_MS + this.slackMs + primary.rttMs;
     const hintDue = this.hintedAt > primary.heardAt ? this.hintedAt + HINT_MS + primary.rttMs : Infinity;
-    return now > Math.min(primary.heardAt + SILENCE_MS, answerDue, hintDue) + primary.rttMs;
+    return now > Math.min(primary.heardAt + SILENCE_MS + this.slackMs, answerDue, hintDue) + primary.rttMs;
   }
 
   suspect(primary: Timings, now: number): boolean {
@@ -87,11 +94,25 @@ export class Watchdog {
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
   }
 
-  /** The primary has said which of this client's homes are stale there. */
-  primaryReported(stale: number[], now: number): void {
+  /**
+   * The primary has said which of this client's homes are stale there, and which homes the other seats lack too,
+   * as in an election. Those alone count against no bridge.
+   */
+  primaryReported(homes: number[], now: number, everywhere: number[] = []): void {
+    const stale = homes.every((home) => everywhere.includes(home)) ? [] : homes;
+    this.newsless = homes.length > 0;
     if (this.staleHomes.length === 0) this.staleSince = now;
     else if (stale.length === 0) this.noteFresh(now);
     this.staleHomes = stale;
+  }
+
+  /** An answer to a ping does not move the next beat, so it cannot take back what the last one has said. */
+  noteSlack(slackMs: number, isAnswer: boolean): void {
+    this.slackMs = Math.max(Math.min(slackMs, LONGEST_SLACK_MS), isAnswer ? this.slackMs : 0);
+  }
+
+  newPrimary(): void {
+    [this.staleHomes, this.newsless, this.ignoredSince, this.slackMs] = [[], false, undefined, 0];
   }
 
   gaveUp(now: number): void {
@@ -105,7 +126,8 @@ export class Watchdog {
     this.freshAt = now;
   }
 
+  /** Whether the primary's staleness may only be overload, which passes. */
   private flapping(now: number): boolean {
-    return this.staleSince < this.flappingUntil && now - this.staleSince < FLAP_PATIENCE_MS;
+    return now - this.staleSince < (this.staleSince < this.flappingUntil ? FLAP_PATIENCE_MS : this.slackMs);
   }
 }

@@ -32,3 +32,24 @@ test.each(["standby", "third"] as const)("a client that is handed over to its %s
     expect(seats.client.status).toMatchObject({ bridge: seats[seat], state: "connected" });
   }),
 );
+
+test("an election that every seat feels shows as stale, and costs no ping, dial or move", () =>
+  Model.play({}, async (model) => {
+    const { client, bridge, standby } = await seated(model);
+    const states: string[] = [];
+    client.on("status", ({ state }) => states.push(state));
+    const { pings, dials } = model;
+    model.elect(model.map.home("room"), 2700);
+    // It ends before the routine pings are due.
+    await sleep(3800);
+    expect([states, model.pings, model.dials]).toEqual([["stale", "connected"], pings, dials]);
+    expect(client.status).toMatchObject({ bridge, standby });
+  }));
+
+test("once the seats no longer vouch that all of them lack a home, a client tries the third", () =>
+  Model.play({}, async (model) => {
+    const { client, third } = await seated(model);
+    model.elect(model.map.home("room"), Infinity);
+    await sleep(6000);
+    expect(client.status).toMatchObject({ standby: third, state: "stale" });
+  }));

@@ -51,3 +51,25 @@ test("once a primary has been stale and fresh twice, only staleness that lasts m
 test("a primary is silent once it has missed a beat", () => {
   expect([1900, 2100].map((now) => new Watchdog().silent(heardAt(0), now))).toEqual([false, true]);
 });
+
+test("a primary is suspected once it lacks a home that another seat may have", () => {
+  const watchdog = new Watchdog();
+  const verdicts = [[1, 2], [2]].map((everywhere) => {
+    watchdog.primaryReported([1, 2], 0, everywhere);
+    return [watchdog.newsless, watchdog.suspect(heardAt(0), 0)];
+  });
+  expect(verdicts).toEqual([
+    [true, false],
+    [true, true],
+  ]);
+});
+
+test("a primary that has announced a queue is given that much longer, until its next beat", () => {
+  const watchdog = new Watchdog();
+  const verdicts = () => [2100, 3100].map((now) => watchdog.silent(heardAt(0), now));
+  watchdog.noteSlack(1000, false);
+  watchdog.noteSlack(0, true);
+  expect(verdicts()).toEqual([false, true]);
+  watchdog.noteSlack(0, false);
+  expect(verdicts()).toEqual([true, true]);
+});

@@ -17,6 +17,7 @@ import { inVirtualTime } from "./time.js";
 /** One key signs for the network, the issuer and every bridge. */
 const { publicKey, privateKey } = generateKeyPairSync("ed25519");
 const key = new PublicKey(publicKey.export({ format: "jwk" }).x ?? "");
+const MARKED_MS = 2900;
 const urlOf = (bridge: string) => `ws://${bridge}.invalid`;
 
 function jwt(claims: object): string {
@@ -27,6 +28,7 @@ function jwt(claims: object): string {
 /** Four shards on four bridges, as a client sees them. The clients are the real ones, and no socket is. */
 export class Model implements Stage {
   attempts = 0;
+  pings = 0;
   /** How far the devices' clock is ahead of the network's. */
   clockErrorMs = 0;
   private readonly logs = new Map<string, Log>();
@@ -84,6 +86,15 @@ export class Model implements Stage {
   /** One home has no leader for this long. */
   elect(home: number, ms: number): void {
     this.election = { home, at: performance.now(), ms };
+  }
+
+  /** Whether beats say that no seat has the home. They do so only for as long as an election takes. */
+  isMarked(home: number): boolean {
+    return this.election?.home === home && performance.now() - this.election.at < MARKED_MS + this.rttMs;
+  }
+
+  get dials(): number {
+    return this.sockets.length;
   }
 
   /** From now on these bridges reach no home. */

@@ -98,11 +98,14 @@ export class Session implements FarEnd {
   }
 
   private tell(echo: bigint): void {
+    const { model } = this;
     const stale = [...SEATS.keys()].filter((home) => {
-      const { sinceMs, leftMs } = this.model.outage(this.bridge, home);
-      return leftMs > 0 && sinceMs > STALE_MS + this.model.rttMs;
+      const { sinceMs, leftMs } = model.outage(this.bridge, home);
+      return leftMs > 0 && sinceMs > STALE_MS + model.rttMs;
     });
-    this.socket.give({ case: "beat", value: { timeMs: BigInt(this.model.networkMs), stale, echo } });
+    const everywhere = stale.filter((home) => model.isMarked(home));
+    if (echo > 0n) model.pings++;
+    this.socket.give({ case: "beat", value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo } });
   }
 
   private save(send: Send): void {
