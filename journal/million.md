@@ -53,7 +53,8 @@ starting it cost 204 core-hours and the collapsed run 255. The three parts were 
 A second reader then found that a seat which is often a little late would never count as having a home, so that peers could wait without bound.
 The mark now lasts 2 s at most, which covers an election, and another seat's count of doubtful homes no longer matters. That form has not run on many machines.
 
-The TypeScript client does not read `everywhere` yet, and behaves as before.
+The TypeScript client follows the same rule. In its model an election cost it nine pings, a dial and a new standby, and now costs nothing. It heeds a beat's slack too,
+but not `hold`: it has no way yet to test a lone primary when a send stalls.
 
 ## Deliveries that the lab calls lost
 

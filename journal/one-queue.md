@@ -102,3 +102,9 @@ of Pebble's cache. With room left for both, 160 MB gave 221.
 **Ten times the posts everywhere failed, and worse than at 356f9af** (9 million late, by up to 28 s). Only 2,300 of 46,255 sends were refused. 36 of 58 million deliveries were late, by up to 85 s, and 17 sends had no answer.
 The homes could save all of it, and nearly every channel stayed under its own budget, so nothing stood against the sum. Bridges' hosts went to 91% busy, peers made 3.1 million repairs from them and 28,000 moves for silence, and acks queued behind deliveries.
 A budget for each channel cannot bound a network. What is missing is the feedback from peers' lag to the homes, without the fault that the old rule had: one late bridge must not throttle every home. It is not built.
+
+## Repeats over a link that still has the attempt
+
+A 2 s pause of a near bridge cost a burst four repeats, two rounds over both links, where 0.1.0 made one. A bridge reports the attempts that it loses with a leader, so a blind repeat on the same link
+gains only that word's round trip. For a stall's first 1.5 s, less ten round trips, a link that has the attempt open is now skipped. From 150 ms on nothing changes.
+Skipping for every post was tried first. It broke the test that a lone lost post is repeated within 1.6 s beside a frozen standby, so only a post with more attempts behind it is spared.
