@@ -18,10 +18,7 @@ func (n *Node) ban(now time.Duration, users []uint64) {
 		n.bannedUntil[user] = now + wire.BanLife
 	}
 	for ch := range n.channels.All {
-		children := len(ch.served)
-		if n.pruneWhere(now, ch, func(e *edge) bool { return now < n.bannedUntil[e.user] }); len(ch.served) < children {
-			n.report(ch)
-		}
+		n.pruneWhere(now, ch, func(e *edge) bool { return now < n.bannedUntil[e.user] })
 	}
 }
 

@@ -57,7 +57,6 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 	case *wire.Frame_Prune:
 		if ch := n.channels.Get(kind.Prune.Channel); ch != nil {
 			n.removeEdge(now, ch, from)
-			n.report(ch)
 		}
 	case *wire.Frame_Have:
 		n.eachEdge(now, from, kind.Have.Heads, func(*channel, *edge) {})
@@ -111,7 +110,6 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 	from.edges++
 	n.children++
 	n.push(ch, e)
-	n.report(ch)
 }
 
 func (n *Node) fits(ch *channel, e *edge) bool {

@@ -114,7 +114,7 @@ func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted)
 	if from == ch.grafting {
 		ch.parent, ch.grafting, ch.contacts, ch.ladder.strikes = from, nil, nil, 0
 	}
-	n.report(ch)
+	n.reportSource(ch)
 }
 
 // abandon gives up on a neighbour that has not kept its side of an edge.
@@ -134,7 +134,7 @@ func (n *Node) lose(now time.Duration, ch *channel, other *neighbour) {
 	}
 	ch.parent, ch.grafting = nil, nil
 	n.setPath(ch, nil)
-	n.report(ch)
+	n.reportSource(ch)
 	n.seek(now, ch)
 }
 
@@ -152,6 +152,13 @@ func (n *Node) dropEdges(now time.Duration, ch *channel) {
 type standing struct {
 	fed                   bool
 	depth, room, leafRoom int
+}
+
+// reportSource tells the bridge at once to start or stop pushing. Depth and room wait for its next beat.
+func (n *Node) reportSource(ch *channel) {
+	if ch.fed() != ch.reported.fed {
+		n.report(ch)
+	}
 }
 
 func (n *Node) report(ch *channel) {
