@@ -83,3 +83,12 @@ func TestTheBridgeIsShownAHeadThatARelayBroughtFromJustBeforeAJoin(t *testing.T)
 		}
 	}
 }
+
+func TestAPeerThatHasJustStartedTakesTheRoundThatWasUnderWay(t *testing.T) {
+	r := newRig()
+	r.Checker, r.startedAt = trusting{}, time.Minute
+	r.FromNeighbour(0, parent, wire.Wrap(twoSavedAt(t, r.startedAt-300*time.Millisecond).Frame("club", nil)))
+	if window, _ := r.Window("club"); window.Head.Seq != 2 {
+		t.Errorf("the window is at %+v", window.Head)
+	}
+}

@@ -159,7 +159,7 @@ func (n *Node) restart(now time.Duration, ch *channel) {
 
 func (n *Node) newChannel(name string) channel {
 	n.starts++
-	ch := channel{name: name, window: follow.Window{Start: n.starts}}
+	ch := channel{name: name, window: follow.Window{Start: n.starts}, newsFrom: -windowAge}
 	if n.netmap != nil {
 		ch.home = n.netmap.Home(name)
 		ch.epoch = n.netmap.Shards[ch.home].Epoch

@@ -21,7 +21,7 @@ type rig struct {
 	*Node
 	closed, pruned []wire.LinkID
 	join           *wire.Join
-	lag            time.Duration
+	lag, startedAt time.Duration
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -36,7 +36,7 @@ func (r *rig) Close(link wire.LinkID, _ *wire.Problem) { r.closed = append(r.clo
 func (r *rig) Dial(string, identity.Key) wire.LinkID   { return parent }
 func (r *rig) Advanced(string)                         {}
 func (r *rig) Denied(string, *wire.Problem)            {}
-func (r *rig) NetworkMs(now time.Duration) int64       { return now.Milliseconds() }
+func (r *rig) NetworkMs(now time.Duration) int64       { return (r.startedAt + now).Milliseconds() }
 func (r *rig) RTT() time.Duration                      { return 0 }
 func (r *rig) Lag() time.Duration                      { return r.lag }
 func (r *rig) DownloadingUntil() time.Duration         { return 0 }
