@@ -34,6 +34,5 @@ One part is known: a peer whose parent has vanished learns of it only from its o
 
 A rolling restart of the benchmark's network takes 9.2–9.7 s, against 6.6–7.2. A draining bridge sends each peer away at its next beat, which is the likely reason.
 
-Rarer beats also show in `TestALargeChannelFormsADeepMeshThatRepairsItself`. In the 3 s after a third of the relays die, peers carry 76–88% of the deliveries, and the test demanded 80%.
-Its replacement (00df0a7) is looser for that window, about 65%, and demands 90% in the next. That is a regression of the product, not a wrong test.
-Not tried: when one child reports its parent gone, the bridge could beat that parent's other children at once, since it knows whom it introduced.
+Rarer beats also showed in `TestALargeChannelFormsADeepMeshThatRepairsItself`, which I loosened (00df0a7) where I should have mended the product.
+It has its strict form again, since [siblings are warned](mesh-cost.md#pacing-by-answers).

@@ -17,10 +17,31 @@ That puts an edge at about 4 ms of machine time, some forty pushes. A crowd that
 
 While a member waits for a parent its bridge pushes, which costs the peer no more than a parent would. So pacing moves work to the bridge, and never delays a message.
 
-## What it costs
+That pace cost too much. Peers carried 71% in a fresh full shard, against 93% at 356f9af, and 89% in the half million.
 
-A bridge with 3,333 peers offers about 50 small edges a second, so meshes of small channels take minutes to form. In an 18 s run of one full shard, peers carried 71% of the
-deliveries, against 93% at 356f9af, and the bridges used 4.0–4.2 cores against 4.2–4.5. With the million's traffic model, where large channels carry most, the share is 89%. The target is 95%.
+## Pacing by answers
+
+I counted a bridge's writes by their first frame, on real machines: 31,250 peers, and six bridges on two-core hosts. Pushes to members without a parent were over half of them.
+The pace gave its tokens to any edge that a guessed audience called worthy, and the guess was wrong for every network but the million. So the idle time before the load went to edges that carried nothing.
+
+| change, each on top of the last; one run each | carried by peers | a bridge's writes a second in calm | its host |
+| --- | --- | --- | --- |
+| 300 offers a second, 30 for unworthy edges (91b5d49) | 83% over the million's script | 8,500–12,000 | 67–74% busy |
+| At most 24 offers unanswered, 8 for unworthy edges, with the same guess | 74% | 9,200–12,000 | 67% |
+| **Places by the circle's size and the pushes so far,** and no savings for a channel of thousands (49d53bc, 764db3f) | **97%** | **3,900–4,500** | 49–56% |
+
+The last row has two changes. By a model of the traces, the second alone cuts a peer's prompt deliveries in the first 3 s from 2.6 a second to 0.74 in the stand-in, and from 1.18 to 0.83 in the million,
+and its steady writes by 2 to 6%. That was the cause of the slow first seconds: after a quiet start every channel spent its savings at once.
+
+Timing the offers was not what helped, as the second row shows. I kept it because it needs no guess of what the machines can take, and deletes the audience's estimate.
+An edge costs about 5 ms of the peers' machines, so a whole mesh is 11 s of their time however it is paced. What matters is the order.
+
+Three more changes came from the same counts:
+
+- **A returning member is offered a parent at once** (32b2980). A write costs a bridge's host about 150 µs, and returners were pushed to for 12 s and more. An unanswered offer frees its place after 250 ms, because the queue may be the bridge's own.
+  That exposed a fault: a peer took the round that was under way at its start for a possible replay, and waited for a repair.
+- **Depth and room wait for the next beat.** An orphan's subtree reported its depth twice.
+- **One child's repair warns its siblings** (70baeef). With it, peers carry 86–93% in the 3 s after a third of the relays die, in four runs. It was 76–88%.
 
 ## Wrong guesses
 
