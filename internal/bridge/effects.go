@@ -59,7 +59,7 @@ func (e effects) Ask(bridge string, message wire.Message) {
 	}
 }
 
-func (e effects) Members(channel string) int { return e.bridge.roster.Subscribers(channel) }
+func (e effects) Members(channel string) int { return e.bridge.roster.Audience(channel) }
 
 func (e effects) Peers() int { return e.bridge.roster.Peers() }
 

@@ -133,8 +133,10 @@ func (b *bridge) greet(from *end, hello *wire.Hello) {
 	case !b.feeds.KnowsTime():
 		b.Close(from.id, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "no quorum yet").WithRetry(startingWait))
 	default:
+		rights := b.world.rights
+		rights.User = remote.name
 		b.roster.Admit(b.clock(), from.id, roster.Arrival{
-			Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: b.world.rights,
+			Key: remote.key, Shard: hello.Shard, DrawnBy: hello.DrawnBy, Rights: rights,
 			Address:   netip.AddrPortFrom(remote.address.Addr(), uint16(hello.ListenPort)),
 			Returning: checker{b.world}.Pass(hello.Shard, remote.key, hello.Pass),
 			Urgent:    hello.Urgent, Primary: hello.Primary,
@@ -242,7 +244,7 @@ func (b *bridge) Undo(channel string) {
 
 func (b *bridge) Peers() int { return b.roster.Peers() }
 
-func (b *bridge) Members(channel string) int { return b.roster.Subscribers(channel) }
+func (b *bridge) Members(channel string) int { return b.roster.Audience(channel) }
 
 // CallBack completes roster.Effects.
 func (b *bridge) CallBack(link wire.LinkID, address string, _ identity.Key) {

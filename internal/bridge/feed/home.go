@@ -57,7 +57,8 @@ type home struct {
 	leader    string
 	// clock is the home's group time less the driver's, or 0.
 	clock time.Duration
-	load  uint32
+	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
+	load, peers uint32
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -127,6 +128,7 @@ func (r *Reader) move(now time.Duration, h *home, seat string) {
 	r.leaveSource(h)
 	h.source, h.since, h.unechoed, h.detoured = seat, now, wire.Never, false
 	h.ahead, h.joined, h.left = ordered.Map[*cursor, *cursor]{}, h.cursors.Values(), nil
+	h.peers = uint32(r.effects.Peers())
 	r.speak(now, h, true)
 }
 
@@ -173,6 +175,7 @@ func (r *Reader) watch(now time.Duration, h *home, renew bool) {
 		}
 	case renew:
 		r.tellLeft(h)
+		h.peers = uint32(r.effects.Peers())
 		r.count(h, h.cursors.All, r.probe(now, h, false))
 		if h.source != h.chosen && r.mayGoHome(now, h) {
 			r.effects.Ask(h.chosen, &wire.Probe{Shard: h.shard, Stamp: uint64(now), Prompt: true})
@@ -197,7 +200,7 @@ func (r *Reader) probeAll(now time.Duration, h *home) {
 func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
 	h.probedAt, h.unechoed = now, min(h.unechoed, now)
 	return &wire.Probe{
-		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, Peers: uint32(r.effects.Peers()),
+		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, Peers: h.peers,
 		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
 	}
 }

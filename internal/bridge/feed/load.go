@@ -7,8 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/surge"
 )
 
-// loadTicks is how long a home's word of its load counts.
-const loadTicks = 3
+const (
+	// loadTicks is how long a home's word of its load counts.
+	loadTicks = 3
+	// ownSlack allows for one bridge's load, which is less even than the network's.
+	ownSlack = 1.6
+)
 
 // SetLimits gives the map's limits.
 func (s *Source) SetLimits(limits netmap.Limits) { s.limits = limits.Filled() }
@@ -25,7 +29,7 @@ func (s *Source) countPeers(f *follower, peers int) { s.peers, f.peers = s.peers
 func (r *Reader) surging(now time.Duration, c *cursor, bytes int) bool {
 	limits, bridges := r.netmap.Limits.Filled(), len(r.netmap.Bridges)
 	r.own.Add(now, &c.load, surge.Saved{Bytes: bytes, Audience: c.members * bridges, Peers: r.effects.Peers() * bridges}, limits)
-	return r.gauge.Over() || r.own.At(now) > float64(limits.PeerDeliveryRate)
+	return r.Pressure() > 0 || r.own.At(now) > ownSlack*float64(limits.PeerDeliveryRate)
 }
 
 // gaugeLoad is due at each of the bridge's rounds, just before which the homes have spoken.

@@ -37,7 +37,8 @@ type topic struct {
 	unsealedBytes     int
 	sealAt, restUntil time.Duration
 
-	members int
+	// audience counts the members that its home is told of.
+	members, audience int
 	// usedAt is when it was last seen to have members.
 	usedAt time.Duration
 	// eager are the members that the next seal is pushed to.
@@ -58,6 +59,7 @@ type membership struct {
 	placed    bool
 	has, told uint64
 	eager     bool
+	counted   bool
 	// repairedIn is the topic's round that its last repair counts for.
 	repairedIn int
 	// undone is the topic's when the peer joined.
@@ -121,6 +123,7 @@ func (r *Roster) enter(now time.Duration, peer *member, channel string, resumes 
 	m := &membership{peer: peer, topic: t, circle: c, untilMs: peer.Rights.ReadUntil(channel), place: place{offerAt: now}}
 	t.members, t.usedAt = t.members+1, now
 	c.members++
+	r.enterAudience(m)
 	peer.joined.Put(t.name, m)
 	return m
 }
@@ -137,6 +140,7 @@ func (r *Roster) leave(m *membership) {
 	}
 	m.peer.joined.Delete(t.name)
 	t.members--
+	r.leaveAudience(m)
 }
 
 // release ends the feed of a topic that has no members.

@@ -15,11 +15,7 @@ import (
 const (
 	// channelReserve is the part of a channel's bursts that only favoured users get.
 	channelReserve = 1.0 / 4
-	// However large its audience, a channel may carry leastChannelRate bytes a second, which is over
-	// twice a town square's peak. It may save up what its audience allows for deliveryBurstTime.
-	leastChannelRate  = 80 << 10
-	deliveryBurstTime = 10 * time.Second
-	maxHint           = 10 * time.Second
+	maxHint        = 10 * time.Second
 )
 
 // bucket is a token bucket, kept as what has been spent so that its zero value is full.
@@ -74,9 +70,6 @@ func (r *rates) poster(user, channel string) *time.Duration {
 	return r.posters.open(strconv.Itoa(len(user)) + " " + user + channel)
 }
 
-// Audience returns about how many peers get a channel's messages, unless that would take a wait.
-type Audience func(channel string) (peers int, known bool)
-
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
 	own, mayPostAt := r.limitsOf(send.Channel, c), new(time.Duration)
@@ -95,7 +88,7 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 			return overloaded(charge.over, wait)
 		}
 	}
-	if refusal := r.admitInSurge(now, send, c, share); refusal != nil {
+	if refusal := r.admitAudience(now, send, u, c, share); refusal != nil {
 		return refusal
 	}
 	for _, charge := range charges {
@@ -105,37 +98,12 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	return nil
 }
 
-// admitInSurge holds a channel near its habit while the network is under pressure. The bucket also runs
-// down in calm, so the posts that make the pressure have used up their channels' bursts.
-func (r *rates) admitInSurge(now time.Duration, send *wire.Send, c *channel, share float64) *wire.Problem {
-	rate, burst := c.habit.Allowance(&r.weather, float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1)))
-	cost := c.habit.Cost(now, send.HeldBytes(), r.Tick())
-	post := charge{&c.surges, cost, share * burst, rate, "the network is delivering all that it can, and the channel is busier than usual"}
-	c.surges.spent = min(c.surges.spent, burst)
-	if wait := post.wait(now); r.weather.Pressure == 0 || c.limits.ByteRate > 0 {
-		post.promised = 0
-	} else if wait > 0 {
-		return overloaded(post.over, wait)
-	}
-	post.spent += cost
-	c.habit.Add(now, &r.weather, cost)
-	return nil
-}
-
 // charges lists what a send costs, for a user who may have a share of its channel's bursts.
-func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [5]charge {
+func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]charge {
 	size, bursts, own := float64(len(send.Payload)), 1.0, c.limits
 	if send.InDoubt {
 		// It may borrow from the user's next posts.
 		bursts = 2
-	}
-	if peers, known := r.audience(send.Channel); known {
-		c.audience = peers
-	}
-	// This is counted in seconds, so that a crowd's arrival does not turn the last posts into a debt.
-	delivery := float64(send.HeldBytes()) / max(float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1)), leastChannelRate)
-	if own.ByteRate > 0 {
-		delivery = 0
 	}
 	either := func(own, network int) float64 { return float64(cmp.Or(own, network)) }
 	messageBurst := math.Ceil(share * either(own.MessageBurst, r.ChannelMessageBurst))
@@ -144,7 +112,6 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [5]
 		{&u.bytes, size, bursts * float64(r.UserByteBurst), float64(r.UserByteRate), "the user is over the limit of bytes a second"},
 		{&c.messages, 1, messageBurst, either(own.MessageRate, r.ChannelMessageRate), "the channel is over its limit of messages a second"},
 		{&c.bytes, size, share * either(own.ByteBurst, r.ChannelByteBurst), either(own.ByteRate, r.ChannelByteRate), "the channel is over its limit of bytes a second"},
-		{&c.deliveries, delivery, share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"},
 	}
 }
 

@@ -44,6 +44,7 @@ type account struct {
 type user struct {
 	account
 	line
+	excuses bucket
 }
 
 type channel struct {

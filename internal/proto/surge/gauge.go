@@ -18,8 +18,5 @@ func (g *Gauge) Add(span time.Duration, load, budget float64) {
 	g.ahead = min(max(g.ahead+span.Seconds()*(load/budget-1), 0), tolerated+fullRange)
 }
 
-// Over reports whether the network is ahead of its budget at all.
-func (g *Gauge) Over() bool { return g.ahead > 0 }
-
 // Pressure is 0 in calm. At 1, a channel may do little more than it usually does.
 func (g *Gauge) Pressure() float64 { return max(g.ahead-tolerated, 0) / fullRange }

@@ -1,0 +1,50 @@
+package feed
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+func TestEveryBridgeFindsASurgeAndOnlyASurge(t *testing.T) {
+	for name, c := range map[string]struct {
+		channels, members int
+		rate              float64
+		surge             bool
+	}{
+		"many busy channels":  {200, 1000, 10, true},
+		"many quiet ones":     {200, 1000, 0.5, false},
+		"one flooded channel": {1, 50_000, 1000, false},
+	} {
+		n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
+		for i := range c.channels {
+			for _, b := range n.nodes {
+				b.join(fmt.Sprint("square", i), c.members)
+			}
+		}
+		n.nodes["b0"].join("club", 20)
+		n.run(3 * time.Second)
+		for i := range c.channels {
+			n.chat(random, fmt.Sprint("square", i), c.rate)
+		}
+		n.run(1500 * time.Millisecond)
+		for _, b := range n.nodes {
+			if pressed := b.Pressure() > 0; pressed != c.surge {
+				t.Errorf("%s: %s has the pressure %v", name, b.name, b.Pressure())
+			}
+		}
+		waits := !c.surge
+		n.delivered = func(_ *node, channel string, _ chain.Run, held bool) {
+			if channel == "club" {
+				waits = held
+			}
+		}
+		n.post("club")
+		if n.run(time.Second); waits != c.surge {
+			t.Errorf("%s: that a club waits for the round is %v", name, waits)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const (
+	// However large its audience, a channel may carry leastChannelRate bytes a second in calm, which is over
+	// twice a town square's peak. It may save up what its audience allows for deliveryBurstTime.
+	leastChannelRate  = 80 << 10
+	deliveryBurstTime = 10 * time.Second
+	// A user's sends in doubt pass the audience's limits up to these, which is all that a false claim gains.
+	excusedBytes = 64 << 10
+	excusedRate  = 1 << 10
+)
+
+// Audience returns about how many peers get a channel's messages, unless that would take a wait.
+type Audience func(channel string) (peers int, known bool)
+
+// admitAudience holds a channel to what its own audience can take and, while the network is under
+// pressure, near its habit. It charges the send, or refuses it and charges nothing.
+func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *channel, share float64) *wire.Problem {
+	if peers, known := r.audience(send.Channel); known {
+		c.audience = peers
+	}
+	bytes, spare := float64(send.HeldBytes()), float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1))
+	rate, burst := c.habit.Allowance(&r.weather, spare)
+	// This is counted in seconds, so that a crowd's arrival does not turn the last posts into a debt.
+	alone := charge{&c.deliveries, bytes / max(spare, leastChannelRate), share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"}
+	// This also runs down in calm, so the posts that make the pressure have used up their channels' bursts.
+	together := charge{&c.surges, c.habit.Cost(now, send.HeldBytes(), r.Tick()), share * burst, rate, "the network is delivering all that it can, and the channel is busier than usual"}
+	c.surges.spent = min(c.surges.spent, burst)
+
+	wait, over := alone.wait(now), alone.over
+	if surgeWait := together.wait(now); r.weather.Pressure == 0 {
+		together.promised = 0
+	} else if surgeWait > wait {
+		wait, over = surgeWait, together.over
+	}
+	switch excuse := (charge{&u.excuses, bytes, excusedBytes, excusedRate, ""}); {
+	case c.limits.ByteRate > 0:
+	case wait == 0:
+		alone.spent, together.spent = alone.spent+alone.cost, together.spent+together.cost
+	case send.InDoubt && excuse.wait(now) == 0:
+		// A refusal cannot settle it, so it would stay in doubt for as long as the flood lasts.
+		excuse.spent += excuse.cost
+		return nil
+	default:
+		return overloaded(over, wait)
+	}
+	c.habit.Add(now, &r.weather, together.cost)
+	return nil
+}

@@ -1,0 +1,59 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// surgeRig has a channel whose habit is ten posts a second, in a network under full pressure.
+func surgeRig() *rig {
+	r := newRig(nil)
+	for r.audience = 5000; r.clock < time.Minute; r.clock += 100 * time.Millisecond {
+		r.post(fmt.Sprint(r.keys), "square", 1024, false)
+	}
+	r.SetPressure(r.clock, 1)
+	return r
+}
+
+// flood offers 500 posts a second, and returns how many a second were saved.
+func (r *rig) flood(span time.Duration, user func() string, inDoubt bool) (saved float64) {
+	for end := r.clock + span; r.clock < end; r.clock += 2 * time.Millisecond {
+		if r.post(user(), "square", 1024, inDoubt).saved() {
+			saved++
+		}
+	}
+	return saved / span.Seconds()
+}
+
+func TestAFloodUnderPressureNeverBecomesAHabit(t *testing.T) {
+	r := surgeRig()
+	anyone := func() string { return fmt.Sprint(r.keys % 100) }
+	r.flood(5*time.Second, anyone, false)
+	first := r.flood(5*time.Second, anyone, false)
+	r.flood(2*time.Minute, anyone, false)
+	if last := r.flood(5*time.Second, anyone, false); first < 10 || first > 40 || last > 1.05*first || last < 0.95*first {
+		t.Errorf("%v posts a second were saved at first, and %v at last", first, last)
+	}
+}
+
+func TestASendInDoubtIsSettledInAFloodAndAFalseClaimGainsLittle(t *testing.T) {
+	r := surgeRig()
+	liar := func() string { return "mallory" }
+	steady := func(inDoubt bool) float64 {
+		r.flood(20*time.Second, liar, inDoubt)
+		return r.flood(20*time.Second, liar, inDoubt)
+	}
+	if honest, lying := steady(false), steady(true); lying > honest+1 {
+		t.Errorf("a flood got %v posts a second, and %v by claiming doubt", honest, lying)
+	}
+	if !r.post("ada", "square", 1024, false).saved() {
+		t.Error("the liar has shut out a light user")
+	}
+	r.flood(5*time.Second, func() string { return fmt.Sprint(r.keys) }, false)
+	for i := range 20 {
+		if o := r.post("bob", "square", 1024, true); !o.saved() {
+			t.Fatalf("send %d in doubt got %v", i, o)
+		}
+	}
+}
