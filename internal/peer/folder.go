@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -95,6 +96,23 @@ func (f *Folder) load(network, self identity.Key, logger *slog.Logger) (*netmap.
 		return m, uplink.Membership{}, nil
 	}
 	return m, stored.Membership, nil
+}
+
+// leave notes that the peer was connected until now. Only its place at a bridge's door depends on that.
+func (f *Folder) leave() {
+	if f != nil {
+		_ = os.Chtimes(f.path(), time.Time{}, time.Now())
+	}
+}
+
+// away returns the time since the peer is known to have been connected, or 0.
+func (f *Folder) away() time.Duration {
+	if f != nil {
+		if info, err := os.Stat(f.path()); err == nil {
+			return time.Since(info.ModTime())
+		}
+	}
+	return 0
 }
 
 // store asks for the state once it may write, so that an older state never overwrites a newer.

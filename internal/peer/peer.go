@@ -109,7 +109,7 @@ func Start(config Config) (*Peer, error) {
 	if stored == nil && len(config.Seeds) == 0 {
 		return nil, errors.New("no bridge address was given, and no map is stored")
 	}
-	attach.Membership = membership
+	attach.Membership, attach.Away = membership, config.Folder.away()
 	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
 	p.core.Mesh.MaxChildren = cmp.Or(config.MaxChildren, mesh.DefaultChildren)
@@ -155,7 +155,9 @@ func (p *Peer) Close() {
 	p.hub.Shutdown()
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	p.core.Outbox.Close(now)
+	if p.core.Outbox.Close(now); p.core.Uplink.Answering() {
+		p.config.Folder.leave()
+	}
 }
 
 // Send queues a message, unless admit, which runs under the lock, says no. done also runs

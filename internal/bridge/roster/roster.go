@@ -55,6 +55,8 @@ type Config struct {
 	Rand    *rand.Rand
 	// WindowBytes, if set, is less for all windows than they would take.
 	WindowBytes int
+	// Waiting, if set, counts the callers at the bridge's door.
+	Waiting func() int
 }
 
 // Counters count payloads that the bridge sent to peers live.

@@ -26,6 +26,8 @@ const (
 	spareRise  = 1.1
 	// crowdArrivals between two counts have handshakes of their own, and need as many spare ones.
 	crowdArrivals = 20
+	// longLine is more callers than a door lets in between two counts.
+	longLine = 100
 	// A seat that fails with more than fewMembers sends a crowd, for which slack is made before its queue
 	// can show: all of it for manyMembers.
 	fewMembers, manyMembers = 700, 1400
@@ -69,9 +71,13 @@ func (r *Roster) hears(now time.Duration, other *report) bool {
 // reviewStrain runs with each count. A queue on the way to every other seat is this bridge's own.
 func (r *Roster) reviewStrain(now time.Duration) {
 	var heard, queued, homeless int
+	lined := r.Waiting != nil && r.Waiting() > longLine
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		count := r.count(shard)
 		spare := min(count.spare*spareRise, 2*count.beatRate())
+		if lined {
+			spare = count.spare / 2
+		}
 		for seat := range count.others {
 			other := &count.others[seat]
 			wasHeard := other.heard

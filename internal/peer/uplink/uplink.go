@@ -59,8 +59,10 @@ type Config struct {
 	ListenPort uint32
 	// Membership is from an earlier run, if it has a pass.
 	Membership Membership
-	Effects    Effects
-	Rand       *rand.Rand
+	// Away is how long ago that run was last connected, if that is known.
+	Away    time.Duration
+	Effects Effects
+	Rand    *rand.Rand
 }
 
 // Uplink is a peer's links to bridges.
@@ -149,7 +151,12 @@ type conn struct {
 
 // New returns an uplink that dials on its first Tick.
 func New(config Config) *Uplink {
-	return &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}, search: newSearch()}
+	u := &Uplink{Config: config, failedAt: map[string]time.Duration{}, readUntil: map[uint32]time.Duration{}, search: newSearch()}
+	if config.Away > 0 && config.Away < restlessTime {
+		// It has missed no more than in a failover, so it need not wait behind a crowd.
+		u.servedAt = -config.Away
+	}
+	return u
 }
 
 // SetMap takes a newer map, and leaves bridges that have lost their seats.
