@@ -98,13 +98,13 @@ func (u *Uplink) hedgeAt() time.Duration {
 // line shows a crowd, in which a primary is often just late.
 func (u *Uplink) neededAt() time.Duration {
 	if !u.primary.welcomed {
-		return 0
+		return u.primary.inLineUntil
 	}
 	needed := u.doubtAt() + promptTime
 	if u.primary.staleForChannels {
 		needed = min(needed, u.primary.staleSince+wire.BeatEvery+promptTime)
 	}
-	return needed
+	return max(needed, u.search.at)
 }
 
 // keptInLine takes a bridge's word that it is there, and that the dial waits its turn.
@@ -176,7 +176,8 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 		hello.Role, hello.DrawnBy = wire.Role_ROLE_PRIMARY, u.drawnBy(shard)
 		c.urgent = u.Membership.Pass != nil && (u.Effects.Sending() || u.servedAt != 0 && now-u.servedAt < restlessTime)
 	} else {
-		c.urgent, u.crowding.turnedAway = now >= u.urgentAt(), false
+		// A second line is no reason to pass those in it.
+		c.urgent, u.crowding.turnedAway = now >= u.urgentAt() && now >= u.primary.inLineUntil, false
 		hello.Primary = u.primary.bridge.Key.Signer()
 	}
 	hello.Shard, hello.ListenPort, hello.Grants, hello.Pass, hello.Urgent = shard, u.ListenPort, u.grants, u.Membership.Pass, c.urgent
@@ -297,6 +298,7 @@ func (u *Uplink) hangUp(c *conn) {
 // drop ends a link and plans its replacement, no sooner than wait. A standby takes over at once.
 func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	wasUp, tried := c.welcomed, now-c.opened
+	failed := wasUp && (c.end == closed || c.hinted > c.heard)
 	u.failedAt[c.bridge.Name] = now
 	u.refundDial(now, c)
 	if u.countDrop(now, c); c == &u.primary && wasUp {
@@ -334,6 +336,9 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	case c == &u.primary:
 		u.doubting = false
 		u.Effects.PrimaryChanged(now, u.primary.link, u.Membership.Shard)
+	}
+	if failed {
+		u.expectCrowd()
 	}
 }
 

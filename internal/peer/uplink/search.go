@@ -51,3 +51,10 @@ func (u *Uplink) noteHold(hold bool) {
 func (u *Uplink) awaitBeat(now time.Duration) {
 	u.search.spareAt = max(u.search.spareAt, now+wire.BeatEvery+u.primary.slack+beatSlack)
 }
+
+// expectCrowd follows a bridge's failure. All its members are about to move, so the primary's next beat will queue behind them.
+func (u *Uplink) expectCrowd() {
+	if u.primary.welcomed {
+		u.primary.slack = wire.BeatEvery
+	}
+}
