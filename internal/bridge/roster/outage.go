@@ -52,11 +52,11 @@ func (other *report) has(home uint32, since time.Duration) bool {
 // neither may be the one cut off. One that has a queue expects homes to come and go, here and there.
 func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
-		elsewhere := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime+2*r.slack })
-		heard := false
+		long := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
+		heard, elsewhere := false, long && r.slack == 0
 		for seat := range r.count(shard).others {
 			if other := &r.count(shard).others[seat]; r.hears(now, other) {
-				heard, elsewhere = true, elsewhere || other.has(home, clearTime+r.slack)
+				heard, elsewhere = true, elsewhere || other.has(home, clearTime+r.slack) || long && other.has(home, censusEvery)
 			}
 		}
 		if heard && !elsewhere {
