@@ -14,8 +14,8 @@ import (
 const (
 	// acceptPause lets a shortage of file descriptors pass.
 	acceptPause = 20 * time.Millisecond
-	// turnWeight is how much comes in each time that the door has waited behind those inside.
-	turnWeight = 32
+	// callsPerTurn is how many callers come in each time that the door has waited behind those inside.
+	callsPerTurn = 8
 	// dawdleTime is how long a caller may stay unproved while others need its descriptor.
 	dawdleTime = 2 * time.Second
 )
@@ -59,7 +59,7 @@ type Door struct {
 	// unproved are the callers that wait in no line and have shown no key yet, oldest first.
 	unproved list.List
 	calling  bool
-	weight   int
+	calls    int
 	counts   DoorCounts
 }
 
@@ -162,8 +162,7 @@ func (d *Door) call() {
 			continue
 		}
 		time.Sleep(d.pace.ReserveN(time.Now(), min(c.lane.cost(), d.limits.Burst)).Delay())
-		if d.weight += c.lane.weight(); d.weight >= turnWeight && d.limits.Behind != nil {
-			d.weight = 0
+		if d.calls++; d.calls%callsPerTurn == 0 && d.limits.Behind != nil {
 			d.limits.Behind()
 		}
 		if !d.letIn(c) {

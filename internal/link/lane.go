@@ -40,14 +40,6 @@ func (l Lane) cost() int {
 	return 1
 }
 
-// weight is a caller's share of one turn behind those inside. Few callers are urgent, and each has posts waiting.
-func (l Lane) weight() int {
-	if l <= LaneUrgent {
-		return 1
-	}
-	return 4
-}
-
 func (l Lane) String() string { return laneNames[l] }
 
 func (l Lane) protocol() string { return "shardline-" + l.String() }

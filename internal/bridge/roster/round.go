@@ -28,7 +28,7 @@ func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held 
 	}
 	due := t.restUntil
 	if held {
-		due = r.roundAt(now)
+		due = r.roundAt(now, t)
 	}
 	if len(t.unsealed) == 0 || due < t.sealAt {
 		t.sealAt = due

@@ -21,9 +21,12 @@ const (
 	// With each count, the slack rises by slackRise or falls by slackFall.
 	slackRise = maxSlack / 4
 	slackFall = maxSlack / 25
-	// leastSpare is the handshakes a second that a seat allows its members even so, and spareRise their growth with each count.
-	leastSpare = 30
-	spareRise  = 1.1
+	// manyPushes in each round are worth a tick's delay.
+	manyPushes = 400
+	// leastSpare is the handshakes a second that a seat allows its members even so. With each count they
+	// grow by a factor and a step.
+	leastSpare           = 30
+	spareRise, spareStep = 1.1, 10
 	// crowdArrivals between two counts have handshakes of their own, and need as many spare ones.
 	crowdArrivals = 20
 	// longLine is more callers than a door lets in between two counts.
@@ -74,7 +77,7 @@ func (r *Roster) reviewStrain(now time.Duration) {
 	lined := r.Waiting != nil && r.Waiting() > longLine
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		count := r.count(shard)
-		spare := min(count.spare*spareRise, 2*count.beatRate())
+		spare := min(count.spare*spareRise+spareStep, 2*count.beatRate())
 		if lined {
 			spare = count.spare / 2
 		}
@@ -125,10 +128,10 @@ func (r *Roster) slackTurns() int {
 	return turns - r.Rand.IntN(turns/2+1)
 }
 
-// roundAt returns the tick of the next round. With over half the slack, that is every second one.
-func (r *Roster) roundAt(now time.Duration) time.Duration {
+// roundAt returns the tick of a topic's next round. With over half the slack, one that is pushed to many skips every second.
+func (r *Roster) roundAt(now time.Duration, t *topic) time.Duration {
 	at, tick := r.netmap.NextTick(r.Name, now), r.netmap.Limits.Tick()
-	if r.slack > maxSlack/2 && tick <= maxSlack/2 && at/tick%2 == 1 {
+	if r.slack > maxSlack/2 && t.eager.Len() > manyPushes && tick <= maxSlack/2 && at/tick%2 == 1 {
 		at += tick
 	}
 	return at

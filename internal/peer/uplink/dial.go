@@ -28,8 +28,10 @@ const (
 	connectedTime = 2200 * time.Millisecond
 	// welcomeTime bounds a dial with its handshake and Welcome.
 	welcomeTime = 15 * time.Second
-	// longestLine is how long a peer waits at one door before it tries a second.
+	// longestLine is how long a newcomer waits at one door before it tries a second. A member, which is
+	// missing messages, waits from one to two membersLines.
 	longestLine = 20 * time.Second
+	membersLine = 4 * time.Second
 	// backlogTime is for a member that returns to fetch what it missed, before it dials a standby.
 	backlogTime = 3 * time.Second
 	// refusedTime is the wait after a refusal that only a new grant or map can change.
@@ -87,11 +89,11 @@ func (u *Uplink) dialAt(c *conn) time.Duration {
 // hedgeAt returns when a second bridge is dialled beside a first that has not welcomed the peer. In a
 // crowd that would only double the lines, and a newcomer whose map was slow is probably in one.
 func (u *Uplink) hedgeAt() time.Duration {
-	wait := hedgeTime + 3*u.rtt
+	wait, line := hedgeTime+3*u.rtt, membersLine+u.spread(membersLine)
 	if u.Membership.Pass == nil {
-		wait = max(wait, min(2*u.mapTook, wire.NoticeEvery))
+		wait, line = max(wait, min(2*u.mapTook, wire.NoticeEvery)), longestLine
 	}
-	return max(u.primary.opened+wait, min(u.primary.inLineUntil, u.primary.opened+longestLine))
+	return max(u.primary.opened+wait, min(u.primary.inLineUntil, u.primary.opened+line))
 }
 
 // neededAt returns when a spare standby leaves its line, the slowest, to be dialled as urgent. That
@@ -340,6 +342,11 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	if failed {
 		u.expectCrowd()
 	}
+}
+
+// spread is a jitter that stays the same for one peer.
+func (u *Uplink) spread(limit time.Duration) time.Duration {
+	return time.Duration(u.Self.Hop() % uint64(limit))
 }
 
 func (u *Uplink) jitter(limit time.Duration) time.Duration {

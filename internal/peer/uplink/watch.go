@@ -164,8 +164,7 @@ func (u *Uplink) keepAlive(now time.Duration) {
 
 // standbyForgotten differs from peer to peer, since a fault has them all ping at once.
 func (u *Uplink) standbyForgotten(now time.Duration) bool {
-	early := time.Duration(u.Self.Hop() % uint64(wire.PingEvery))
-	return u.standby.welcomed && !u.standby.awaited && now-u.standby.pinged >= timedPingEvery-early
+	return u.standby.welcomed && !u.standby.awaited && now-u.standby.pinged >= timedPingEvery-u.spread(wire.PingEvery)
 }
 
 // hint takes the standby's word that a seat has fallen silent.
