@@ -28,6 +28,8 @@ const (
 	// So a crowd makes them larger, and never more than about 300 a second. A few in a row go at once.
 	turnTime  = 3 * time.Millisecond
 	turnBurst = 3
+	// gatherTime is the longest that a read waits for another's answer.
+	gatherTime = 60 * time.Millisecond
 )
 
 // home is the feed from one shard. A seat vouches for it only behind its data and with a live quorum,
@@ -220,10 +222,18 @@ func (r *Reader) count(h *home, cursors func(func(*cursor) bool), probe *wire.Pr
 	}
 }
 
+// nextTurn lets reads gather behind one that is unanswered, since each question costs its home a quorum check.
+func (h *home) nextTurn() time.Duration {
+	if h.asked.Len() > 0 {
+		return max(h.turnAt, h.askedAt+gatherTime)
+	}
+	return h.turnAt
+}
+
 // wantTurn has a home's requests sent as soon as its pace allows.
 func (r *Reader) wantTurn(h *home) {
 	r.waiting.Put(h, h)
-	r.dueAt = min(r.dueAt, h.turnAt)
+	r.dueAt = min(r.dueAt, h.nextTurn())
 }
 
 // speak sends the source all that has waited for the home's turn.
@@ -236,7 +246,7 @@ func (r *Reader) speak(now time.Duration, h *home, prompt bool) {
 		turn = 0
 	}
 	h.turnAt = max(h.turnAt, now-(turnBurst-1)*turn) + turn
-	r.askQuestions(h)
+	r.askQuestions(now, h)
 	r.tellLeft(h)
 	joined := slices.DeleteFunc(h.joined, func(c *cursor) bool { return r.channels[c.channel] != c })
 	for batch := range slices.Chunk(joined, wire.MaxChannels) {

@@ -403,6 +403,20 @@ func TestACrowdsReadsShareQuestionsAndEachSeesWhatWasSavedBeforeIt(t *testing.T)
 	}
 }
 
+func TestReadsOfANearHomeGatherBehindAnUnansweredOne(t *testing.T) {
+	const reads, roundTrip = 1000, 20 * time.Millisecond
+	n := newNetwork(3, 1, roundTrip)
+	b, answered := n.nodes["b0"], 0
+	for range reads {
+		b.Locate(b.time(), 0, []*wire.Query{{Channel: "club"}}, func(Answer) { answered++ })
+		b.arm()
+		n.run(time.Millisecond)
+	}
+	if n.run(gatherTime + 4*roundTrip); answered != reads || b.Counters.Questions > uint64(time.Second/roundTrip)+1 {
+		t.Errorf("%d reads were answered, with %d questions", answered, b.Counters.Questions)
+	}
+}
+
 // BenchmarkTheMillion reports what the feeds alone cost a bridge, with the traffic of a million peers.
 func BenchmarkTheMillion(b *testing.B) {
 	const bridges, seconds = 192, 4

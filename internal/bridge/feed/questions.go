@@ -33,6 +33,7 @@ type question struct {
 type questions struct {
 	unasked []*question
 	asked   ordered.Map[uint64, *locate]
+	askedAt time.Duration
 }
 
 type locate struct {
@@ -51,7 +52,7 @@ func (r *Reader) Locate(now time.Duration, shard uint32, queries []*wire.Query, 
 		return
 	}
 	h.unasked = append(h.unasked, &question{queries, now + CallTime, answer})
-	if r.wantTurn(h); now >= h.turnAt {
+	if r.wantTurn(h); now >= h.nextTurn() {
 		r.speak(now, h, false)
 	}
 }
@@ -66,7 +67,7 @@ func (r *Reader) noAnswer(h *home) Answer {
 	return Answer{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has no answer from shard %d", r.name, h.shard).WithRetry(stalledHint)}
 }
 
-func (r *Reader) askQuestions(h *home) {
+func (r *Reader) askQuestions(now time.Duration, h *home) {
 	var all []*locate
 	var shared *locate
 	for _, q := range h.unasked {
@@ -85,6 +86,7 @@ func (r *Reader) askQuestions(h *home) {
 	h.unasked = nil
 	for _, l := range all {
 		h.asked.Put(l.id, l)
+		h.askedAt = now
 		r.effects.Ask(h.source, &wire.Locate{Id: l.id, Shard: h.shard, Queries: l.queries})
 	}
 }
@@ -99,6 +101,9 @@ func (r *Reader) Located(id uint64, answer Answer) {
 	l := h.asked.Get(id)
 	if h.asked.Delete(id); answer.Problem == nil && len(answer.Spans) != len(l.queries) {
 		answer = r.noAnswer(h)
+	}
+	if r.waiting.Get(h) != nil {
+		r.wantTurn(h)
 	}
 	for _, q := range l.parts {
 		own := answer

@@ -177,10 +177,10 @@ func (r *Reader) Tick(now time.Duration) (watched bool) {
 	}
 	r.dueAt = min(r.watchAt, r.gaugeAt)
 	for h := range r.waiting.All {
-		if now >= h.turnAt {
+		if now >= h.nextTurn() {
 			r.speak(now, h, false)
 		} else {
-			r.dueAt = min(r.dueAt, h.turnAt)
+			r.dueAt = min(r.dueAt, h.nextTurn())
 		}
 	}
 	return watched
