@@ -101,13 +101,13 @@ export class Grants {
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
   reject(tag: string): boolean {
     if (!this.current?.token.endsWith(tag)) return false;
-    if (this.rejected !== this.current) this.demand(this.answered);
     this.rejected = this.current;
     return true;
   }
 
   /** A bridge has taken the grant. */
   forgetFailures(): void {
+    this.rejected = undefined;
     this.backoff.reset();
   }
 
@@ -118,7 +118,9 @@ export class Grants {
   }
 
   private get due(): boolean {
-    return !this.current || this.networkMs() >= this.current.renewAtMs || this.answered <= this.demandedAfter;
+    const { current } = this;
+    if (!current || current === this.rejected) return true;
+    return this.networkMs() >= current.renewAtMs || this.answered <= this.demandedAfter;
   }
 
   /** A call that is given up still counts if it answers, or a backend that is always that slow would never do. */

@@ -47,6 +47,21 @@ test("a renewal that is turned down is explained, and asked for again", async ()
   await say(client, "renewed", ["the earlier grant still holds"]);
 });
 
+test("a backend that repeats the grant which was turned down is still asked again", async () => {
+  let [calls, cached] = [0, ""];
+  const client = await network.client("bea", {
+    grant(key) {
+      calls++;
+      return cached || grant("bea", key, {});
+    },
+  });
+  await say(client, "cached", ["hello"]);
+  cached = await grant("bea", client.identity, { aud: "another network" });
+  await client.refreshGrant();
+  const before = calls;
+  await expect.poll(() => calls, { timeout: 10_000 }).toBeGreaterThan(before + 1);
+});
+
 test("two devices on one key are told so", async () => {
   const storages = [new MemoryStorage(), new MemoryStorage()] as const;
   const first = await network.client("cat", { storage: storages[0] });
