@@ -3,8 +3,9 @@
 package fault
 
 import (
-	"sync/atomic"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/shape"
 )
 
 // poll is how often a call that is held up looks at the conditions again.
@@ -42,19 +43,14 @@ type Conditions struct {
 
 // Node holds the conditions of a running node.
 type Node struct {
-	conditions atomic.Pointer[Conditions]
+	conditions shape.Setting[Conditions]
 	device     device
 }
 
 // Set replaces the conditions.
-func (n *Node) Set(c Conditions) { n.conditions.Store(&c) }
+func (n *Node) Set(c Conditions) { n.conditions.Set(c) }
 
-func (n *Node) get() *Conditions {
-	if c := n.conditions.Load(); c != nil {
-		return c
-	}
-	return &Conditions{}
-}
+func (n *Node) get() Conditions { return n.conditions.Get() }
 
 // Now is the node's wall clock.
 func (n *Node) Now() time.Time { return time.Now().Round(0).Add(n.get().Skew) }

@@ -3,10 +3,10 @@ package fault
 import (
 	"context"
 	"net"
-	"os"
 	"slices"
-	"sync/atomic"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/shape"
 )
 
 // bridgeHost is the loopback address from which bridges dial, so that a listener can tell them from peers.
@@ -22,7 +22,7 @@ func (n *Node) dialAsBridge(ctx context.Context, address string) (net.Conn, erro
 }
 
 func (n *Node) dial(ctx context.Context, dialler *net.Dialer, address, far string) (net.Conn, error) {
-	for n.mute(far) || n.deaf(far) {
+	for slices.Contains(n.get().Mute, far) || slices.Contains(n.get().Deaf, far) {
 		select {
 		case <-time.After(max(n.get().Redial, poll)):
 		case <-ctx.Done():
@@ -33,11 +33,8 @@ func (n *Node) dial(ctx context.Context, dialler *net.Dialer, address, far strin
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: delay(c, n.get().RoundTrip/2), node: n, far: far}, nil
+	return n.obey(delay(c, n.get().RoundTrip/2), far, time.Time{}), nil
 }
-
-func (n *Node) mute(far string) bool { return slices.Contains(n.get().Mute, far) }
-func (n *Node) deaf(far string) bool { return slices.Contains(n.get().Deaf, far) }
 
 type listener struct {
 	net.Listener
@@ -57,36 +54,31 @@ func (l listener) Accept() (net.Conn, error) {
 		return delay(c, roundTrip/2), nil
 	}
 	// A peer process cannot delay its half.
-	return &conn{Conn: delay(c, roundTrip), node: l.node, far: Peers, accepted: time.Now()}, nil
+	return l.node.obey(delay(c, roundTrip), Peers, time.Now()), nil
 }
 
-// conn behaves as TCP does over a cut: nothing is lost, nothing passes, and not even a close is heard.
-type conn struct {
-	net.Conn
-	node                        *Node
-	far                         string
-	accepted                    time.Time
-	closed                      atomic.Bool
-	readDeadline, writeDeadline atomic.Pointer[time.Time]
-}
-
-func (c *conn) hold(cut func(string) bool, deadline *atomic.Pointer[time.Time]) error {
-	for ; !c.closed.Load(); time.Sleep(poll) {
-		if !cut(c.far) {
-			return nil
-		}
-		if at := deadline.Load(); at != nil && !at.IsZero() && time.Now().After(*at) {
-			return os.ErrDeadlineExceeded
-		}
+func delay(c net.Conn, by time.Duration) net.Conn {
+	if by == 0 {
+		return c
 	}
-	return net.ErrClosed
+	return shape.Outbound(c, shape.Path{Delay: by})
 }
 
-func (c *conn) deaf(far string) bool {
-	return c.node.deaf(far) || !c.accepted.IsZero() && c.accepted.Before(c.node.get().DeafBefore)
+// obey puts a link under the node's cuts and throttle. One that the node dialled was accepted at the zero time.
+func (n *Node) obey(c net.Conn, far string, accepted time.Time) net.Conn {
+	in := n.conditions.Way(func(now Conditions) bool {
+		return slices.Contains(now.Deaf, far) || !accepted.IsZero() && accepted.Before(now.DeafBefore)
+	})
+	out := n.conditions.Way(func(now Conditions) bool { return slices.Contains(now.Mute, far) })
+	return shape.Gate(throttled{c, n}, in, out)
 }
 
-func (c *conn) Read(p []byte) (int, error) {
+type throttled struct {
+	net.Conn
+	node *Node
+}
+
+func (c throttled) Read(p []byte) (int, error) {
 	count, err := c.Conn.Read(p)
 	if rate := c.node.get().BytesPerSecond; rate > 0 {
 		// One large read takes seconds, and must not outlast the throttle.
@@ -95,43 +87,5 @@ func (c *conn) Read(p []byte) (int, error) {
 			time.Sleep(min(poll, time.Until(due)))
 		}
 	}
-	if held := c.hold(c.deaf, &c.readDeadline); held != nil {
-		return 0, held
-	}
 	return count, err
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	if err := c.hold(c.node.mute, &c.writeDeadline); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(p)
-}
-
-func (c *conn) SetReadDeadline(t time.Time) error {
-	c.readDeadline.Store(&t)
-	return c.Conn.SetReadDeadline(t)
-}
-
-func (c *conn) SetWriteDeadline(t time.Time) error {
-	c.writeDeadline.Store(&t)
-	return c.Conn.SetWriteDeadline(t)
-}
-
-func (c *conn) SetDeadline(t time.Time) error {
-	_ = c.SetReadDeadline(t)
-	return c.SetWriteDeadline(t)
-}
-
-func (c *conn) Close() error {
-	if c.closed.Swap(true) {
-		return nil
-	}
-	go func() {
-		for c.node.mute(c.far) {
-			time.Sleep(poll)
-		}
-		_ = c.Conn.Close()
-	}()
-	return c.Conn.SetDeadline(time.Now())
 }

@@ -8,12 +8,15 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/test/lab/site"
+	"github.com/shardline/shardline/test/rig/shape"
 )
+
+// windowBytes bounds what is in flight each way of a connection.
+const windowBytes = 8 << 20
 
 // Conditions are fixed for a run.
 type Conditions struct {
@@ -40,42 +43,23 @@ func (c Cut) holds(node site.Node) bool {
 type Network struct {
 	site       *site.Site
 	conditions Conditions
-	state      atomic.Pointer[cuts]
+	cuts       shape.Setting[[]Cut]
 
 	bridgeDials, peerDials atomic.Int64
 }
 
-type cuts struct {
-	inForce []Cut
-	// replaced is closed when newer cuts take over.
-	replaced chan struct{}
-}
-
 // New returns a network without cuts.
 func New(layout *site.Site, conditions Conditions) *Network {
-	n := &Network{site: layout, conditions: conditions}
-	n.state.Store(&cuts{replaced: make(chan struct{})})
-	return n
+	return &Network{site: layout, conditions: conditions}
 }
 
 // SetCuts replaces the cuts in force.
-func (n *Network) SetCuts(inForce []Cut) {
-	close(n.state.Swap(&cuts{inForce: inForce, replaced: make(chan struct{})}).replaced)
-}
+func (n *Network) SetCuts(inForce []Cut) { n.cuts.Set(inForce) }
 
-// await blocks while a cut lies between two nodes. It reports false if stop came first.
-func (n *Network) await(from, to site.Node, stop <-chan struct{}) bool {
-	for {
-		state := n.state.Load()
-		if !slices.ContainsFunc(state.inForce, func(c Cut) bool { return c.holds(from) != c.holds(to) }) {
-			return true
-		}
-		select {
-		case <-state.replaced:
-		case <-stop:
-			return false
-		}
-	}
+func (n *Network) between(from, to site.Node) shape.Way {
+	return n.cuts.Way(func(inForce []Cut) bool {
+		return slices.ContainsFunc(inForce, func(c Cut) bool { return c.holds(from) != c.holds(to) })
+	})
 }
 
 // Dialer returns a node's dial function. Without conditions, its connections are bare.
@@ -85,9 +69,9 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 		// Bridges dial a peer back at the address that it called from.
 		dialer.LocalAddr = &net.TCPAddr{IP: own.AsSlice()}
 	}
-	var down, up bottleneck
+	var down, up shape.Bottleneck
 	if !from.Bridge {
-		down.bytesPerS, up.bytesPerS = n.conditions.PeerBytesPerS, n.conditions.PeerBytesPerS
+		down.BytesPerS, up.BytesPerS = n.conditions.PeerBytesPerS, n.conditions.PeerBytesPerS
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		target, err := netip.ParseAddrPort(address)
@@ -100,7 +84,8 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 		} else {
 			n.peerDials.Add(1)
 		}
-		if !sleep(n.conditions.RoundTrip, ctx.Done()) || !n.await(from, to, ctx.Done()) {
+		way := n.between(from, to)
+		if !shape.Sleep(n.conditions.RoundTrip, ctx.Done()) || !way.Await(ctx.Done()) {
 			return nil, ctx.Err()
 		}
 		conn, err := dialer.DialContext(ctx, "tcp4", address)
@@ -108,10 +93,10 @@ func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn
 			return nil, err
 		}
 		if n.conditions.Partitions {
-			conn = newGated(conn, func(stop <-chan struct{}) bool { return n.await(from, to, stop) })
+			conn = shape.Gate(conn, way, way)
 		}
-		if n.conditions.RoundTrip > 0 || down.bytesPerS > 0 {
-			conn = newShaped(conn, n.conditions.RoundTrip/2, &down, &up)
+		if n.conditions.RoundTrip > 0 || down.BytesPerS > 0 {
+			conn = bothWays(conn, n.conditions.RoundTrip, &down, &up)
 		}
 		return conn, nil
 	}
@@ -122,68 +107,20 @@ func (n *Network) Dials() (ofBridges, ofPeers int64) { return n.bridgeDials.Load
 
 // Phone returns the dial function of a peer that is alone on a slow link.
 func Phone(roundTrip time.Duration, bytesPerS float64) func(context.Context, string) (net.Conn, error) {
-	down, up := &bottleneck{bytesPerS: bytesPerS}, &bottleneck{bytesPerS: bytesPerS}
+	down, up := &shape.Bottleneck{BytesPerS: bytesPerS}, &shape.Bottleneck{BytesPerS: bytesPerS}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if !sleep(roundTrip, ctx.Done()) {
+		if !shape.Sleep(roundTrip, ctx.Done()) {
 			return nil, ctx.Err()
 		}
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		return newShaped(conn, roundTrip/2, down, up), nil
+		return bothWays(conn, roundTrip, down, up), nil
 	}
 }
 
-// gated passes nothing in either direction while it is cut, not even its end. As with TCP, what
-// was held back arrives after the heal.
-type gated struct {
-	net.Conn
-	await  func(stop <-chan struct{}) bool
-	closed chan struct{}
-	once   sync.Once
-}
-
-func newGated(conn net.Conn, await func(stop <-chan struct{}) bool) *gated {
-	return &gated{Conn: conn, await: await, closed: make(chan struct{})}
-}
-
-func (g *gated) Read(p []byte) (int, error) {
-	count, err := g.Conn.Read(p)
-	if !g.await(g.closed) {
-		return 0, net.ErrClosed
-	}
-	return count, err
-}
-
-func (g *gated) Write(p []byte) (int, error) {
-	if !g.await(g.closed) {
-		return 0, net.ErrClosed
-	}
-	return g.Conn.Write(p)
-}
-
-func (g *gated) Close() error {
-	g.once.Do(func() {
-		close(g.closed)
-		_ = g.SetDeadline(time.Unix(1, 0))
-		go func() {
-			g.await(nil)
-			_ = g.Conn.Close()
-		}()
-	})
-	return nil
-}
-
-// sleep reports false if stop came first.
-func sleep(duration time.Duration, stop <-chan struct{}) bool {
-	if duration <= 0 {
-		return true
-	}
-	select {
-	case <-time.After(duration):
-		return true
-	case <-stop:
-		return false
-	}
+func bothWays(conn net.Conn, roundTrip time.Duration, down, up *shape.Bottleneck) net.Conn {
+	conn = shape.Outbound(conn, shape.Path{Delay: roundTrip / 2, Narrow: up, WindowBytes: windowBytes})
+	return shape.Inbound(conn, shape.Path{Delay: roundTrip / 2, Narrow: down, WindowBytes: windowBytes})
 }

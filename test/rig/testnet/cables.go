@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/test/rig/shape"
 )
 
 // Cables are TCP in memory. With them a whole network runs on synctest's clock, so a test can hold
@@ -22,10 +22,12 @@ type Cables struct {
 
 	mu        sync.Mutex
 	listeners map[string]*listener
-	cut       func(from, to string) bool
-	frozen    string
-	// recut is closed and replaced when cut changes.
-	recut chan struct{}
+	cut       shape.Setting[cut]
+}
+
+type cut struct {
+	between func(from, to string) bool
+	frozen  string
 }
 
 // OnVirtualTime runs a test on a network with a RoundTrip, whose clock moves only while all of it waits.
@@ -42,46 +44,25 @@ func OnVirtualTime(t *testing.T, config Config, test func(*testing.T, *Network))
 }
 
 func newCables(roundTrip time.Duration) *Cables {
-	c := &Cables{roundTrip: roundTrip, listeners: map[string]*listener{}, recut: make(chan struct{})}
+	c := &Cables{roundTrip: roundTrip, listeners: map[string]*listener{}}
 	c.Heal()
 	return c
 }
 
 // Cut holds up what one host sends another, until the next Cut or Heal. As over TCP, nothing is
 // lost, and not even a close is heard.
-func (c *Cables) Cut(cut func(from, to string) bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	close(c.recut)
-	c.cut, c.frozen, c.recut = cut, "", make(chan struct{})
-}
+func (c *Cables) Cut(between func(from, to string) bool) { c.cut.Set(cut{between: between}) }
 
 // Freeze cuts a host off, except that it still accepts connections, as a stopped process does.
 func (c *Cables) Freeze(host string) {
-	c.Cut(func(from, to string) bool { return from == host || to == host })
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.frozen = host
+	c.cut.Set(cut{func(from, to string) bool { return from == host || to == host }, host})
 }
 
 // Heal ends the cut.
 func (c *Cables) Heal() { c.Cut(func(string, string) bool { return false }) }
 
-// pass waits until the way is open, and reports false if ctx ends first.
-func (c *Cables) pass(ctx context.Context, from, to string) bool {
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		cut, recut := c.cut(from, to), c.recut
-		c.mu.Unlock()
-		if !cut {
-			return true
-		}
-		select {
-		case <-recut:
-		case <-ctx.Done():
-		}
-	}
-	return false
+func (c *Cables) way(from, to string) shape.Way {
+	return c.cut.Way(func(now cut) bool { return now.between(from, to) })
 }
 
 type listener struct {
@@ -122,118 +103,56 @@ func (l *listener) Accept() (net.Conn, error) {
 func (c *Cables) Dial(host string) link.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		c.mu.Lock()
-		l, frozen := c.listeners[address], c.frozen
+		l := c.listeners[address]
 		c.mu.Unlock()
 		if l == nil {
 			return nil, syscall.ECONNREFUSED
 		}
-		reached := l.host == frozen || c.pass(ctx, host, l.host) && c.pass(ctx, l.host, host)
-		if !reached || !sleep(ctx, c.roundTrip) {
+		there, back := c.way(host, l.host), c.way(l.host, host)
+		reached := l.host == c.cut.Get().frozen || there.Await(ctx.Done()) && back.Await(ctx.Done())
+		if !reached || !shape.Sleep(c.roundTrip, ctx.Done()) {
 			return nil, ctx.Err()
 		}
-		out, back := c.newWay(host, l.host), c.newWay(l.host, host)
+		path := shape.Path{Delay: c.roundTrip / 2}
+		out, in := shape.NewLine(path), shape.NewLine(path)
 		select {
-		case l.arrived <- &end{in: out, out: back, address: l.address}:
-			return &end{in: back, out: out, address: l.address}, nil
+		case l.arrived <- newEnd(out, in, there, l.address):
+			return newEnd(in, out, back, l.address), nil
 		case <-l.ctx.Done():
 			return nil, syscall.ECONNREFUSED
 		}
 	}
 }
 
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// way is one direction of a connection.
-type way struct {
-	cables   *Cables
-	from, to string
-	written  chan struct{}
-	// ctx ends when the reader closes.
-	ctx   context.Context
-	close context.CancelFunc
-
-	mu       sync.Mutex
-	segments []*segment
-}
-
-// segment is a write, or without bytes a close.
-type segment struct {
-	bytes     []byte
-	arrivesAt time.Time
-}
-
-func (c *Cables) newWay(from, to string) *way {
-	w := &way{cables: c, from: from, to: to, written: make(chan struct{}, 1)}
-	w.ctx, w.close = context.WithCancel(context.Background())
-	return w
-}
-
-func (w *way) put(bytes []byte) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.segments = append(w.segments, &segment{bytes, time.Now().Add(w.cables.roundTrip / 2)})
-	select {
-	case w.written <- struct{}{}:
-	default:
-	}
-}
-
-// first waits for the oldest segment that has not been read whole. It returns nil once the reader has closed.
-func (w *way) first() *segment {
-	for {
-		w.mu.Lock()
-		for len(w.segments) > 0 && w.segments[0].bytes != nil && len(w.segments[0].bytes) == 0 {
-			// Left in the array, it would count in a test of the product's memory.
-			w.segments[0], w.segments = nil, w.segments[1:]
-		}
-		segments := w.segments
-		w.mu.Unlock()
-		if len(segments) > 0 {
-			return segments[0]
-		}
-		select {
-		case <-w.written:
-		case <-w.ctx.Done():
-			return nil
-		}
-	}
-}
-
 // end is one end of a connection. Links set no deadline that matters, so it ignores them.
 type end struct {
-	in, out *way
+	in, out *shape.Line
+	inward  shape.Way
 	address net.Addr
+	ctx     context.Context
+	close   context.CancelFunc
+}
+
+func newEnd(in, out *shape.Line, inward shape.Way, address net.Addr) *end {
+	e := &end{in: in, out: out, inward: inward, address: address}
+	e.ctx, e.close = context.WithCancel(context.Background())
+	return e
 }
 
 func (e *end) Read(p []byte) (int, error) {
-	w := e.in
-	s := w.first()
-	if s == nil || !sleep(w.ctx, time.Until(s.arrivesAt)) || !w.cables.pass(w.ctx, w.from, w.to) {
+	count, err := e.in.Read(p)
+	if !e.inward.Await(e.ctx.Done()) {
 		return 0, net.ErrClosed
 	}
-	if s.bytes == nil {
-		return 0, io.EOF
-	}
-	count := copy(p, s.bytes)
-	s.bytes = s.bytes[count:]
-	return count, nil
+	return count, err
 }
 
-func (e *end) Write(p []byte) (int, error) {
-	e.out.put(slices.Clone(p))
-	return len(p), nil
-}
+func (e *end) Write(p []byte) (int, error) { return e.out.Write(p) }
 
 func (e *end) Close() error {
-	e.in.close()
-	e.out.put(nil)
+	e.close()
+	e.in.Abandon()
+	e.out.End(io.EOF)
 	return nil
 }
 
