@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // runLimit ends a run in which a system hangs.
@@ -30,7 +30,7 @@ func (b *bench) build(ctx context.Context) error {
 		{"build", "-C", "../..", "-o", b.dir, "./cmd/shardline", "./cmd/shardline-lab", "./cmd/shardline-lab-peer"},
 		{"build", "-o", b.dir, "./gossipsub", "./centrifuge", "github.com/nats-io/nats-server/v2"},
 	} {
-		if output, err := child.Command(ctx, "go", args...).CombinedOutput(); err != nil {
+		if output, err := launch.Command(ctx, "go", args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("building, which must be done from test/baselines: %w\n%s", err, output)
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/baselines/internal/meter"
 	"github.com/shardline/shardline/test/baselines/internal/report"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // warmUp is the start of a trace that the meter leaves out. Waits and losses count from zero.
@@ -44,7 +44,7 @@ func (b *bench) play(ctx context.Context, under system, spec trace.Spec, changes
 	if err := errors.Join(trace.Write(&text, script), os.WriteFile(tracePath, text.Bytes(), 0o600), os.RemoveAll(reportPath)); err != nil {
 		return nil, err
 	}
-	player := child.Command(ctx, b.program(under.player[0]), slices.Concat(under.player[1:], []string{tracePath, "--report", reportPath})...)
+	player := launch.Command(ctx, b.program(under.player[0]), slices.Concat(under.player[1:], []string{tracePath, "--report", reportPath})...)
 	player.Dir, player.Stdout, player.Stderr = b.dir, &output, &output
 	if b.isolate {
 		meter.Isolate(player)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -14,12 +13,13 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/test/e2e/cluster"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // restartLoggingTo starts a node again with another standard error, and returns its end.
 func restartLoggingTo(t *testing.T, node *cluster.Node, log *os.File) (outcome func() error) {
 	node.Kill()
-	cmd := exec.CommandContext(t.Context(), node.Argv[0], append(node.Argv[1:], "--log-level=debug")...)
+	cmd := launch.Command(t.Context(), node.Argv[0], append(node.Argv[1:], "--log-level=debug")...)
 	cmd.Stderr = log
 	must(cmd.Start())
 	node.PID = cmd.Process.Pid

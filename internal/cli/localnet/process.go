@@ -29,7 +29,7 @@ func Launch(argv []string, log string) (*Process, error) {
 	}
 	defer output.Close()
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, childAttributes()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, ChildAttributes()
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

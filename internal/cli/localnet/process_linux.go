@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func childAttributes() *syscall.SysProcAttr {
+// ChildAttributes give a process a group of its own, and end it with its parent.
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 

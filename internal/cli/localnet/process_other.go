@@ -4,7 +4,8 @@ package localnet
 
 import "syscall"
 
-func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// ChildAttributes give a process a group of its own.
+func ChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // EndWithGoRun does nothing: only Linux tells a process of its parent's death.
 func EndWithGoRun() error { return nil }

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // Script is the name of the app's file, beside the audit's program.
@@ -93,7 +95,7 @@ func Start(config Config) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command("node", filepath.Join(config.Bin, Script), string(argument))
+	cmd := launch.Command(context.Background(), "node", filepath.Join(config.Bin, Script), string(argument))
 	cmd.Stderr = log
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()

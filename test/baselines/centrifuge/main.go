@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/baselines/internal/player"
 	"github.com/shardline/shardline/test/baselines/internal/report"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 const (
@@ -83,7 +83,7 @@ type usage struct {
 // usageAt reads a process's totals from the kernel. A server that has died shows in the losses.
 func usageAt(when time.Time, pid int) (used usage) {
 	time.Sleep(time.Until(when))
-	used.cpu, _ = child.CPU(pid)
+	used.cpu, _ = launch.CPU(pid)
 	if process, err := procfs.NewProc(pid); err == nil {
 		counts, _ := process.IO()
 		used.written = counts.WChar

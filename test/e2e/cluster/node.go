@@ -1,19 +1,18 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // Node is one process of a Cluster. Its methods that can fail the test belong on the test's goroutine.
@@ -58,19 +57,12 @@ func (n *Node) Terminate() { n.t.Helper(); n.end(syscall.SIGTERM) }
 // Interrupt stops the process as Ctrl-C does, and waits until it has gone.
 func (n *Node) Interrupt() { n.t.Helper(); n.end(syscall.SIGINT) }
 
-// Pause freezes the process. Its connections stay open. On a busy machine its threads can run on
-// well after the signal, so Pause waits for them where /proc shows them.
+// Pause freezes the process. Its connections stay open.
 func (n *Node) Pause() {
 	n.t.Helper()
-	n.Signal(syscall.SIGSTOP)
-	Eventually(n.t, func() error {
-		for _, thread := range Must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID))) {
-			if status, err := os.ReadFile(thread); err == nil && !bytes.Contains(status, []byte("\nState:\tT")) {
-				return fmt.Errorf("%s has not stopped:\n%s", n.Name, status)
-			}
-		}
-		return nil
-	})
+	if err := launch.Freeze(n.PID); err != nil {
+		n.t.Fatalf("pausing %s: %v", n.Name, err)
+	}
 }
 
 // Resume wakes a paused process.

@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // relayTree is a tree of bare relays, dealt out over processes in turn.
@@ -32,7 +34,7 @@ func startRelays(ctx context.Context) (*relayProcess, error) {
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, self, RelayArgument)
+	cmd := launch.Command(ctx, self, RelayArgument)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()

@@ -10,11 +10,10 @@ import (
 	"slices"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardline/shardline/test/lab/record"
 	"github.com/shardline/shardline/test/lab/site"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // localBridge is a bridge of this machine, through all its lives.
@@ -81,9 +80,10 @@ func (b *localBridge) snapshotDir() string { return b.dir + ".snapshot" }
 // snapshot stops the bridge for as long as the copy takes, so that the copy is of one moment.
 func (b *localBridge) snapshot() error {
 	if b.child.running() && !b.frozen {
-		b.child.signal(syscall.SIGSTOP)
 		defer b.child.signal(syscall.SIGCONT)
-		_ = unix.Waitid(unix.P_PID, b.child.process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if err := launch.Freeze(b.child.process.Pid); err != nil {
+			return err
+		}
 	}
 	return errors.Join(os.RemoveAll(b.snapshotDir()), copyData(b.snapshotDir(), b.dir))
 }

@@ -13,11 +13,11 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/test/lab/bridgenode"
 	"github.com/shardline/shardline/test/lab/node"
 	"github.com/shardline/shardline/test/lab/record"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // repliedSteps is room for every reply, so that none holds up an exit after an interrupt.
@@ -53,9 +53,8 @@ func spawn(command []string, name string, threads int, setup node.Setup) (*child
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(command[0], command[1:]...)
+	cmd := launch.Command(context.Background(), command[0], command[1:]...)
 	cmd.Stderr, cmd.ExtraFiles = os.Stderr, []*os.File{theirs}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if threads > 0 {
 		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	}
@@ -156,11 +155,10 @@ func (c *child) usage() (used record.Usage) {
 	return used
 }
 
-// cpuUS reads the clock that clock_getcpuclockid(3) names: exact, where /proc counts in ticks.
 func (c *child) cpuUS() int64 {
-	var cpu unix.Timespec
-	if c.running() {
-		_ = unix.ClockGettime(int32(^c.process.Pid<<3|2), &cpu)
+	if !c.running() {
+		return 0
 	}
-	return cpu.Nano() / 1000
+	cpu, _ := launch.CPU(c.process.Pid)
+	return cpu.Microseconds()
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/baselines/internal/store"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // The limits are raised until no workload meets one.
@@ -60,7 +60,7 @@ func Start(ctx context.Context, server, dir string, options Options) (store.Clus
 	for number := range store.Servers {
 		data := filepath.Join(dir, strconv.Itoa(number))
 		text := fmt.Sprintf(configuration, number, addresses[number], routes[number], `"nats://`+strings.Join(routes, `", "nats://`)+`"`, data)
-		command := child.Command(ctx, server, "--config", data+".conf", "--log", data+".log")
+		command := launch.Command(ctx, server, "--config", data+".conf", "--log", data+".log")
 		command.Stderr = os.Stderr
 		if err = os.WriteFile(data+".conf", []byte(text), 0o600); err != nil {
 			break

@@ -12,7 +12,7 @@ import (
 const EnterCommand = "enter-namespace"
 
 // Isolate makes a command run in a network namespace of its own, where the loopback device
-// carries nothing else. The command must come from child.Command.
+// carries nothing else. The command must come from launch.Command.
 func Isolate(command *exec.Cmd) {
 	command.Args = append([]string{os.Args[0], EnterCommand, command.Path}, command.Args[1:]...)
 	command.Path = "/proc/self/exe"

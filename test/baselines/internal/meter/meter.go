@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/shardline/shardline/test/baselines/internal/child"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 const interval = 250 * time.Millisecond
@@ -73,7 +73,7 @@ func (t *processTree) sample() (sample, error) {
 	devices, err := player.NetDev()
 	taken := sample{at: time.Now(), wireBytes: devices["lo"].TxBytes, nodes: map[int]reading{}}
 	for _, process := range processes {
-		if cpu, err := child.CPU(process.PID); err == nil {
+		if cpu, err := launch.CPU(process.PID); err == nil {
 			taken.nodes[process.PID] = reading{cpu: cpu}
 		}
 	}

@@ -19,9 +19,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/baselines/internal/report"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // Post is a send of the trace. Its index leads its payload.
@@ -151,7 +151,7 @@ func Start(ctx context.Context, subcommand string, count, processors int) (proce
 		}
 	}
 	for range count {
-		command := child.Command(ctx, "/proc/self/exe", subcommand)
+		command := launch.Command(ctx, "/proc/self/exe", subcommand)
 		if command.Stderr = os.Stderr; processors > 0 {
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", processors))
 		}

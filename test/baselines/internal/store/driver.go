@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/test/baselines/internal/child"
 	"github.com/shardline/shardline/test/lab/trace"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 const (
@@ -132,7 +132,7 @@ func (d *driver) audit(ctx context.Context) error {
 // serverCPU returns what the servers have used so far. One that has died counts for nothing.
 func (d *driver) serverCPU() (total time.Duration) {
 	for _, pid := range d.cluster.PIDs() {
-		used, _ := child.CPU(pid)
+		used, _ := launch.CPU(pid)
 		total += used
 	}
 	return total
