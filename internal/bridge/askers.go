@@ -103,10 +103,7 @@ func (a *asker) take(from wire.LinkID, send *wire.Send) {
 	a.passing <- struct{}{}
 	a.soon(func(time.Duration) {
 		<-a.passing
-		if trunk := a.trunkTo(leader, wire.Role_ROLE_FEED); trunk != 0 {
-			send.Via = uint64(from)
-			a.passAttempt(trunk, feed.Destination{Shard: shard, Leader: leader}, send)
-		} else {
+		if !a.trunks.PassOn(from, feed.Destination{Shard: shard, Leader: leader}, send) {
 			a.save(shard, send)
 		}
 	})

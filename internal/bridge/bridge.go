@@ -93,7 +93,8 @@ type Bridge struct {
 	hub    *hub.Hub
 	roster *roster.Roster
 	feeds  *feed.Reader
-	trunks trunks
+	trunks *feed.Trunks
+	calls  calls
 	stays  map[uint32]*stay
 	// askers are the inbound links of other bridges.
 	askers map[wire.LinkID]identity.Key
@@ -116,7 +117,7 @@ func Start(config Config) (*Bridge, error) {
 	b := &Bridge{
 		config: config, name: self.Name, notary: access.Notary{Network: config.Map.Network, Key: config.Key}, endpoint: endpoint,
 		checker: access.NewChecker(), callBacks: make(chan struct{}, shares.callBacks),
-		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), trunks: newTrunks(), budgets: newUserBudgets(), stays: map[uint32]*stay{},
+		checkers: make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1)), calls: calls{open: map[uint64]call{}}, budgets: newUserBudgets(), stays: map[uint32]*stay{},
 		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
@@ -126,7 +127,7 @@ func Start(config Config) (*Bridge, error) {
 	b.history.LimitCache(config.Memory.Pages())
 	b.door, b.peerLinks = b.newDoor(shares), shares.peerLinks
 	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
-	b.feeds = feed.NewReader(b.name, config.Map, effects{b.hub, b})
+	b.feeds, b.trunks = feed.NewReader(b.name, config.Map, effects{b.hub, b}), feed.NewTrunks(b.name, effects{b.hub, b})
 	b.roster = roster.New(roster.Config{
 		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary, WindowBytes: config.Memory.Windows(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Waiting: func() int { return b.door.Counts().Waiting },

@@ -50,18 +50,42 @@ func askSource[T any](ctx context.Context, b *Bridge, shard uint32, ask func(ctx
 	}
 }
 
+// calls are the requests that wait for their one answer, by ID. They need the lock.
+type calls struct {
+	last uint64
+	open map[uint64]call
+}
+
+type call struct {
+	over   *feed.Trunk
+	answer chan<- *wire.Frame
+}
+
+func (c *calls) answer(over *feed.Trunk, id uint64, frame *wire.Frame) {
+	if waiting := c.open[id]; waiting.over == over {
+		waiting.answer <- frame
+		delete(c.open, id)
+	}
+}
+
+func (c *calls) endAll(over *feed.Trunk) {
+	for id := range c.open {
+		c.answer(over, id, nil)
+	}
+}
+
 // call sends a request about a shard over a trunk, and waits for its one answer.
-func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
+func (b *Bridge) call(ctx context.Context, shard uint32, bridge string, role wire.Role, request func(id uint64) wire.Message) (*wire.Frame, *wire.Problem) {
 	answer := make(chan *wire.Frame, 1)
 	now := b.hub.LockBehind()
-	b.trunks.lastCall++
-	id, t := b.trunks.lastCall, b.trunks.byLink[b.trunkTo(via.bridge, via.role)]
-	if t == nil {
+	b.calls.last++
+	id := b.calls.last
+	if t := b.trunks.To(bridge, role); t == nil {
 		close(answer)
 	} else {
-		t.calls[id] = answer
+		b.calls.open[id] = call{t, answer}
 		t.Asked(now)
-		b.hub.Send(t.link, request(id))
+		b.hub.Send(t.Link, request(id))
 	}
 	b.hub.Unlock()
 	select {
@@ -71,9 +95,7 @@ func (b *Bridge) call(ctx context.Context, shard uint32, via trunkName, request 
 		}
 	case <-ctx.Done():
 		b.hub.LockBehind()
-		if t != nil {
-			delete(t.calls, id)
-		}
+		delete(b.calls.open, id)
 		b.hub.Unlock()
 	}
 	return nil, wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has no answer from shard %d", b.name, shard)

@@ -18,9 +18,9 @@ type driver struct{ *Bridge }
 func (d driver) Deadline() time.Duration { return min(d.roster.Deadline(), d.feeds.Deadline()) }
 
 func (d driver) Tick(now time.Duration) {
-	d.trunks.now = now
+	d.trunks.Now = now
 	if d.feeds.Tick(now) {
-		d.watchTrunks(now)
+		d.trunks.Watch(now, d.feeds)
 	}
 	d.pressure.Store(math.Float64bits(d.feeds.Pressure()))
 	d.roster.Tick(now)
@@ -37,8 +37,8 @@ func (d driver) LinkDown(now time.Duration, id wire.LinkID, err error) {
 		}
 	}
 	delete(d.askers, id)
-	if t := d.trunks.byLink[id]; t != nil {
-		d.endTrunk(now, t, err)
+	if t := d.trunks.Over(id); t != nil {
+		d.trunks.End(now, t, err)
 	}
 }
 
@@ -48,16 +48,8 @@ type effects struct {
 	bridge *Bridge
 }
 
-func (e effects) Tell(bridge string, message wire.Message) {
-	e.Send(e.bridge.trunkTo(bridge, wire.Role_ROLE_FEED), message)
-}
-
-func (e effects) Ask(bridge string, message wire.Message) {
-	if t := e.bridge.trunks.byLink[e.bridge.trunkTo(bridge, wire.Role_ROLE_FEED)]; t != nil {
-		t.Asked(e.bridge.trunks.now)
-		e.Send(t.link, message)
-	}
-}
+func (e effects) Tell(bridge string, message wire.Message) { e.bridge.trunks.Tell(bridge, message) }
+func (e effects) Ask(bridge string, message wire.Message)  { e.bridge.trunks.Ask(bridge, message) }
 
 func (e effects) Members(channel string) int { return e.bridge.roster.Audience(channel) }
 

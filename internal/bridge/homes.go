@@ -37,7 +37,7 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 		}
 		if !m.HasSeat(b.name, shard) {
 			// If pages are to follow, their link is dialled while the ranges are found.
-			b.trunkTo(b.feeds.Source(shard), wire.Role_ROLE_PAGES)
+			b.trunks.To(b.feeds.Source(shard), wire.Role_ROLE_PAGES)
 		}
 		b.feeds.Locate(now, shard, own, func(answer feed.Answer) {
 			answers <- func() {
@@ -108,8 +108,8 @@ func (h homes) Fetch(view history.View, after, through uint64) (chain.Run, *wire
 func (b *Bridge) locator(via wire.LinkID) string {
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	if t := b.trunks.byLink[via]; t != nil {
-		return t.bridge
+	if t := b.trunks.Over(via); t != nil {
+		return t.To
 	}
 	return ""
 }
@@ -138,7 +138,7 @@ func (h homes) fetchPage(view history.View, locator string, after, through uint6
 				return nil, problem
 			}
 		}
-		return b.call(ctx, shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(id uint64) wire.Message {
+		return b.call(ctx, shard, seat, wire.Role_ROLE_PAGES, func(id uint64) wire.Message {
 			return &wire.Fetch{Id: id, Channel: channel, Epoch: epoch, After: after, Through: through}
 		})
 	})

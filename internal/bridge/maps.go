@@ -68,10 +68,10 @@ func (b *Bridge) spread(m, old *netmap.Map) {
 			delete(b.askers, id)
 		}
 	}
-	for id, t := range b.trunks.byLink {
-		b.hub.Send(id, wire.SignedMap(m.Signed))
-		if was, is := old.Named(t.bridge), m.Named(t.bridge); is == nil || was == nil || is.Key != was.Key || is.Address != was.Address {
-			b.endTrunk(now, t, fmt.Errorf("map version %d has changed the bridge", m.Version))
+	for t := range b.trunks.All {
+		b.hub.Send(t.Link, wire.SignedMap(m.Signed))
+		if was, is := old.Named(t.To), m.Named(t.To); is == nil || was == nil || is.Key != was.Key || is.Address != was.Address {
+			b.trunks.End(now, t, fmt.Errorf("map version %d has changed the bridge", m.Version))
 		}
 	}
 	b.feeds.SetMap(m)

@@ -106,7 +106,7 @@ func hasQuorum(m *netmap.Map, shard uint32, counts func(bridge string) bool) boo
 func (b *Bridge) askAboutBans(other string, query func() *wire.BanQuery) *wire.BanAnswer {
 	ctx, cancel := context.WithTimeout(b.hub.Context(), banCallTime)
 	defer cancel()
-	frame, _ := b.call(ctx, 0, trunkName{other, wire.Role_ROLE_FEED}, func(id uint64) wire.Message {
+	frame, _ := b.call(ctx, 0, other, wire.Role_ROLE_FEED, func(id uint64) wire.Message {
 		request := query()
 		request.Id = id
 		return request

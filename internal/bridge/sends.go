@@ -76,23 +76,9 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, user string) *wire.Problem {
 	shard := s.netmap.Load().Home(send.Channel)
-	leader := s.leaderOf(shard)
-	seat := s.feeds.Route(shard, leader, send.Hedge, func(seat string) bool { return s.hears(now, seat) })
-	via := s.trunkTo(seat, wire.Role_ROLE_FEED)
-	if via == 0 {
+	if !s.trunks.Forward(now, s.feeds, shard, send.Hedge, feed.AttemptOf(send.Send, user, s.link.Remote[:], id)) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}
-	// Only known fields go on. With unknown ones, a send could outgrow the frames that carry the log.
-	behind := send.Behind
-	if behind != nil {
-		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
-	}
-	s.passAttempt(via, feed.Destination{Shard: shard, Leader: leader}, &wire.Send{
-		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
-		Deletes: send.Deletes, Moderates: send.Moderates,
-		User: user, Sender: s.link.Remote[:], Route: uint64(id),
-	})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -21,9 +23,9 @@ func (idleDriver) Deadline() time.Duration { return wire.Never }
 // bareBridge has links and one checker, but no seats or feeds.
 func bareBridge(t *testing.T) *Bridge {
 	b := &Bridge{
-		hub: hub.New(idleDriver{}), checkers: make(chan struct{}, 1), trunks: newTrunks(), roster: roster.New(roster.Config{}, nil),
+		hub: hub.New(idleDriver{}), checkers: make(chan struct{}, 1), roster: roster.New(roster.Config{}, nil),
 	}
-	b.metrics = newMetrics(b)
+	b.metrics, b.config.Logger = newMetrics(b), slog.New(slog.DiscardHandler)
 	t.Cleanup(b.hub.Shutdown)
 	return b
 }
@@ -48,18 +50,29 @@ func attach(b *Bridge) bareSession {
 	return s
 }
 
+// oneTrunk is a bridge whose only trunk is a link that it has already.
+type oneTrunk struct {
+	effects
+	link wire.LinkID
+}
+
+func (o oneTrunk) DialTrunk(*feed.Trunk) wire.LinkID { return o.link }
+func (o oneTrunk) LeaderOf(uint32) string            { return "leader" }
+
 func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := bareBridge(t)
 		peer, asker := attach(b), attach(b)
-		over := &trunk{link: attach(b).id}
+		b.trunks = feed.NewTrunks("bare", oneTrunk{effects{b.hub, b}, attach(b).id})
+		b.feeds = feed.NewReader("bare", &netmap.Map{Shards: make([]netmap.Shard, 1)}, effects{b.hub, b})
 		b.await(func(now time.Duration) {
-			b.trunks.byLink[over.link] = over
-			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
-			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
-			b.passAttempt(over.link, feed.Destination{}, &wire.Send{Attempt: 1, Route: uint64(peer.id), Via: uint64(asker.id)})
-			b.returnAcks(over, &wire.Ack{Attempt: 2, Route: uint64(peer.id), Held: true}, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
-			b.endTrunk(now, over, nil)
+			over := b.trunks.To("leader", wire.Role_ROLE_FEED)
+			over.Heard(now)
+			b.trunks.Forward(now, b.feeds, 0, false, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
+			b.trunks.Forward(now, b.feeds, 0, false, &wire.Send{Attempt: 2, Route: uint64(peer.id)})
+			b.trunks.PassOn(asker.id, feed.Destination{Leader: "leader"}, &wire.Send{Attempt: 1, Route: uint64(peer.id)})
+			b.trunks.Return(over, &wire.Ack{Attempt: 2, Route: uint64(peer.id), Held: true}, &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
+			b.trunks.End(now, over, nil)
 		})
 		synctest.Wait()
 		if len(peer.acks) != 3 || len(asker.acks) != 1 {

@@ -24,7 +24,7 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 	go func() {
 		defer s.running.Add(-1)
 		frame, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
-			return s.call(ctx, request.Shard, trunkName{seat, wire.Role_ROLE_PAGES}, func(call uint64) wire.Message {
+			return s.call(ctx, request.Shard, seat, wire.Role_ROLE_PAGES, func(call uint64) wire.Message {
 				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: request.Bytes}
 			})
 		})

@@ -15,48 +15,16 @@ import (
 
 const trunkQueueBytes = 64 << 20
 
-// trunks are the links over which this bridge asks other bridges, and itself. They are dialled
-// when first needed.
-type trunks struct {
-	byName map[trunkName]*trunk
-	byLink map[wire.LinkID]*trunk
-	// now is the time of the last tick, which is exact enough for timing requests.
-	now      time.Duration
-	lastCall uint64
-}
-
-type trunkName struct {
-	bridge string
-	role   wire.Role
-}
-
-type trunk struct {
-	trunkName
-	feed.Trunk
-	// link is 0 once it has ended.
-	link wire.LinkID
-	// calls are the requests for pages that wait for their one answer.
-	calls map[uint64]chan *wire.Frame
-}
-
-func newTrunks() trunks {
-	return trunks{byName: map[trunkName]*trunk{}, byLink: map[wire.LinkID]*trunk{}}
-}
-
-// trunkTo returns a link to a bridge, or zero if there is no such bridge or it has just failed.
-func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
-	name, now := trunkName{bridge, role}, b.trunks.now
-	if t := b.trunks.byName[name]; t != nil && (t.link != 0 || !t.MayRedial(now)) {
-		return t.link
-	}
+// DialTrunk and the methods down to AnswerPeer complete feed.TrunkEffects.
+func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
+	b := e.bridge
 	m := b.netmap.Load()
-	to := m.Named(bridge)
+	to := m.Named(t.To)
 	if to == nil {
 		return 0
 	}
-	t := &trunk{trunkName: name, Trunk: feed.NewTrunk(now, b.name, bridge), calls: map[uint64]chan *wire.Frame{}}
-	t.link = b.hub.Dial(func(ctx context.Context) (l *link.Link, err error) {
-		if bridge == b.name {
+	id := e.Dial(func(ctx context.Context) (l *link.Link, err error) {
+		if to.Name == b.name {
 			l = b.dialSelf()
 		} else if l, err = b.endpoint.Dial(ctx, to.Address, to.Key); err != nil {
 			return nil, err
@@ -64,17 +32,23 @@ func (b *Bridge) trunkTo(bridge string, role wire.Role) wire.LinkID {
 		l.SetQueueLimit(trunkQueueBytes)
 		return l, nil
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
-	b.trunks.byName[name], b.trunks.byLink[t.link] = t, t
-	b.hub.Send(t.link, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: role, MapVersion: m.Version})
-	b.hub.Send(t.link, &wire.Ping{})
-	return t.link
+	e.Send(id, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version})
+	return id
 }
 
-// hears reports whether the feed link to a bridge answers, and dials it if there is none.
-func (b *Bridge) hears(now time.Duration, bridge string) bool {
-	t := b.trunks.byLink[b.trunkTo(bridge, wire.Role_ROLE_FEED)]
-	return t != nil && t.Alive(now)
+func (e effects) TrunkEnded(now time.Duration, t *feed.Trunk, cause error) {
+	b := e.bridge
+	if t.Up {
+		b.config.Logger.Warn("lost the link to a bridge", "other", t.To, "role", t.Role.String(), "error", cause)
+	}
+	if b.calls.endAll(t); t.Role == wire.Role_ROLE_FEED {
+		b.feeds.LinkDown(now, t.To)
+	}
 }
+
+func (e effects) LeaderOf(shard uint32) string { return e.bridge.leaderOf(shard) }
+
+func (e effects) AnswerPeer(peer wire.LinkID, ack *wire.Ack) { e.bridge.answerSend(peer, ack) }
 
 func (b *Bridge) dialSelf() *link.Link {
 	near, far := link.Pipe(identity.Of(b.config.Key))
@@ -82,41 +56,11 @@ func (b *Bridge) dialSelf() *link.Link {
 	return near
 }
 
-func (b *Bridge) watchTrunks(now time.Duration) {
-	for id, t := range b.trunks.byLink {
-		verdict, lost := t.Watch(now, b.leaderOf)
-		switch b.returnAcks(t, lost...); verdict {
-		case feed.End:
-			b.endTrunk(now, t, errors.New("it fell silent"))
-		case feed.Ping:
-			b.hub.Send(id, &wire.Ping{})
-		}
-	}
-	b.feeds.Detour(now, func(seat string) bool { return b.hears(now, seat) })
-}
-
-func (b *Bridge) endTrunk(now time.Duration, t *trunk, cause error) {
-	if t.Up {
-		b.config.Logger.Warn("lost the link to a bridge", "other", t.bridge, "role", t.role.String(), "error", cause)
-	}
-	b.hub.Close(t.link, nil)
-	delete(b.trunks.byLink, t.link)
-	t.link = 0
-	for _, answer := range t.calls {
-		close(answer)
-	}
-	clear(t.calls)
-	b.returnAcks(t, t.Ended(now)...)
-	if t.role == wire.Role_ROLE_FEED {
-		b.feeds.LinkDown(now, t.bridge)
-	}
-}
-
 func (b *Bridge) leaderOf(shard uint32) string {
 	return cmp.Or(b.host.Leader(shard), b.feeds.Leader(shard))
 }
 
-func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
+func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 	var run chain.Run
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Map:
@@ -125,9 +69,9 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 		return errors.New(kind.Goodbye.Detail)
 	case *wire.Frame_Ack:
 		b.soon(func(now time.Duration) {
-			if t.Heard(now); t.link != 0 {
+			if t.Heard(now); t.Link != 0 {
 				b.feeds.NoteLeader(kind.Ack.Shard, kind.Ack.Leader)
-				b.returnAcks(t, kind.Ack)
+				b.trunks.Return(t, kind.Ack)
 			}
 		})
 		return nil
@@ -138,57 +82,35 @@ func (b *Bridge) hearTrunk(t *trunk, frame *wire.Frame) (err error) {
 	}
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	if t.Heard(now); t.link == 0 {
+	if t.Heard(now); t.Link == 0 {
 		return nil
 	}
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
-		b.feeds.Run(now, t.bridge, kind.Run, run)
+		b.feeds.Run(now, t.To, kind.Run, run)
 	case *wire.Frame_Fresh:
-		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.bridge, kind.Fresh))
+		b.history.Observe(kind.Fresh.Shard, b.feeds.Fresh(now, t.To, kind.Fresh))
 		b.reviewStay(kind.Fresh.Shard)
 		if b.roster.Chased() {
 			b.history.Hurry()
 		}
 	default:
-		if id := frame.AnswerTo(); t.role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil {
-			b.feeds.Located(id, feed.Answer{Spans: frame.GetSpans().GetSpans(), Via: t.link, Problem: frame.GetReadEnd().GetProblem()})
-		} else if t.calls[id] != nil {
-			t.calls[id] <- frame
-			delete(t.calls, id)
+		if id := frame.AnswerTo(); t.Role == wire.Role_ROLE_FEED && frame.GetBanAnswer() == nil {
+			b.feeds.Located(id, feed.Answer{Spans: frame.GetSpans().GetSpans(), Via: t.Link, Problem: frame.GetReadEnd().GetProblem()})
+		} else {
+			b.calls.answer(t, id, frame)
 		}
 	}
 	return nil
 }
 
-func (b *Bridge) passAttempt(over wire.LinkID, to feed.Destination, send *wire.Send) {
-	b.trunks.byLink[over].Asked(b.trunks.now)
-	b.trunks.byLink[over].Pass(to, send)
-	b.hub.Send(over, send)
-}
-
-// returnAcks sends each one step back along the way that its attempt came.
-func (b *Bridge) returnAcks(from *trunk, acks ...*wire.Ack) {
-	for _, ack := range acks {
-		from.Answer(ack)
-		if asker := wire.LinkID(ack.Via); asker != 0 {
-			ack.Via = 0
-			b.hub.Send(asker, ack)
-			continue
-		}
-		peer := wire.LinkID(ack.Route)
-		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
-		b.answerSend(peer, ack)
-	}
-}
-
 type trunkSender struct {
 	bridge *Bridge
-	trunk  *trunk
+	trunk  *feed.Trunk
 }
 
 func (s trunkSender) Send(message wire.Message) {
 	s.bridge.hub.Lock()
 	defer s.bridge.hub.Unlock()
-	s.bridge.hub.Send(s.trunk.link, message)
+	s.bridge.hub.Send(s.trunk.Link, message)
 }

@@ -35,7 +35,7 @@ type bridge struct {
 	roster  *roster.Roster
 	feeds   *feed.Reader
 	homes   ordered.Map[uint32, *home]
-	trunks  trunks
+	trunks  *feed.Trunks
 	history library
 }
 
@@ -44,7 +44,7 @@ func (b *bridge) start() {
 		return
 	}
 	b.boot(b)
-	b.trunks, b.history = trunks{}, library{}
+	b.trunks, b.history = feed.NewTrunks(b.name, b), library{}
 	b.feeds = feed.NewReader(b.name, b.netmap, b)
 	b.roster = roster.New(roster.Config{Name: b.name, Effects: b, Feeds: b.feeds, Notary: notary(b.key.Signer()), Rand: b.newRandom()}, b.netmap)
 	b.takeSeats()
@@ -68,8 +68,8 @@ func (b *bridge) settle() time.Duration {
 }
 
 func (b *bridge) tick() {
-	if b.feeds.Tick(b.clock()) {
-		b.watchTrunks()
+	if b.trunks.Now = b.clock(); b.feeds.Tick(b.trunks.Now) {
+		b.trunks.Watch(b.trunks.Now, b.feeds)
 	}
 	for s := range b.homes.All {
 		if s.process != nil {
@@ -85,7 +85,7 @@ func (b *bridge) tick() {
 func (b *bridge) linkDown(e *end) {
 	b.roster.LinkDown(e.id)
 	if !e.inbound {
-		b.endTrunk(b.trunks.byName.Get(e.far.host.name))
+		b.trunks.End(b.clock(), b.trunks.Over(e.id), nil)
 	} else if e.role == wire.Role_ROLE_FEED {
 		b.roster.BridgeDown(e.far.host.name)
 		for s := range b.homes.All {
@@ -96,7 +96,7 @@ func (b *bridge) linkDown(e *end) {
 
 func (b *bridge) receive(from *end, message wire.Message) {
 	if !from.inbound {
-		b.trunks.byName.Get(from.far.host.name).Heard(b.clock())
+		b.trunks.Over(from.id).Heard(b.clock())
 	}
 	switch m := message.(type) {
 	case *wire.Hello:
@@ -184,17 +184,10 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 }
 
 func (b *bridge) takeSend(from *end, send *wire.Send) {
-	g := b.world.channels[send.Channel].home
-	leader := b.leaderOf(g.shard)
-	via := b.feeds.Route(g.shard, leader, from.role == wire.Role_ROLE_STANDBY, b.hears)
-	if b.trunkTo(via) == nil {
+	attempt := feed.AttemptOf(send, from.far.host.name, from.far.host.key[:], from.id)
+	if !b.trunks.Forward(b.clock(), b.feeds, b.world.channels[send.Channel].home.shard, from.role == wire.Role_ROLE_STANDBY, attempt) {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
-		return
 	}
-	b.passAttempt(via, feed.Destination{Shard: g.shard, Leader: leader}, &wire.Send{
-		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: send.Behind, Epoch: send.Epoch, User: from.far.host.name, Sender: from.far.host.key[:], Route: uint64(from.id),
-	})
 }
 
 func (b *bridge) serveAsker(from *end, message wire.Message) {
@@ -220,9 +213,7 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 
 func (b *bridge) save(from *end, send *wire.Send) {
 	h := b.home(b.world.channels[send.Channel].home.shard)
-	if leader := h.leader(); leader != b.name && send.Via == 0 && b.trunkTo(leader) != nil {
-		send.Via = uint64(from.id)
-		b.passAttempt(leader, feed.Destination{Shard: h.shard, Leader: leader}, send)
+	if b.trunks.PassOn(from.id, feed.Destination{Shard: h.shard, Leader: h.leader()}, send) {
 		return
 	}
 	attempt, route, via := send.Attempt, send.Route, send.Via

@@ -14,6 +14,21 @@ const (
 	lostHint = 50 * time.Millisecond
 )
 
+// AttemptOf returns a peer's send as it goes to the home. Only known fields go on. With unknown ones, a
+// send could outgrow the frames that carry the log.
+func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *wire.Send {
+	behind := send.Behind
+	if behind != nil {
+		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
+	}
+	return &wire.Send{
+		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
+		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
+		Deletes: send.Deletes, Moderates: send.Moderates,
+		User: user, Sender: sender, Route: uint64(route),
+	}
+}
+
 // Attempts are those that a bridge has passed over one link, until they are answered. Answering the
 // lost ones spares their senders the guess whether they are only queued.
 type Attempts struct {

@@ -7,10 +7,10 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Detour moves each late feed whose source does not answer to a seat that does, without waiting for that
+// detour moves each late feed whose source does not answer to a seat that does, without waiting for that
 // seat's word. In an election no seat has one to give. What the new leader commits then comes at once, and
-// not three round trips later. It is due after a Tick that watched, and hears is as in Route.
-func (r *Reader) Detour(now time.Duration, hears func(seat string) bool) {
+// not three round trips later. hears is as in Route.
+func (r *Reader) detour(now time.Duration, hears func(seat string) bool) {
 	for shard := range r.homes {
 		h := &r.homes[shard]
 		// One such move is all that a fault needs, so a bridge that is slow itself does not go on moving.

@@ -24,14 +24,14 @@ func only(seat string) func(string) bool { return func(other string) bool { retu
 
 func TestAFeedLeavesASilentSeatBeforeTheElectionEnds(t *testing.T) {
 	l := electing(t)
-	if l.Detour(l.now, func(string) bool { return true }); l.Source(0) != "a" {
+	if l.detour(l.now, func(string) bool { return true }); l.Source(0) != "a" {
 		t.Fatalf("it left a seat that answers for %q", l.Source(0))
 	}
-	l.Detour(l.now, only("b"))
+	l.detour(l.now, only("b"))
 	if l.Run(l.now, "b", &wire.Run{Channel: "club"}, newRig(t, 9).Slice(7, 9)); l.got != "7-9 " || len(l.Stale(l.now)) != 1 {
 		t.Errorf("it handed on %q, and calls %v stale with no seat's word", l.got, l.Stale(l.now))
 	}
-	if l.Detour(l.now, only("c")); l.Source(0) != "b" {
+	if l.detour(l.now, only("c")); l.Source(0) != "b" {
 		t.Errorf("with no word between, it moved on to %q", l.Source(0))
 	}
 	// The new leader's word comes a round trip before a follower's.
@@ -42,7 +42,7 @@ func TestAFeedLeavesASilentSeatBeforeTheElectionEnds(t *testing.T) {
 
 func TestADetourToASeatWithoutAQuorumEnds(t *testing.T) {
 	l := electing(t)
-	l.Detour(l.now, only("b"))
+	l.detour(l.now, only("b"))
 	l.answer("c")
 	l.now += time.Second
 	if l.answer("c"); l.Source(0) != "c" {

@@ -48,7 +48,7 @@ type home struct {
 	// trustedAt stands in for newsAt while a new seat's first runs are on their way. It is granted
 	// once, so that a bridge that keeps changing seats is still called stale.
 	trustedAt time.Duration
-	// detoured is set from a Detour until some seat gives its word.
+	// detoured is set from a detour until some seat gives its word.
 	detoured bool
 	// probedAt is the stamp of the source's last probe, and unechoed that of one that it has yet to show
 	// it got, or wire.Never. A source that has stopped hearing this bridge vouches for nothing later.

@@ -22,25 +22,13 @@ const (
 // Trunk is what a bridge knows of a link over which it asks another.
 type Trunk struct {
 	Attempts
+	Role wire.Role
+	// Link is zero once it has ended.
+	Link wire.LinkID
 	// Up is whether it has ever carried a frame in.
 	Up bool
 
 	heardAt, pingAt, pingedAt, endedAt time.Duration
-}
-
-// Verdict is what a driver is to do with a trunk.
-type Verdict int
-
-// The verdicts.
-const (
-	Keep Verdict = iota
-	Ping
-	End
-)
-
-// NewTrunk returns one that is being dialled, and whose driver sends a Ping behind the Hello.
-func NewTrunk(now time.Duration, from, to string) Trunk {
-	return Trunk{Attempts: Attempts{From: from, To: to}, heardAt: now, pingAt: wire.Never, pingedAt: now + time.Second}
 }
 
 // Heard notes any frame that came in.
@@ -51,30 +39,5 @@ func (t *Trunk) Heard(now time.Duration) {
 // Asked notes a request that is to be answered soon.
 func (t *Trunk) Asked(now time.Duration) { t.pingAt = min(t.pingAt, now+answerTime) }
 
-// Alive reports whether the other end has answered, and has not failed to since.
-func (t *Trunk) Alive(now time.Duration) bool { return t.Up && now-doubtTime <= t.pingedAt }
-
-// Watch is called several times a second. It also answers the attempts that a deposed leader has left open.
-func (t *Trunk) Watch(now time.Duration, leaderOf func(shard uint32) string) (Verdict, []*wire.Ack) {
-	lost := t.Deposed(now-t.heardAt, leaderOf)
-	if t.open.Len() > 0 {
-		t.Asked(t.heardAt + doubtTime)
-	}
-	switch {
-	case now-deadTime > t.pingedAt:
-		return End, lost
-	case now >= t.pingAt && t.pingedAt == wire.Never:
-		t.pingedAt = now
-		return Ping, lost
-	}
-	return Keep, lost
-}
-
-// Ended notes the end of the link, and answers all its attempts.
-func (t *Trunk) Ended(now time.Duration) []*wire.Ack {
-	t.endedAt = now
-	return t.Lost()
-}
-
-// MayRedial reports whether one that has ended may be replaced.
-func (t *Trunk) MayRedial(now time.Duration) bool { return now >= t.endedAt+redialWait }
+// alive reports whether the other end has answered, and has not failed to since.
+func (t *Trunk) alive(now time.Duration) bool { return t.Up && now-doubtTime <= t.pingedAt }

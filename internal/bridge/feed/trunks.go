@@ -1,0 +1,163 @@
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+var errSilent = errors.New("it fell silent")
+
+// TrunkEffects is what trunks ask of their driver.
+type TrunkEffects interface {
+	wire.Links
+	// DialTrunk starts a trunk's link and says Hello, or returns zero if the map has no such bridge.
+	DialTrunk(t *Trunk) wire.LinkID
+	// TrunkEnded follows the end of a trunk's link.
+	TrunkEnded(now time.Duration, t *Trunk, cause error)
+	// LeaderOf returns a home's leader as the bridge knows it, or "".
+	LeaderOf(shard uint32) string
+	// AnswerPeer takes the ack of an attempt that one of the bridge's own peers made.
+	AnswerPeer(peer wire.LinkID, ack *wire.Ack)
+}
+
+// Trunks are the links over which a bridge asks other bridges, and itself. They are dialled when first
+// needed. Each attempt that goes over one is answered: by the other end, or as unknown when that is lost.
+type Trunks struct {
+	// Now is the time of the driver's last tick, which is exact enough for timing requests.
+	Now time.Duration
+
+	name    string
+	effects TrunkEffects
+	// byName also has those that have ended.
+	byName map[trunkName]*Trunk
+	byLink ordered.Map[wire.LinkID, *Trunk]
+}
+
+type trunkName struct {
+	bridge string
+	role   wire.Role
+}
+
+// NewTrunks returns those of the named bridge, which has none yet.
+func NewTrunks(name string, effects TrunkEffects) *Trunks {
+	return &Trunks{name: name, effects: effects, byName: map[trunkName]*Trunk{}}
+}
+
+// To returns the trunk to a bridge, or nil if there is no such bridge or its link has just failed.
+func (ts *Trunks) To(bridge string, role wire.Role) *Trunk {
+	name := trunkName{bridge, role}
+	if t := ts.byName[name]; t != nil && (t.Link != 0 || ts.Now < t.endedAt+redialWait) {
+		return ts.Over(t.Link)
+	}
+	t := &Trunk{Attempts: Attempts{From: ts.name, To: bridge}, Role: role, heardAt: ts.Now, pingAt: wire.Never, pingedAt: ts.Now + time.Second}
+	if t.Link = ts.effects.DialTrunk(t); t.Link == 0 {
+		return nil
+	}
+	ts.byName[name] = t
+	ts.byLink.Put(t.Link, t)
+	ts.effects.Send(t.Link, &wire.Ping{})
+	return t
+}
+
+// Over returns the trunk that a link is, or nil.
+func (ts *Trunks) Over(link wire.LinkID) *Trunk { return ts.byLink.Get(link) }
+
+// All visits the trunks that have a link. The loop may end the one that it is visiting.
+func (ts *Trunks) All(yield func(*Trunk) bool) { ts.byLink.All(yield) }
+
+// Tell sends a bridge a frame, if it can.
+func (ts *Trunks) Tell(bridge string, message wire.Message) {
+	if t := ts.To(bridge, wire.Role_ROLE_FEED); t != nil {
+		ts.effects.Send(t.Link, message)
+	}
+}
+
+// Ask is Tell for a frame that is answered at once.
+func (ts *Trunks) Ask(bridge string, message wire.Message) {
+	if t := ts.To(bridge, wire.Role_ROLE_FEED); t != nil {
+		t.Asked(ts.Now)
+		ts.effects.Send(t.Link, message)
+	}
+}
+
+// hearing returns whether the link to a seat answers, which dials it if there is none.
+func (ts *Trunks) hearing(now time.Duration) func(seat string) bool {
+	return func(seat string) bool {
+		t := ts.To(seat, wire.Role_ROLE_FEED)
+		return t != nil && t.alive(now)
+	}
+}
+
+// Forward passes a peer's attempt towards its home's leader. It reports false if it reaches no seat.
+func (ts *Trunks) Forward(now time.Duration, feeds *Reader, shard uint32, hedge bool, send *wire.Send) bool {
+	to := Destination{Shard: shard, Leader: ts.effects.LeaderOf(shard)}
+	return ts.pass(ts.To(feeds.Route(shard, to.Leader, hedge, ts.hearing(now)), wire.Role_ROLE_FEED), to, send)
+}
+
+// PassOn passes another bridge's attempt to the leader. It reports false if this seat is to answer it:
+// because it leads, or reaches no leader, or is the second seat to get it.
+func (ts *Trunks) PassOn(from wire.LinkID, to Destination, send *wire.Send) bool {
+	if send.Via != 0 || to.Leader == ts.name {
+		return false
+	}
+	t := ts.To(to.Leader, wire.Role_ROLE_FEED)
+	if t != nil {
+		send.Via = uint64(from)
+	}
+	return ts.pass(t, to, send)
+}
+
+func (ts *Trunks) pass(t *Trunk, to Destination, send *wire.Send) bool {
+	if t != nil {
+		t.Asked(ts.Now)
+		t.Pass(to, send)
+		ts.effects.Send(t.Link, send)
+	}
+	return t != nil
+}
+
+// Return sends each ack one step back along the way that its attempt came.
+func (ts *Trunks) Return(from *Trunk, acks ...*wire.Ack) {
+	for _, ack := range acks {
+		from.Answer(ack)
+		if asker := wire.LinkID(ack.Via); asker != 0 {
+			ack.Via = 0
+			ts.effects.Send(asker, ack)
+			continue
+		}
+		peer := wire.LinkID(ack.Route)
+		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
+		ts.effects.AnswerPeer(peer, ack)
+	}
+}
+
+// Watch tests the trunks on which something waits, and moves the feeds off those that fail. It is due
+// after each of the feeds' ticks that watched.
+func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
+	for t := range ts.All {
+		ts.Return(t, t.Deposed(now-t.heardAt, ts.effects.LeaderOf)...)
+		if t.open.Len() > 0 {
+			t.Asked(t.heardAt + doubtTime)
+		}
+		switch {
+		case now-deadTime > t.pingedAt:
+			ts.End(now, t, errSilent)
+		case now >= t.pingAt && t.pingedAt == wire.Never:
+			t.pingedAt = now
+			ts.effects.Send(t.Link, &wire.Ping{})
+		}
+	}
+	feeds.detour(now, ts.hearing(now))
+}
+
+// End closes a trunk's link, and answers all its attempts.
+func (ts *Trunks) End(now time.Duration, t *Trunk, cause error) {
+	ts.effects.Close(t.Link, nil)
+	ts.byLink.Delete(t.Link)
+	t.Link, t.endedAt = 0, now
+	ts.Return(t, t.Lost()...)
+	ts.effects.TrunkEnded(now, t, cause)
+}
