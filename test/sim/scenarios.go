@@ -17,6 +17,8 @@ const (
 // Scenario is what happens to the network while Commonhall's traffic plays.
 type Scenario struct {
 	Name string
+	// LeastPeers is the smallest network in which it is known to hold.
+	LeastPeers int
 	// target bounds the slowest live delivery. Zero leaves only safety and eventual delivery.
 	target time.Duration
 	script func(*world)
@@ -39,6 +41,7 @@ var (
 	// busyMachines leaves bridges the slack that they are sized for, since two seats must carry the third's members.
 	busyMachines  = Load{PeersPerMachine: 100, Peers: 0.7, WeakEvery: 8, Weak: 0.8, Bridges: 0.35}
 	smallMachines = Load{PeersPerMachine: 40, Peers: 0.5, Bridges: 0.35}
+	tightMachines = Load{PeersPerMachine: 100, Peers: 0.7, Bridges: 0.7}
 	// sharedLink puts all of a region's peers behind a link that passes about a third more than they need.
 	sharedLink = Load{Peers: 13.0 / 17, PacketsOnly: true}
 )
@@ -52,6 +55,8 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "places-taken", target: relaysTarget, script: takePlaces},
 	{Name: "mixed", target: promise, strict: true, trace: "mixed", churn: true, wholePayloads: true, load: busyMachines, script: func(*world) {}},
 	{Name: "starved-peers", target: relaysTarget, load: smallMachines, script: starveMachine},
+	// Without the gate this collapses. With 160 peers it does so with the gate too (journal/simulation.md).
+	{Name: "crowded-door", LeastPeers: 600, target: promise, load: tightMachines, script: single("", promise, upon(0.6, false, killPeer)).script},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 

@@ -29,7 +29,7 @@ func TestScenarios(t *testing.T) {
 		for _, scenario := range sim.Scenarios {
 			for _, roundTrip := range []time.Duration{2 * time.Millisecond, 300 * time.Millisecond} {
 				config := sim.Config{
-					Scenario: scenario.Name, Seed: seed, Peers: *peers, Shards: 2, Bridges: 4,
+					Scenario: scenario.Name, Seed: seed, Peers: max(*peers, scenario.LeastPeers), Shards: 2, Bridges: 4,
 					RoundTrip: roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second, ExcuseForce: true,
 				}
 				t.Run(fmt.Sprintf("%s/%v/%d", scenario.Name, roundTrip, seed), func(t *testing.T) {
