@@ -63,3 +63,13 @@ func TestAStalledSendHurriesTheStandby(t *testing.T) {
 		t.Errorf("%+v", u.Tally)
 	}
 }
+
+func TestADeadPrimaryDoesNotTakeADialUnderWayWithIt(t *testing.T) {
+	deadAt := cutAt + wire.BeatEvery + beatSlack + deadTime
+	if u, _ := cutOff(&wire.Beat{}, deadAt+2*step); u.third.link == 0 || u.third.opened >= deadAt || u.Tally.TimeoutsPrimary > 0 {
+		t.Errorf("link %d was dialled at %v: %+v", u.third.link, u.third.opened, u.Tally)
+	}
+	if u, _ := cutOff(&wire.Beat{}, deadAt+connectedTime); u.Tally.TimeoutsPrimary != 1 {
+		t.Errorf("it has not given up its primary: %+v", u.Tally)
+	}
+}

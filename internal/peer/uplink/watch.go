@@ -65,11 +65,19 @@ func (u *Uplink) watchAt() (standby, primary time.Duration) {
 	case !u.standby.welcomed:
 		standby = wire.Never
 	case u.standby.awaited:
-		standby = u.standby.pinged + deadTime
+		standby = u.afterThirdDial(u.standby.pinged + deadTime)
 	default:
 		standby = max(doubt, u.standby.pinged+probeEvery)
 	}
-	return standby, doubt + deadTime
+	return standby, u.afterThirdDial(doubt + deadTime)
+}
+
+// afterThirdDial puts off the end of a silent link, which would end a dial under way just before its Welcome.
+func (u *Uplink) afterThirdDial(deadAt time.Duration) time.Duration {
+	if u.third.link != 0 && u.third.opened < deadAt {
+		return max(deadAt, u.third.opened+connectedTime)
+	}
+	return deadAt
 }
 
 // outdoneAt returns when a stale or hinted-at primary is left for a standby that was asked no earlier,
