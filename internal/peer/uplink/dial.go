@@ -321,9 +321,7 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 		// Silence is more likely a partition than an old map, and the seats will need the handshakes.
 		wait = max(wait, seedEvery)
 	}
-	if c.dialAt = now + wait; wasUp {
-		u.awaitBeat(now)
-	}
+	c.dialAt = now + wait
 	switch {
 	case c == &u.standby && wasUp && now < u.doubtAt():
 		c.dialAt += u.jitter(standbySpread)
@@ -341,6 +339,9 @@ func (u *Uplink) drop(now time.Duration, c *conn, wait time.Duration) {
 	}
 	if failed {
 		u.expectCrowd()
+	}
+	if wasUp {
+		u.awaitBeat(now)
 	}
 }
 

@@ -18,6 +18,10 @@ const SETTLED_MS = 5000;
 /** Each failure spreads a crowd's standbys over this much more time. */
 const STANDBY_SPREAD_MS = 2000;
 const WIDEST_STANDBY_SPREAD_MS = 8000;
+/** A beat that queues behind a failover. It says whether the others have time for standbys. */
+const BEAT_MS = 3500;
+/** The least time between two dials beside a primary that has asked for none. */
+const HELD_GAP_MS = 5000;
 /** The wait after a guest that had no newer map, or no answer. */
 const GUEST_GAP_MS = 10_000;
 
@@ -36,6 +40,11 @@ export class Dialler {
   private streak = 0;
   private dialAt = 0;
   private standbyAt = 0;
+  /** The primary's last beat has put off the dials that can wait. */
+  private held = false;
+  /** The earliest for a spare standby if no beat comes, and for any dial beside a primary that holds. */
+  private spareAt = 0;
+  private searchAt = 0;
   private guestAt = 0;
   /** Dials given up since a bridge last answered. */
   private unanswered = 0;
@@ -84,7 +93,9 @@ export class Dialler {
 
   /** The bridge to dial now, if any. `served`: the primary is well, so a standby is in no hurry. */
   next(now: number, links: readonly Dial[], served: boolean): Target | undefined {
-    if (now < this.pause.notBefore || (served && now < this.standbyAt)) return undefined;
+    if (now < this.pause.notBefore) return undefined;
+    if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
+    if (this.held && now < this.searchAt && links.some((link) => link.welcomed)) return undefined;
     const busy = links.filter((link) => link.proved || now - link.dialledAt <= ANSWER_MS);
     const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
     // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
@@ -100,9 +111,16 @@ export class Dialler {
     return this.standbyAt > now + STANDBY_SPREAD_MS;
   }
 
+  /** Takes a beat of the primary. */
+  noteHold(hold: boolean): void {
+    this.held = hold;
+    this.spareAt = 0;
+  }
+
   dialled(dial: Dial, others: readonly Dial[]): void {
     if (this.isAside(dial.target)) return;
     this.dialAt = dial.dialledAt + STAGGER_MS + (this.streak < ROUND ? 0 : this.random() * GAP_SPREAD_MS);
+    if (this.held) this.searchAt = dial.dialledAt + HELD_GAP_MS * (1 + this.random());
     const waiting = others.filter((link) => !link.proved).length;
     if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
   }
@@ -131,6 +149,7 @@ export class Dialler {
       this.streak = 0;
       this.pause.reset();
     }
+    if (dial.welcomed) this.spareAt = now + BEAT_MS;
     if (timedOut) this.unanswered++;
     if (++this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);

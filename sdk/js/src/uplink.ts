@@ -175,6 +175,7 @@ export class Uplink implements LinkOwner {
       if (standby) this.attach(standby, true);
     }
     if (!this.primary?.welcomed) this.noteError(reason);
+    else if (link.welcomed) this.watchdog.expectCrowd();
     this.client.wake();
   }
 
@@ -293,6 +294,7 @@ export class Uplink implements LinkOwner {
       this.clockOffsetMs = Number(beat.timeMs) - Date.now();
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
+      if (beat.echo === 0n) this.dialler.noteHold(beat.hold);
     } else if (primary && beat.silent === signerOf(primary)) {
       watchdog.hintedAt = now;
       primary.ping();

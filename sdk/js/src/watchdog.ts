@@ -5,6 +5,7 @@ type Timings = Pick<Link, "heardAt" | "flowedAt" | "pingedAt" | "rttMs">;
 /** A missed beat, with slack. */
 const SILENCE_MS = 1900;
 const HINT_MS = 300;
+const CROWD_MS = 1600;
 /** One beat. */
 const LONGEST_SLACK_MS = 1600;
 const GIVE_UP_MS = 10_000;
@@ -67,7 +68,12 @@ export class Watchdog {
 
   /** Whether to close a standby that is needed and does not answer, so that the third seat is dialled. */
   useless(primary: Timings, standby: Pick<Link, "askedAt" | "rttMs">, now: number): boolean {
-    return this.suspect(primary, now) && now - (standby.askedAt ?? now) > ANSWER_MS + 2 * standby.rttMs;
+    return this.suspect(primary, now) && now - (standby.askedAt ?? now) > ANSWER_MS + this.slackMs + 2 * standby.rttMs;
+  }
+
+  /** A link has ended. If its bridge has failed, the primary's next beat will queue behind all who move. */
+  expectCrowd(): void {
+    this.slackMs = CROWD_MS;
   }
 
   /** Takes how much longer than a round trip the standby's answer took. */

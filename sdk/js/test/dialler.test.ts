@@ -92,3 +92,25 @@ test("seats that had no room for a spare standby are dialled at once when the pr
   expect(dialler.next(10_000, [dial("a")], true)).toBeUndefined();
   expect(dialler.next(10_000, [dial("a")], false)?.name).toMatch(/b|c/);
 });
+
+test("a primary that holds gets no spare dial beside it, and few when it is in doubt", () => {
+  const dialsInAMinute = (hold: boolean, served: boolean) => {
+    const { dialler } = connect(1, () => 0);
+    const primary = { target: seats[0] as (typeof seats)[0], dialledAt: 0, proved: true, welcomed: true };
+    let dials = 0;
+    for (let now = 1000; now < 61_000; now += TICK_MS) {
+      dialler.noteHold(hold);
+      const target = dialler.next(now, [primary], served);
+      if (!target) continue;
+      const dial = { target, dialledAt: now, proved: false, welcomed: false };
+      dialler.dialled(dial, [primary]);
+      dialler.ended(dial, now, 0);
+      dials++;
+    }
+    return dials;
+  };
+  expect(dialsInAMinute(false, true)).toBeGreaterThan(0);
+  expect(dialsInAMinute(true, true)).toBe(0);
+  expect(dialsInAMinute(true, false)).toBeGreaterThan(5);
+  expect(dialsInAMinute(true, false)).toBeLessThanOrEqual(12);
+});

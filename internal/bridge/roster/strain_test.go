@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const fullSeat = 2000
+
+// seat is a full one, which counts its beats and checks that each comes when the last one promised.
+type seat struct {
+	*tape
+	beats, allowed, late int
+	dueAt                map[wire.LinkID]time.Duration
+}
+
+func (s *seat) Send(link wire.LinkID, m wire.Message) {
+	if beat, ok := m.(*wire.Beat); ok {
+		if s.beats++; !beat.Hold {
+			s.allowed++
+		}
+		if due := s.dueAt[link]; due != 0 && s.now > due {
+			s.late++
+		}
+		s.dueAt[link] = s.now + wire.BeatEvery + time.Duration(beat.SlackMs)*time.Millisecond
+	}
+}
+
+// run has the named seats' counts come, each after its queue, and returns the beats a second and those that did not hold.
+func (s *seat) run(d time.Duration, queues map[string]time.Duration) (beats, allowed int) {
+	s.beats, s.allowed = 0, 0
+	for end := s.now + d; s.now < end; s.wait(censusEvery + 1) {
+		for name, queue := range queues {
+			s.Census(s.now, name, &wire.Census{Members: fullSeat, Stamp: 1, Echo: uint64(s.now - 30*time.Millisecond - queue)})
+		}
+		for _, peer := range s.members {
+			peer.heard = s.now
+		}
+	}
+	return s.beats / int(d/time.Second), s.allowed / int(d/time.Second)
+}
+
+var noQueue = map[string]time.Duration{"b": 0, "c": 0}
+
+func calmSeat() *seat {
+	s := &seat{tape: newTape(), dueAt: map[wire.LinkID]time.Duration{}}
+	s.Effects = s
+	s.wait(time.Second)
+	rights, _ := access.Rights{}.With(grant("club", 1000), 0)
+	for link := range wire.LinkID(fullSeat) {
+		s.Admit(s.now, link+1, Arrival{Key: identity.Key{byte(link), byte(link >> 8)}, Rights: rights, Returning: true}, true)
+	}
+	s.run(10*time.Second, noQueue)
+	return s
+}
+
+func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
+	const queue = 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		queues            map[string]time.Duration
+		waiting           int
+		holds, slowsBeats bool
+	}{
+		"none":            {noQueue, 0, false, false},
+		"its own":         {map[string]time.Duration{"b": queue, "c": queue}, 0, true, true},
+		"another seat's":  {map[string]time.Duration{"b": queue, "c": 0}, 0, true, false},
+		"one at the door": {noQueue, 1000, true, false},
+	} {
+		s := calmSeat()
+		calm, _ := s.run(4*time.Second, noQueue)
+		s.Waiting = func() int { return c.waiting }
+		s.run(4*time.Second, c.queues)
+		beats, allowed := s.run(8*time.Second, c.queues)
+		if allowed < 2*leastSpare != c.holds || allowed == 0 || beats < calm*3/4 != c.slowsBeats {
+			t.Errorf("%s: %d beats a second, against %d in calm, and %d allow a dial", name, beats, calm, allowed)
+		}
+		s.Waiting = nil
+		s.run(10*time.Second, noQueue)
+		if beats, allowed := s.run(4*time.Second, noQueue); allowed != beats || beats < calm*9/10 || s.late > 0 {
+			t.Errorf("%s: 10 s later, %d of %d beats allow a dial, and %d were late", name, allowed, beats, s.late)
+		}
+	}
+}
+
+func TestTheLossOfAFullSeatIsMetBeforeItsQueueShows(t *testing.T) {
+	s := calmSeat()
+	s.BridgeDown("c")
+	if _, allowed := s.run(time.Second, map[string]time.Duration{"b": 0}); allowed > 4*leastSpare || s.slack < maxSlack/2 {
+		t.Errorf("%d beats allow a dial, and the slack is %v", allowed, s.slack)
+	}
+}
