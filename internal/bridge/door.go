@@ -3,6 +3,7 @@ package bridge
 import (
 	"net"
 	"runtime"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/files"
 	"github.com/shardline/shardline/internal/link"
@@ -40,8 +41,14 @@ func (b *Bridge) newDoor(shares fileShares) *link.Door {
 	}
 	rate := handshakesPerCore * min(runtime.GOMAXPROCS(0), 16)
 	return link.NewDoor(link.DoorLimits{
-		PerSecond: rate, Burst: rate / 8, Connections: shares.door, ForBridges: shares.forBridges, Behind: b.hub.Behind,
+		PerSecond: rate, Burst: rate / 8, Connections: shares.door, ForBridges: shares.forBridges, Behind: b.hub.Behind, Queue: b.queue,
 	})
+}
+
+func (b *Bridge) queue() time.Duration {
+	b.hub.Lock()
+	defer b.hub.Unlock()
+	return b.roster.Queue()
 }
 
 // WebListener puts browsers' connections through the same door as all others. Serve WebHandler on the result.

@@ -16,6 +16,8 @@ const (
 	acceptPause = 20 * time.Millisecond
 	// callsPerTurn is how many callers come in each time that the door has waited behind those inside.
 	callsPerTurn = 8
+	// longestQueue bounds a turn's wait for a queue outside the process.
+	longestQueue = 2 * time.Second
 	// dawdleTime is how long a caller may stay unproved while others need its descriptor.
 	dawdleTime = 2 * time.Second
 )
@@ -30,6 +32,9 @@ type DoorLimits struct {
 	Connections, ForBridges int
 	// Behind, if set, returns once the work of those who are in has had its turn.
 	Behind func()
+	// Queue, if set, is a delay that Behind does not feel, such as the machine's or the network's. Those who
+	// can wait are held for that too.
+	Queue func() time.Duration
 	// Shut, if set, says when to hang up without a handshake.
 	Shut func() bool
 }
@@ -162,6 +167,9 @@ func (d *Door) call() {
 			continue
 		}
 		time.Sleep(d.pace.ReserveN(time.Now(), min(c.lane.cost(), d.limits.Burst)).Delay())
+		if c.lane >= LaneReturning && d.limits.Queue != nil {
+			time.Sleep(min(d.limits.Queue(), longestQueue) / callsPerTurn)
+		}
 		if d.calls++; d.calls%callsPerTurn == 0 && d.limits.Behind != nil {
 			d.limits.Behind()
 		}

@@ -86,8 +86,8 @@ type Roster struct {
 	sealAt      time.Duration
 	memory      follow.Budget
 	chasedUntil time.Duration
-	// slack is how much later than usual beats may come.
-	slack time.Duration
+	// slack is how much later than usual beats may come, and queue the shortest on the way to another seat.
+	slack, queue time.Duration
 
 	offering
 	beats

@@ -73,7 +73,8 @@ func (r *Roster) hears(now time.Duration, other *report) bool {
 
 // reviewStrain runs with each count. A queue on the way to every other seat is this bridge's own.
 func (r *Roster) reviewStrain(now time.Duration) {
-	var heard, queued, homeless int
+	homeless := 0
+	queue := wire.Never
 	lined := r.Waiting != nil && r.Waiting() > longLine
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		count := r.count(shard)
@@ -84,24 +85,29 @@ func (r *Roster) reviewStrain(now time.Duration) {
 		for seat := range count.others {
 			other := &count.others[seat]
 			wasHeard := other.heard
-			switch other.heard = r.hears(now, other); {
+			if other.heard = r.hears(now, other); other.heard {
+				queue = min(queue, other.queue())
+			}
+			switch {
 			case other.heard && other.queue() > standingQueue:
-				heard, queued, spare = heard+1, queued+1, min(spare, count.spare/2)
-			case other.heard:
-				heard++
-			case wasHeard:
+				spare = min(spare, count.spare/2)
+			case wasHeard && !other.heard:
 				homeless, spare = homeless+other.members, 0
 			}
 		}
 		count.spare, count.arrivals = max(spare, leastSpare), 0
 	}
-	if queued < heard {
+	switch r.queue = 0; {
+	case queue <= standingQueue:
 		r.slack -= slackFall
-	} else if heard > 0 {
-		r.slack += slackRise
+	case queue != wire.Never:
+		r.slack, r.queue = r.slack+slackRise, queue
 	}
 	r.slack = min(max(r.slack, maxSlack*time.Duration(homeless-fewMembers)/(manyMembers-fewMembers), 0), maxSlack)
 }
+
+// Queue returns how long frames wait in this bridge's own queues, or 0 if none stands.
+func (r *Roster) Queue() time.Duration { return r.queue }
 
 func (c *headcount) holdSpares() { c.spare = leastSpare }
 
