@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/agenda"
 )
 
 // step is how far the regions run between meetings. No frame between two hosts is quicker, so
@@ -15,62 +16,15 @@ const step = time.Millisecond
 // event is a frame that reaches an end, a task, or else a host's timer.
 type event struct {
 	at      time.Duration
-	order   uint64
 	host    *host
 	end     *end
 	message wire.Message
 	task    func()
 }
 
-func (e *event) before(other *event) bool {
-	return e.at < other.at || e.at == other.at && e.order < other.order
-}
+type events struct{ agenda.Of[event] }
 
-// agenda is a heap of events. Those of the same time come out in the order that they went in.
-type agenda struct {
-	events []event
-	added  uint64
-}
-
-const heapWidth = 4
-
-func (a *agenda) add(e event) {
-	a.added++
-	e.order = a.added
-	a.events = append(a.events, e)
-	i := len(a.events) - 1
-	for parent := (i - 1) / heapWidth; i > 0 && e.before(&a.events[parent]); parent = (i - 1) / heapWidth {
-		a.events[i], i = a.events[parent], parent
-	}
-	a.events[i] = e
-}
-
-func (a *agenda) next() time.Duration {
-	if len(a.events) == 0 {
-		return wire.Never
-	}
-	return a.events[0].at
-}
-
-func (a *agenda) take() event {
-	size := len(a.events) - 1
-	first, last := a.events[0], a.events[size]
-	i := 0
-	for child := 1; child < size; child = i*heapWidth + 1 {
-		for other, end := child+1, min(child+heapWidth, size); other < end; other++ {
-			if a.events[other].before(&a.events[child]) {
-				child = other
-			}
-		}
-		if !a.events[child].before(&last) {
-			break
-		}
-		a.events[i], i = a.events[child], child
-	}
-	a.events[i], a.events[size] = last, event{}
-	a.events = a.events[:size]
-	return first
-}
+func (es *events) add(e event) { es.Add(e.at, e) }
 
 // region is some hosts that run on one goroutine. While regions run, each touches only its own
 // hosts, and reads the rest of the world. Between steps the world may touch anything.
@@ -80,7 +34,7 @@ type region struct {
 	now    time.Duration
 	random *rand.Rand
 	// Timers are many and far off, so they would slow the frames' heap.
-	frames, timers agenda
+	frames, timers events
 	// mail has the events for each other region, from the even steps and from the odd ones.
 	mail     [2][][]event
 	requests []event
@@ -112,12 +66,12 @@ func (r *region) runUntil(end time.Duration) {
 		clear(*box)
 		*box = (*box)[:0]
 	}
-	for min(r.frames.next(), r.timers.next()) < end {
+	for min(r.frames.Next(), r.timers.Next()) < end {
 		due := &r.frames
-		if r.timers.next() < due.next() {
+		if r.timers.Next() < due.Next() {
 			due = &r.timers
 		}
-		e := due.take()
+		e := due.Take()
 		switch r.now = e.at; {
 		case e.task != nil:
 			e.task()
@@ -142,8 +96,8 @@ func (w *world) every(period time.Duration, task func()) {
 
 // advance runs one step.
 func (w *world) advance() {
-	for w.agenda.next() <= w.now {
-		w.agenda.take().task()
+	for w.agenda.Next() <= w.now {
+		w.agenda.Take().task()
 	}
 	w.now, w.parity = w.now+step, 1-w.parity
 	var running sync.WaitGroup

@@ -55,7 +55,7 @@ type world struct {
 	scenario *Scenario
 	random   *rand.Rand
 	now      time.Duration
-	agenda   agenda
+	agenda   events
 	regions  []*region
 	parity   int
 

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"container/heap"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/agenda"
 )
 
 // network joins real readers and sources. Its homes save at once, and always have a quorum.
@@ -24,45 +24,19 @@ type network struct {
 	heads  map[string]chain.Run
 
 	now    time.Duration
-	events events
-	serial int
+	events agenda.Of[func()]
 	// writes counts the times at which one bridge sent another something, and checks the quorum checks.
 	writes, checks, locates int
 	delivered               func(to *node, channel string, run chain.Run, held bool)
 }
 
-type event struct {
-	at     time.Duration
-	serial int
-	run    func()
-}
-
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
-
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
-}
-
-func (e *events) Pop() (last any) {
-	*e, last = (*e)[:len(*e)-1], (*e)[len(*e)-1]
-	return last
-}
-
-func (n *network) after(wait time.Duration, run func()) {
-	n.serial++
-	heap.Push(&n.events, event{n.now + wait, n.serial, run})
-}
+func (n *network) after(wait time.Duration, run func()) { n.events.Add(n.now+wait, run) }
 
 func (n *network) run(span time.Duration) {
 	end := n.now + span
-	for len(n.events) > 0 && n.events[0].at <= end {
-		next := heap.Pop(&n.events).(event)
-		n.now = next.at
-		next.run()
+	for n.events.Next() <= end {
+		n.now = n.events.Next()
+		n.events.Take()()
 	}
 	n.now = end
 }

@@ -99,7 +99,7 @@ func (w *world) attempt(b *bridge, s *send) {
 		Term: w.heard[w.layout.Epoch],
 	}
 	if s.resalted {
-		frame.Salt = fmt.Appendf(nil, "%16d", w.events)
+		frame.Salt = fmt.Appendf(nil, "%16d", w.agenda.Added())
 	}
 	if s.behind != nil {
 		frame.Behind = &wire.Behind{Key: s.behind.key, Salt: s.behind.salt()}

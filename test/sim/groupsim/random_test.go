@@ -67,8 +67,8 @@ func TestTheSeedThatOnceStalledNeedsNoOperator(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	first, _ := randomRun(7)
 	second, _ := randomRun(7)
-	if first.events != second.events || !slices.Equal(first.story, second.story) {
-		t.Errorf("two runs of one seed had %d and %d events", first.events, second.events)
+	if first.agenda.Added() != second.agenda.Added() || !slices.Equal(first.story, second.story) {
+		t.Errorf("two runs of one seed had %d and %d events", first.agenda.Added(), second.agenda.Added())
 	}
 }
 

@@ -1,7 +1,6 @@
 package groupsim
 
 import (
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/test/sim/agenda"
 	"github.com/shardline/shardline/test/sim/seat"
 )
 
@@ -20,26 +20,6 @@ const (
 )
 
 var dawn = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-
-type event struct {
-	at    time.Duration
-	order int
-	run   func()
-}
-
-type agenda []event
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
-}
-func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
-}
 
 // weather is how links and disks behave.
 type weather struct {
@@ -55,8 +35,7 @@ type world struct {
 	weather
 	rand    *rand.Rand
 	now     time.Duration
-	agenda  agenda
-	events  int
+	agenda  agenda.Of[func()]
 	bridges [bridges]*bridge
 	// layout is the newest that has been published.
 	layout  replica.Layout
@@ -86,22 +65,18 @@ func newWorld(seed uint64, conditions weather) *world {
 	return w
 }
 
-func (w *world) after(delay time.Duration, run func()) {
-	w.events++
-	heap.Push(&w.agenda, event{w.now + delay, w.events, run})
-}
+func (w *world) after(delay time.Duration, run func()) { w.agenda.Add(w.now+delay, run) }
 
 // runUntil reports whether done came true within the limit.
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	end := w.now + limit
 	for !done() {
-		if len(w.agenda) == 0 || w.agenda[0].at > end {
+		if w.agenda.Next() > end {
 			w.now = end
 			return false
 		}
-		next := heap.Pop(&w.agenda).(event)
-		w.now = next.at
-		next.run()
+		w.now = w.agenda.Next()
+		w.agenda.Take()()
 	}
 	return true
 }

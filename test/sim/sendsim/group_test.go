@@ -3,6 +3,8 @@ package sendsim
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -10,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	realseat "github.com/shardline/shardline/test/sim/seat"
 )
 
 // group is two seats that take turns to lead, and the log and ledger that they share.
@@ -26,7 +29,7 @@ type group struct {
 	diskAt   time.Duration
 	progress *savepb.Progress
 	records  map[apply.Name]chain.Record
-	seq      uint64
+	heads    map[string]apply.Mark
 }
 
 type entry struct {
@@ -45,6 +48,7 @@ func must[T any](value T, err error) T {
 
 func (g *group) start(w *world, limits netmap.Limits) {
 	g.w, g.term, g.progress, g.records = w, 1, &savepb.Progress{}, map[apply.Name]chain.Record{}
+	g.heads = map[string]apply.Mark{}
 	for i := range g.seats {
 		g.seats[i] = &seat{group: g, number: i}
 		g.seats[i].desk = admit.NewDesk(g.seats[i], g, func(string) (int, bool) { return w.audience, true })
@@ -76,22 +80,19 @@ func (g *group) tick() {
 }
 
 func (g *group) apply(e entry) {
-	g.progress = &savepb.Progress{Index: e.index, Stamp: uint64(e.stamp)}
-	changes := &apply.Changes{Progress: g.progress, Outcomes: map[uint64][]apply.Outcome{}}
-	judge := apply.Judge{Find: g.Find, Now: e.stamp}
+	batch := &savepb.Batch{Stamp: uint64(e.stamp)}
 	for _, send := range e.sends {
-		outcome := must(judge.Repeat(send))
-		if !outcome.Decided() {
-			outcome = must(judge.Obstacle(send, false))
+		batch.Sends = append(batch.Sends, savepb.Encode(send))
+	}
+	// A lost leader's last indexes are never used.
+	before := &savepb.Progress{Index: e.index - 1, Stamp: g.progress.Stamp}
+	changes := must(apply.Entries(g, 0, 0, before, []*raftpb.Entry{{Index: &e.index, Data: savepb.Encode(batch)}}))
+	g.progress = changes.Progress
+	for _, added := range changes.Runs {
+		for _, m := range realseat.MessagesOf(added.Run) {
+			g.records[apply.Name{Channel: added.Channel, User: string(m.User()), Key: string(m.Key())}] = m.Record
+			g.heads[added.Channel] = apply.Mark{ID: m.ID(), Hash: m.Hash}
 		}
-		if !outcome.Decided() {
-			g.seq++
-			outcome.ID = chain.NewID(e.stamp, 0, 0, g.seq)
-			record := chain.AppendRecord(nil, chain.Fields{ID: outcome.ID, User: send.User, Key: send.Key, Payload: send.Payload})
-			g.records[apply.NameOf(send)] = record
-			changes.Runs = append(changes.Runs, apply.ChannelRun{Channel: send.Channel, Run: must(chain.NewRun(g.seq-1, chain.Hash{}, record))})
-		}
-		changes.Outcomes[e.index] = append(changes.Outcomes[e.index], outcome)
 	}
 	for _, s := range g.seats {
 		s.desk.Applied(g.w.now, changes)
@@ -119,7 +120,7 @@ func (g *group) fail(freeze bool) {
 	w.at(electAt, func() { g.leader, g.term = next, g.term+1 })
 }
 
-func (g *group) Head(string) (apply.Mark, error)            { return apply.Mark{}, nil }
+func (g *group) Head(channel string) (apply.Mark, error)    { return g.heads[channel], nil }
 func (g *group) Find(name apply.Name) (chain.Record, error) { return g.records[name], nil }
 
 // seat is an admit.Log.

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/sim/agenda"
 )
 
 const (
@@ -31,7 +32,7 @@ type world struct {
 	scene
 	now    time.Duration
 	random *rand.Rand
-	timers map[time.Duration][]func()
+	timers agenda.Of[func()]
 	group
 	senders []*sender
 	posts   []*post
@@ -44,7 +45,7 @@ type world struct {
 }
 
 func newWorld(s scene, seed uint64) *world {
-	w := &world{scene: s, random: rand.New(rand.NewPCG(seed, 0)), timers: map[time.Duration][]func(){}, passed: map[int]func(*wire.Ack){}}
+	w := &world{scene: s, random: rand.New(rand.NewPCG(seed, 0)), passed: map[int]func(*wire.Ack){}}
 	limits := netmap.DefaultLimits()
 	limits.UserMessageRate = 1000
 	w.start(w, limits)
@@ -52,16 +53,14 @@ func newWorld(s scene, seed uint64) *world {
 }
 
 func (w *world) at(when time.Duration, event func()) {
-	due := (max(when, w.now) + step - 1).Truncate(step)
-	w.timers[due] = append(w.timers[due], event)
+	w.timers.Add((max(when, w.now) + step - 1).Truncate(step), event)
 }
 
 func (w *world) run(until time.Duration) {
 	for ; w.now < until; w.now += step {
-		for ; len(w.timers[w.now]) > 0; w.timers[w.now] = w.timers[w.now][1:] {
-			w.timers[w.now][0]()
+		for w.timers.Next() <= w.now {
+			w.timers.Take()()
 		}
-		delete(w.timers, w.now)
 		w.tick()
 		for _, s := range w.senders {
 			if w.now >= s.Deadline() {
