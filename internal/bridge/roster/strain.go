@@ -45,7 +45,8 @@ type path struct {
 }
 
 func (p *path) time(now time.Duration, census *wire.Census) {
-	if p.stamp = census.Stamp; census.Echo == 0 {
+	// An echo that is ahead of the clock is of a stamp from before this bridge's restart.
+	if p.stamp = census.Stamp; census.Echo == 0 || census.Echo > uint64(now) {
 		return
 	}
 	took := max(now-time.Duration(census.Echo), 1)

@@ -93,3 +93,15 @@ func TestTheLossOfAFullSeatIsMetBeforeItsQueueShows(t *testing.T) {
 		t.Errorf("%d beats allow a dial, and the slack is %v", allowed, s.slack)
 	}
 }
+
+func TestAnEchoFromBeforeARestartIsNoMeasureOfTheWay(t *testing.T) {
+	s := calmSeat()
+	for name := range noQueue {
+		s.Census(s.now, name, &wire.Census{Stamp: 1, Echo: uint64(s.now + time.Hour)})
+	}
+	// This is no standing queue, unless the 30 ms of the way itself are taken for a part of it.
+	s.run(4*time.Second, map[string]time.Duration{"b": 45 * time.Millisecond, "c": 45 * time.Millisecond})
+	if s.slack > 0 || s.Queue() > 0 {
+		t.Errorf("an idle bridge has a queue of %v, and puts its beats off by %v", s.Queue(), s.slack)
+	}
+}
