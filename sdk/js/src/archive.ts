@@ -4,7 +4,7 @@ import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
 import { damagedError, ifSound, isDamage } from "./errors.js";
 import type { Cursor } from "./id.js";
 import { Purger } from "./purger.js";
-import { type Change, type Entry, sortable, under } from "./storage.js";
+import { type Change, type Entry, type KeyRange, sortable, under } from "./storage.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
@@ -189,10 +189,7 @@ export class Archive {
   private async *backward(channel: string, perLookup = RUNS_PER_LOOKUP): AsyncGenerator<Records> {
     let later: Records | undefined;
     for (let range = under(runsPrefix(channel)); ; ) {
-      const entries = await this.writer.storage.last(range, perLookup).catch((error) => {
-        if (isDamage(error)) return [];
-        throw error;
-      });
+      const entries = await this.soundEntries(range, perLookup);
       if (!entries[0]) return;
       range = { from: range.from, to: entries[0][0] };
       for (const [key, bytes] of entries.reverse()) {
@@ -202,5 +199,13 @@ export class Archive {
         yield records;
       }
     }
+  }
+
+  /** A range's last entries, and none if the very last is damaged. One that is damaged fails its whole lookup. */
+  private soundEntries(range: KeyRange, limit: number): Promise<Entry[]> {
+    return this.writer.storage.last(range, limit).catch((error) => {
+      if (!isDamage(error)) throw error;
+      return limit > 1 ? this.soundEntries(range, 1) : [];
+    });
   }
 }

@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { Archive } from "../src/archive.js";
 import { bigEndian, concat } from "../src/bytes.js";
+import { damagedError } from "../src/errors.js";
 import { type Change, MemoryStorage } from "../src/index.js";
 import { under } from "../src/storage.js";
 import { Writer } from "../src/writer.js";
@@ -155,3 +156,15 @@ test.each(["damaged", "missing"])("stored messages begin after one that is %s", 
     expect((await client.stored("club")).map(textOf)).toEqual(["m 2"]);
   }),
 );
+
+test("a storage that itself reports a damaged message still gives those after it", () =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    const [damaged, last] = [await keyAt(storage, "run/"), storage.last.bind(storage)];
+    storage.last = async (range, limit) => {
+      const entries = await last(range, limit);
+      if (entries.some(([key]) => key === damaged)) throw damagedError(damaged);
+      return entries;
+    };
+    expect((await new Archive(new Writer(storage), 10).newest("club", 10)).map(textOf)).toEqual(["m 1", "m 2"]);
+  }));
