@@ -14,12 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	firstRetry = 50 * time.Millisecond
-	maxRetry   = time.Second
-	// earlyMessages is the most that come with their spans: a screenful of twenty channels, or a short absence.
-	earlyMessages = 1000
-)
+// earlyMessages is the most that come with their spans: a screenful of twenty channels, or a short absence.
+const earlyMessages = 1000
 
 // ErrUnavailable ends a download that ran out of patience.
 var ErrUnavailable = errors.New("no bridge could answer")
@@ -91,17 +87,20 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	for i, query := range request.Queries {
 		d.parts = append(d.parts, &part{index: i, query: query})
 	}
-	patience, failures := request.Patience, 0
+	patience, tries := request.Patience, uplink.ReadTries{}
 	if patience == 0 {
 		patience = wire.Never / 2
 	}
 	deadline := time.Now().Add(patience)
-	d.progress = func() { deadline, failures, d.wait = time.Now().Add(patience), 0, uplink.ReadWait{} }
-	for standby := false; len(d.parts) > 0; {
+	d.progress = func() {
+		deadline, d.wait = time.Now().Add(patience), uplink.ReadWait{}
+		tries.Progressed()
+	}
+	for len(d.parts) > 0 {
 		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
 			return denial
 		}
-		err := d.attempt(ctx, deadline, standby)
+		err := d.attempt(ctx, deadline, tries.Standby)
 		if stop, ok := errors.AsType[stopped](err); ok {
 			return stop.error
 		}
@@ -113,7 +112,7 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
-		wait := problem.Retry() + rand.N(min(firstRetry<<min(failures, 10), maxRetry))
+		wait := problem.Retry() + rand.N(tries.Failed(overloaded))
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -129,9 +128,6 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			// The bridge has answered, and the hint's time is no sign of a fault.
 			d.wait = uplink.ReadWait{}
 		}
-		// One failure is most likely an election, and the standby may be the bridge that caused it.
-		standby = !standby && (failures > 0 || overloaded)
-		failures++
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
@@ -176,7 +172,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 		}
 	}()
 	var spans []*wire.Span
-	if err := d.peer.await(starting, r, &d.wait, spansTime, func() bool { spans = r.spans; return spans != nil }); err != nil {
+	if err := d.peer.await(starting, r, &d.wait, uplink.SpansTime, func() bool { spans = r.spans; return spans != nil }); err != nil {
 		return err
 	}
 	if len(spans) != len(d.parts) {

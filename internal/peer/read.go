@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	spansTime = 3 * time.Second
-	pageTime  = 8 * time.Second
 	// unreadTime is how long a read holds its places, here and at the bridge, for a reader that
 	// has stopped. The download goes on from its cursor when the reader does.
 	unreadTime = 5 * time.Second
@@ -250,7 +248,7 @@ func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*p
 		return nil, context.Cause(ctx)
 	}
 	var g *page
-	err := p.await(ctx, r, wait, pageTime, func() bool {
+	err := p.await(ctx, r, wait, uplink.PageTime, func() bool {
 		if len(r.pages) > 0 {
 			g, r.pages[0], r.pages = r.pages[0], nil, r.pages[1:]
 		}

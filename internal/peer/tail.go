@@ -34,8 +34,8 @@ func (p *Peer) Shards() int {
 // is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
-	for size, failures, standby := uint32(liveTailBytes), 0, false; ; {
-		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, standby)
+	for size, tries := uint32(liveTailBytes), (uplink.ReadTries{}); ; {
+		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause
 		switch size = liveTailBytes; {
@@ -44,14 +44,13 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail()):
 			return problem
 		case err != nil:
-			pause = problem.Retry() + rand.N(min(firstRetry<<min(failures, 10), maxRetry))
-			// It stays with the bridge that answers.
-			standby, failures = !standby && failures > 0, failures+1
+			pause = problem.Retry() + rand.N(tries.Failed(false))
 		case answer.More:
 			size, pause = wire.MaxTailBytes, 0
 			fallthrough
 		default:
-			after, failures, wait = answer.Next, 0, uplink.ReadWait{}
+			after, wait = answer.Next, uplink.ReadWait{}
+			tries.Progressed()
 		}
 		take(answer, err)
 		select {
@@ -82,9 +81,9 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 		return nil, err
 	}
 	defer p.stopRead(r, context.Canceled)
-	limit := spansTime
+	limit := uplink.SpansTime
 	if request.Bytes > liveTailBytes {
-		limit = pageTime
+		limit = uplink.PageTime
 	}
 	if err := p.await(ctx, r, wait, limit, func() bool { answer = r.tailed; return answer != nil }); err != nil {
 		return nil, err

@@ -5,17 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// The limits of package shardline's catch-ups and package peer's downloads.
-const (
-	maxCatchUps = 4
-	spansTime   = 3 * time.Second
-	pageTime    = 8 * time.Second
-	firstRetry  = 50 * time.Millisecond
-	maxRetry    = time.Second
-)
+// maxCatchUps is package shardline's.
+const maxCatchUps = 4
 
 // subscription stands for the public one: it takes what the live window has directly after its
 // cursor, and asks for history when the window has jumped.
@@ -44,11 +39,11 @@ type download struct {
 	lanes []*lane
 	spans []*wire.Span
 	// link is zero between attempts.
-	link     wire.LinkID
-	id       uint64
-	heard    time.Duration
-	failures int
-	resting  bool
+	link    wire.LinkID
+	id      uint64
+	heard   time.Duration
+	tries   uplink.ReadTries
+	resting bool
 }
 
 func (p *peer) subscribe() {
@@ -110,7 +105,7 @@ func (p *peer) tendDownloads() {
 		if d.link == 0 && !d.resting {
 			p.attempt(d)
 		} else if d.link != 0 && p.ends.Get(d.link) == nil {
-			p.retry(d, 0)
+			p.retry(d, nil)
 		}
 	}
 }
@@ -141,10 +136,7 @@ func (p *peer) forget(d *download) {
 }
 
 func (p *peer) attempt(d *download) {
-	via, standby := p.core.Uplink.Links()
-	if d.failures%2 == 1 && standby != 0 {
-		via = standby
-	}
+	via := p.core.Uplink.ReadLink(d.tries.Standby)
 	if via == 0 {
 		return
 	}
@@ -159,9 +151,9 @@ func (p *peer) attempt(d *download) {
 }
 
 func (p *peer) watch(d *download, id uint64) {
-	limit := spansTime
+	limit := uplink.SpansTime
 	if d.spans != nil {
-		limit = pageTime
+		limit = uplink.PageTime
 	}
 	switch left := d.heard + limit + 4*p.core.Uplink.RTT() - p.clock(); {
 	case d.id != id || d.link == 0:
@@ -169,20 +161,20 @@ func (p *peer) watch(d *download, id uint64) {
 		p.after(left, func() { p.watch(d, id) })
 	default:
 		p.Send(d.link, &wire.ReadEnd{Id: id})
-		p.retry(d, 0)
+		p.retry(d, nil)
 	}
 }
 
 // retry plans the next attempt, or ends a download that is whole.
-func (p *peer) retry(d *download, hint time.Duration) {
+func (p *peer) retry(d *download, problem *wire.Problem) {
 	if d.lanes, d.spans = d.unfinished(), nil; len(d.lanes) == 0 {
 		p.forget(d)
 		p.noteCaughtUp()
 		return
 	}
-	jitter := p.region.random.Int64N(int64(min(firstRetry<<min(d.failures, 10), maxRetry)))
-	d.link, d.resting, d.failures = 0, true, d.failures+1
-	p.after(hint+time.Duration(jitter), func() { d.resting = false })
+	spread := d.tries.Failed(problem.GetCode() == wire.Code_CODE_OVERLOADED)
+	d.link, d.resting = 0, true
+	p.after(problem.Retry()+time.Duration(p.region.random.Int64N(int64(spread))), func() { d.resting = false })
 }
 
 func (p *peer) answerRead(id uint64, frame *wire.Frame) {
@@ -202,10 +194,10 @@ func (p *peer) answerRead(id uint64, frame *wire.Frame) {
 			}
 		}
 	case *wire.Frame_Page:
-		d.failures = 0
+		d.tries.Progressed()
 		p.reach(d, int(kind.Page.Query), kind.Page.Run.After)
 	case *wire.Frame_ReadEnd:
-		p.retry(d, kind.ReadEnd.Problem.Retry())
+		p.retry(d, kind.ReadEnd.Problem)
 	}
 }
 
