@@ -17,7 +17,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const startingWait = 200 * time.Millisecond
+const (
+	startingWait = 200 * time.Millisecond
+	// A link is read on while fewer than maxUnread frames, of up to smallFrame bytes, wait for the roster.
+	maxUnread  = 128
+	smallFrame = 512
+)
 
 // session is a peer's link.
 type session struct {
@@ -35,6 +40,8 @@ type session struct {
 	reads map[uint64]reading
 	share history.Share
 	sends admit.Intake
+	// unread wait for the roster.
+	unread []*wire.Frame
 }
 
 // servePeer needs the map that the link was greeted by.
@@ -131,9 +138,34 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 				return nil
 			}
 		}
-		now := s.hub.LockBehind()
-		defer s.hub.Unlock()
-		s.roster.Receive(now, id, frame)
+		s.passToRoster(id, frame)
 	}
 	return nil
+}
+
+// passToRoster does not wait for the lock with a frame about a mesh. A peer sends one for each channel, and
+// in a crowd its sends and pings would wait behind them for as many turns.
+func (s *session) passToRoster(id wire.LinkID, frame *wire.Frame) {
+	s.mu.Lock()
+	s.unread = append(s.unread, frame)
+	waiting := len(s.unread)
+	s.mu.Unlock()
+	switch {
+	case frame.GetStanding() == nil && frame.GetPull() == nil || waiting >= maxUnread || s.link.FrameBytes() > smallFrame:
+		s.emptyUnread(id)
+	case waiting == 1:
+		go s.emptyUnread(id)
+	}
+}
+
+func (s *session) emptyUnread(id wire.LinkID) {
+	now := s.hub.LockBehind()
+	defer s.hub.Unlock()
+	s.mu.Lock()
+	frames := s.unread
+	s.unread = nil
+	s.mu.Unlock()
+	for _, frame := range frames {
+		s.roster.Receive(now, id, frame)
+	}
 }
