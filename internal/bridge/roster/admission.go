@@ -73,6 +73,7 @@ func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, pri
 	if primary {
 		r.promote(now, peer, false)
 	} else {
+		r.count(peer.Shard).standbys++
 		r.Effects.Send(link, &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User})
 	}
 }

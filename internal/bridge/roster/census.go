@@ -40,8 +40,8 @@ type headcount struct {
 	everywhere []uint32
 	// spare is how many members a second may have a handshake that could wait.
 	spare float64
-	// arrivals are the members who have come since the last count.
-	arrivals int
+	// arrivals are the members who have come since the last count, and standbys the other links.
+	arrivals, standbys int
 }
 
 type report struct {

@@ -9,6 +9,13 @@ import (
 // seatSilence is two missed counts, and a third that is due.
 const seatSilence = 3 * censusEvery
 
+// memberSilence is added for each member of the seat. Their pings would finish off a large one that had only stumbled.
+const memberSilence = 120 * time.Microsecond
+
+func (other *report) hintAfter() time.Duration {
+	return seatSilence + min(time.Duration(other.members)*memberSilence, seatSilence) + 2*min(other.queue(), maxSlack)
+}
+
 // hintSilentSeats tells the peers of a seat whose counts have stopped, over their standby links, so that they need not wait
 // for a missed beat. It is only a hint: each of them pings that seat first. A bridge that hears neither
 // of the others, or has been paused, may be the one at fault, and says nothing. Nor need it speak of a
@@ -19,7 +26,7 @@ func (r *Roster) hintSilentSeats(now time.Duration) {
 		for seat, other := range count.others {
 			switch {
 			case other.at == 0 || other.cutOff:
-			case now-max(other.at, r.resumedAt) < seatSilence+2*min(other.queue(), maxSlack):
+			case now-max(other.at, r.resumedAt) < other.hintAfter():
 				heard++
 			case !other.hinted:
 				silent = seat

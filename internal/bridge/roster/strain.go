@@ -29,6 +29,8 @@ const (
 	spareRise, spareStep = 1.1, 10
 	// crowdArrivals between two counts have handshakes of their own, and need as many spare ones.
 	crowdArrivals = 20
+	// mostStandbys between two counts leave a machine some slack. A queue shows only once it has none.
+	mostStandbys = 40
 	// longLine is more callers than a door lets in between two counts.
 	longLine = 100
 	// A seat that fails with more than fewMembers sends a crowd, for which slack is made before its queue
@@ -82,6 +84,8 @@ func (r *Roster) reviewStrain(now time.Duration) {
 		spare := min(count.spare*spareRise+spareStep, 2*count.beatRate())
 		if lined {
 			spare = count.spare / 2
+		} else if count.standbys > mostStandbys {
+			spare = count.spare * mostStandbys / float64(count.standbys)
 		}
 		for seat := range count.others {
 			other := &count.others[seat]
@@ -96,7 +100,7 @@ func (r *Roster) reviewStrain(now time.Duration) {
 				homeless, spare = homeless+other.members, 0
 			}
 		}
-		count.spare, count.arrivals = max(spare, leastSpare), 0
+		count.spare, count.arrivals, count.standbys = max(spare, leastSpare), 0, 0
 	}
 	switch r.queue = 0; {
 	case queue <= standingQueue:
