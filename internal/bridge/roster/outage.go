@@ -48,8 +48,8 @@ func (other *report) has(home uint32, since time.Duration) bool {
 	return !listed || other.at-listedAt >= since
 }
 
-// staleEverywhere returns those of the homes that no other seat of the shard may have. A bridge that hears
-// neither may be the one cut off. One that has a queue expects homes to come and go, here and there.
+// staleEverywhere returns those of the homes that no other seat of the shard may have. A seat that is silent, and
+// not dead, may be beyond a cut. But a bridge that is strained expects homes and counts to come and go.
 func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
 		long := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
@@ -57,6 +57,8 @@ func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32
 		for seat := range r.count(shard).others {
 			if other := &r.count(shard).others[seat]; r.hears(now, other) {
 				heard, elsewhere = true, elsewhere || other.has(home, clearTime+r.slack) || long && other.has(home, censusEvery)
+			} else if other.known && !other.cutOff && r.slack == 0 {
+				elsewhere = true
 			}
 		}
 		if heard && !elsewhere {

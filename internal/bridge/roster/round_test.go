@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,18 +126,22 @@ func TestPeersAreOnlyStirredUpWhereAnotherSeatMayHaveTheStaleHome(t *testing.T) 
 		doubtful   map[string][]uint32
 		everywhere bool
 	}{
-		"all lack it":                          {map[string][]uint32{"b": {0}, "c": {0}}, true},
-		"one has it":                           {map[string][]uint32{"b": {0}, "c": nil}, false},
-		"one lacks others":                     {map[string][]uint32{"b": {0}, "c": {1, 2}}, false},
-		"one has failed":                       {map[string][]uint32{"b": {0}}, true},
-		"one has failed, and the other has it": {map[string][]uint32{"b": nil}, false},
-		"neither is heard":                     {nil, false},
+		"all lack it":                        {map[string][]uint32{"b": {0}, "c": {0}}, true},
+		"one has it":                         {map[string][]uint32{"b": {0}, "c": nil}, false},
+		"one lacks others":                   {map[string][]uint32{"b": {0}, "c": {1, 2}}, false},
+		"one is not heard":                   {map[string][]uint32{"b": {0}}, false},
+		"one has died":                       {map[string][]uint32{"b": {0}}, true},
+		"one has died, and the other has it": {map[string][]uint32{"b": nil}, false},
+		"neither is heard":                   {nil, false},
 	} {
 		r := newTape()
 		r.admit(1, true, false)
 		r.join(1, "club")
 		for _, seat := range []string{"b", "c"} {
 			r.Census(r.now, seat, &wire.Census{Doubtful: []uint32{0}})
+		}
+		if strings.HasPrefix(name, "one has died") {
+			r.BridgeDown("c")
 		}
 		for r.stale = []uint32{0}; r.now < wire.BeatEvery-censusEvery; r.wait(censusEvery) {
 			for seat, homes := range c.doubtful {
