@@ -206,6 +206,13 @@ func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
 	if size-len(survivors) < 4 || healed.repairs == before.repairs || share < 0.8 || healed.roots > size/10 {
 		t.Error("neighbours, and not the bridges, must take over from dead relays")
 	}
+
+	crier.post(t, posts)
+	crier.awaitHeard(t, survivors)
+	settled := totalsOf(survivors)
+	if share = float64(settled.fromPeers-healed.fromPeers) / float64(len(survivors)*posts); share < 0.9 || settled.roots > size/10 {
+		t.Errorf("want 90%% from peers once the orphans have parents: %.0f%%, %+v", 100*share, settled)
+	}
 }
 
 func TestAFullShardRefersNewcomersOn(t *testing.T) {
