@@ -56,7 +56,8 @@ type Options struct {
 	Shard *int
 
 	// Listener makes the peer a relay, if a bridge can reach it there. The peer closes it.
-	// Without one the peer is a leaf.
+	// Relays carry most of a large channel's deliveries in the bridges' place (journal/mesh.md). Without
+	// one the peer is a leaf, since relaying costs upload and an open port: set it on servers and desktops.
 	Listener net.Listener
 	// MaxChildren caps how many copies a relay sends, over all its channels, and with that its upload.
 	// Zero means 96. A relay whose link or processor lags takes no more, whatever the cap.
