@@ -58,8 +58,6 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 		if ch := n.channels.Get(kind.Prune.Channel); ch != nil {
 			n.removeEdge(now, ch, from)
 		}
-	case *wire.Frame_Have:
-		n.eachEdge(now, from, kind.Have.Heads, func(*channel, *edge) {})
 	case *wire.Frame_Pull:
 		have := &wire.Have{}
 		n.eachEdge(now, from, kind.Pull.After, func(ch *channel, e *edge) {

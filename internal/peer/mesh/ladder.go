@@ -14,6 +14,10 @@ const (
 	// hopTime lets shallower peers act first, so that their repair heals the subtree.
 	hopTime    = 60 * time.Millisecond
 	bridgeTime = 700 * time.Millisecond
+	// slowTime is how far a parent may lag that never pauses for pauseTime. Where all machines are slow,
+	// repairs only slow them more.
+	slowTime  = wire.BeatEvery
+	pauseTime = 500 * time.Millisecond
 	// awayTime without a fresh beat leaves a peer that changes its bridge no time for the ladder.
 	awayTime = 2 * time.Second
 )
@@ -34,6 +38,10 @@ type ladder struct {
 	// target is the head that the steps are timed for, and newest the latest one heard of.
 	target, newest uint64
 	strikes        int
+	// savedAt is when the channel's head was saved, and so before all that it lacks.
+	savedAt time.Duration
+	// patientUntil is how long a parent that keeps speaking has for the target.
+	patientUntil time.Duration
 }
 
 func (n *Node) learnHeads(now time.Duration, heads []*wire.Head) {
@@ -58,13 +66,18 @@ func (n *Node) startLadder(now time.Duration, ch *channel) {
 	l.step = level
 	if l.newest > ch.window.Head.Seq {
 		l.step, l.target = awaitingParent, l.newest
-		l.next = now + parentTime + time.Duration(ch.depth())*hopTime + time.Duration(ch.depth()-1)*n.Uplink.RTT()/2
+		l.next = now + n.stagger(ch)
 		if n.congested() {
 			// What the parent has sent may be in the node's own queue, and asking again would only lengthen that.
 			l.next = max(min(l.next, now+congestedParentTime), now+n.Uplink.Lag())
 		}
+		l.patientUntil = min(l.savedAt, now) + slowTime
 		n.waiting.Put(ch, ch)
 	}
+}
+
+func (n *Node) stagger(ch *channel) time.Duration {
+	return parentTime + time.Duration(ch.depth())*hopTime + time.Duration(ch.depth()-1)*n.Uplink.RTT()/2
 }
 
 func (n *Node) advanceLadder(now time.Duration, ch *channel) {
@@ -82,6 +95,11 @@ func (n *Node) advanceLadder(now time.Duration, ch *channel) {
 }
 
 func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
+	if l := &ch.ladder; l.step == awaitingParent && ch.parent != nil {
+		if l.next = min(l.patientUntil, ch.parent.heardAt+pauseTime) + n.stagger(ch); now < l.next {
+			return
+		}
+	}
 	switch {
 	case ch.ladder.step == askedBridge:
 		if n.Uplink.Suspect(now); now < n.Uplink.DownloadingUntil() {
@@ -94,7 +112,7 @@ func (n *Node) climb(now time.Duration, ch *channel, pulls *pulls) {
 		return
 	default:
 		// The deeper a peer stands, the likelier that the fault lies above its parent.
-		if n.strike(now, ch, ch.depth()); ch.parent != nil {
+		if n.strike(now, ch, ch.depth()); ch.parent != nil && now-ch.parent.heardAt >= pauseTime {
 			n.ask(now, ch.parent, ch, pulls)
 		}
 	}

@@ -27,3 +27,29 @@ func TestALateFailoverFindsASilentParentBeforeAMessageNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentThatKeepsSpeakingMayLagByABeat(t *testing.T) {
+	const saved, step = time.Minute, 10 * time.Millisecond
+	for name, c := range map[string]struct {
+		speaks   bool
+		from, to time.Duration
+	}{
+		"it speaks":    {true, slowTime, slowTime + 300*time.Millisecond},
+		"it is silent": {false, pauseTime, pauseTime + 300*time.Millisecond},
+	} {
+		r := newRig()
+		r.Checker = trusting{}
+		r.FromNeighbour(saved, parent, wire.Wrap(twoSavedAt(t, saved).Frame("club", nil)))
+		r.FromBridge(saved, wire.Wrap(&wire.Beat{Heads: []*wire.Head{{Channel: "club", Seq: 3}}}))
+		waited := time.Duration(0)
+		for ; r.channels.Get("club").ladder.step == awaitingParent && waited < time.Minute; waited += step {
+			if c.speaks {
+				r.FromNeighbour(saved+waited, parent, wire.Wrap(&wire.Have{}))
+			}
+			r.Tick(saved + waited)
+		}
+		if waited < c.from || waited > c.to {
+			t.Errorf("%s: the bridge was asked after %v", name, waited)
+		}
+	}
+}

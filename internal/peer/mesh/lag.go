@@ -19,8 +19,11 @@ func (n *Node) noteLag(now time.Duration, ch *channel, news chain.Run) {
 	if !ch.window.Head.Known || news.Len() == 0 {
 		return
 	}
-	savedMs := news.Record(news.After() + 1).ID().Stamp().UnixMilli()
-	if lag := time.Duration(n.Uplink.NetworkMs(now)-savedMs) * time.Millisecond; now-lag >= n.lag.onlineSince {
+	age := func(seq uint64) time.Duration {
+		return time.Duration(n.Uplink.NetworkMs(now)-news.Record(seq).ID().Stamp().UnixMilli()) * time.Millisecond
+	}
+	ch.ladder.savedAt = now - age(news.Through())
+	if lag := age(news.After() + 1); now-lag >= n.lag.onlineSince {
 		n.lag.worst = max(n.lag.worst, lag, time.Millisecond)
 	}
 }

@@ -22,13 +22,13 @@ const (
 // neighbour is a link to another peer. The dialler asks and the acceptor serves, so the two ends
 // never both decide what an edge is.
 type neighbour struct {
-	link     wire.LinkID
-	key      identity.Key
-	inbound  bool
-	address  netip.AddrPort
-	edges    int
-	train    follow.Train
-	lastUsed time.Duration
+	link              wire.LinkID
+	key               identity.Key
+	inbound           bool
+	address           netip.AddrPort
+	edges             int
+	train             follow.Train
+	lastUsed, heardAt time.Duration
 	// answerBy is set while it has been silent since a pull.
 	answerBy time.Duration
 }
@@ -63,7 +63,7 @@ func (n *Node) FromNeighbour(now time.Duration, link wire.LinkID, frame *wire.Fr
 	case from.inbound:
 		n.serve(now, from, frame)
 	default:
-		from.answerBy = 0
+		from.answerBy, from.heardAt = 0, now
 		n.hear(now, from, frame)
 	}
 }

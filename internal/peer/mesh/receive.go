@@ -50,10 +50,6 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		run, seal.Signature, seal.Proof = news.Clone(), slices.Clone(seal.Signature), slices.Clone(seal.Proof)
 	}
 	n.memory.Append(now, &ch.window, follow.Sealed{Run: run, Seal: seal})
-	if ch.parent != nil && from != ch.parent && !n.congested() {
-		// The parent need not send what a repair has brought.
-		n.Effects.Send(ch.parent.link, &wire.Have{Heads: []*wire.Head{{Channel: ch.name, Seq: run.Through()}}})
-	}
 	n.advanceLadder(now, ch)
 	if n.moved.Put(ch, ch); n.memory.Full(&ch.window) {
 		n.passOn(now)
