@@ -170,13 +170,21 @@ func (d *Door) call() {
 		if c.lane >= LaneReturning && d.limits.Queue != nil {
 			time.Sleep(min(d.limits.Queue(), longestQueue) / callsPerTurn)
 		}
-		if d.calls++; d.calls%callsPerTurn == 0 && d.limits.Behind != nil {
+		if d.calls++; d.calls%c.lane.turn() == 0 && d.limits.Behind != nil {
 			d.limits.Behind()
 		}
 		if !d.letIn(c) {
 			d.turnAway(c, &d.counts.TurnedAway)
 		}
 	}
+}
+
+// turn is longer for those who have lost a bridge or have posts waiting.
+func (l Lane) turn() int {
+	if l == LaneUrgent {
+		return 4 * callsPerTurn
+	}
+	return callsPerTurn
 }
 
 // first takes the next caller out of the lines. Without one, it ends the calling.

@@ -76,12 +76,16 @@ func (r *Roster) hears(now time.Duration, other *report) bool {
 
 // reviewStrain runs with each count. A queue on the way to every other seat is this bridge's own.
 func (r *Roster) reviewStrain(now time.Duration) {
-	homeless := 0
+	homeless, fall := 0, slackFall
 	queue := wire.Never
 	lined := r.Waiting != nil && r.Waiting() > longLine
 	for _, shard := range r.netmap.ShardsOf(r.Name) {
 		count := r.count(shard)
 		spare := min(count.spare*spareRise+spareStep, 2*count.beatRate())
+		if count.standbys > mostStandbys/4 {
+			// The beats that it saves pay for these handshakes.
+			fall = 0
+		}
 		if lined {
 			spare = count.spare / 2
 		} else if count.standbys > mostStandbys {
@@ -104,7 +108,7 @@ func (r *Roster) reviewStrain(now time.Duration) {
 	}
 	switch r.queue = 0; {
 	case queue <= standingQueue:
-		r.slack -= slackFall
+		r.slack -= fall
 	case queue != wire.Never:
 		r.slack, r.queue = r.slack+slackRise, queue
 	}

@@ -32,6 +32,8 @@ const (
 	// missing messages, waits from one to two membersLines.
 	longestLine = 20 * time.Second
 	membersLine = 4 * time.Second
+	// postsTime is for a program that starts to hand over its queued posts, which get its first dial a quicker lane.
+	postsTime = 30 * time.Millisecond
 	// backlogTime is for a member that returns to fetch what it missed, before it dials a standby.
 	backlogTime = 3 * time.Second
 	// refusedTime is the wait after a refusal that only a new grant or map can change.

@@ -155,6 +155,8 @@ func New(config Config) *Uplink {
 	if config.Away > 0 && config.Away < restlessTime {
 		// It has missed no more than in a failover, so it need not wait behind a crowd.
 		u.servedAt = -config.Away
+	} else if config.Away > 0 {
+		u.primary.dialAt = postsTime
 	}
 	return u
 }
