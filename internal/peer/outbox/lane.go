@@ -99,11 +99,12 @@ func (h *home) review(now time.Duration, l *lane) {
 }
 
 // firstLate returns a send that has waited too long for room, and can still be refused. Unless the home's
-// window holds it back it may wait twice as long, and the wait for a fault to pass or the flight to widen does not count.
+// window holds it back it may wait twice as long. The wait for a fault to pass or the flight to widen counts only
+// at a home that is known to be crowded, where the attempt has a queue still to come.
 func (h *home) firstLate(now time.Duration, l *lane) *Send {
 	madeBy := now - lineTime
 	if now >= h.grantedUntil || h.granted > h.limit {
-		if madeBy -= lineTime + h.pathTime(now, h.allFlying); now >= h.limitedUntil && (!l.inTurn || max(h.flowsSince, h.widenedAt) >= madeBy) {
+		if madeBy -= lineTime + h.pathTime(now, h.allFlying); now >= max(h.limitedUntil, h.grantedUntil) && (!l.inTurn || max(h.flowsSince, h.widenedAt) >= madeBy) {
 			return nil
 		}
 	}
