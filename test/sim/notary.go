@@ -21,9 +21,12 @@ func digest(signer uint32, channel string, parts ...uint64) uint64 {
 	return sum
 }
 
-func sealDigest(signer uint32, channel string, epoch uint32, run chain.Run) uint64 {
-	hash := run.Hash()
-	return digest(signer, channel, uint64(epoch), run.Through(), binary.BigEndian.Uint64(hash[:]))
+func sealDigest(signer uint32, channel string, seal *wire.Seal, run chain.Run) uint64 {
+	hash, date := run.Hash(), uint64(seal.RoundMs)
+	if seal.Stale {
+		date = -date
+	}
+	return digest(signer, channel, uint64(seal.Epoch), run.Through(), binary.BigEndian.Uint64(hash[:]), date)
 }
 
 func ticketDigest(signer uint32, channel string, shard uint32, holder identity.Key, expiresMs int64) uint64 {
@@ -35,14 +38,15 @@ type notary uint32
 
 func (n notary) Round(heads []access.Head) (seals []*wire.Seal) {
 	for _, head := range heads {
-		seals = append(seals, n.Seal(head.Channel, head.Epoch, head.Run))
+		seal := &wire.Seal{Signer: uint32(n), Epoch: head.Epoch, RoundMs: head.RoundMs, Stale: head.Stale}
+		seal.Signature = binary.BigEndian.AppendUint64(nil, sealDigest(uint32(n), head.Channel, seal, head.Run))
+		seals = append(seals, seal)
 	}
 	return seals
 }
 
 func (n notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
-	signature := binary.BigEndian.AppendUint64(nil, sealDigest(uint32(n), channel, epoch, run))
-	return &wire.Seal{Signer: uint32(n), Epoch: epoch, Signature: signature}
+	return n.Round([]access.Head{{Channel: channel, Epoch: epoch, Run: run}})[0]
 }
 
 func (n notary) Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket {
@@ -58,7 +62,7 @@ func (c checker) signed(m *netmap.Map, signer uint32, signature []byte, sum uint
 }
 
 func (c checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
-	return seal != nil && c.signed(m, seal.Signer, seal.Signature, sealDigest(seal.Signer, channel, seal.Epoch, run))
+	return seal != nil && c.signed(m, seal.Signer, seal.Signature, sealDigest(seal.Signer, channel, seal, run))
 }
 
 func (c checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {

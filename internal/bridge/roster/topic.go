@@ -45,6 +45,7 @@ type topic struct {
 	eager   ordered.Map[*membership, *membership]
 	circles ordered.Map[uint32, *circle]
 	repairs
+	heartbeat
 }
 
 // membership is one peer in one channel.
@@ -60,6 +61,8 @@ type membership struct {
 	has, told uint64
 	eager     bool
 	counted   bool
+	// ticks is whether the last beat said that it does.
+	ticks bool
 	// repairedIn is the topic's round that its last repair counts for.
 	repairedIn int
 	// undone is the topic's when the peer joined.
@@ -169,4 +172,5 @@ func (r *Roster) restart(t *topic, epoch uint32) {
 	r.memory.Clear(&t.window)
 	r.unsealed.Delete(t)
 	t.epoch, t.head, t.unsealed, t.unsealedBytes = epoch, nil, nil, 0
+	t.heartbeat = heartbeat{}
 }
