@@ -69,7 +69,7 @@ func replay(l *liar, _ *end, message wire.Message) wire.Message {
 }
 
 func alter(l *liar, _ *end, message wire.Message) wire.Message {
-	if run, ok := message.(*wire.Run); ok && len(run.Records) > 0 {
+	if run, ok := message.(*wire.Run); ok {
 		records := slices.Clone(run.Records)
 		records[l.region.random.IntN(len(records))] ^= 1
 		return &wire.Run{Channel: run.Channel, After: run.After, Previous: run.Previous, Records: records, Seal: run.Seal}

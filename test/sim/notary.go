@@ -21,12 +21,9 @@ func digest(signer uint32, channel string, parts ...uint64) uint64 {
 	return sum
 }
 
-func sealDigest(signer uint32, channel string, seal *wire.Seal, run chain.Run) uint64 {
-	hash, date := run.Hash(), uint64(seal.RoundMs)
-	if seal.Stale {
-		date = -date
-	}
-	return digest(signer, channel, uint64(seal.Epoch), run.Through(), binary.BigEndian.Uint64(hash[:]), date)
+func sealDigest(signer uint32, channel string, epoch uint32, run chain.Run) uint64 {
+	hash := run.Hash()
+	return digest(signer, channel, uint64(epoch), run.Through(), binary.BigEndian.Uint64(hash[:]))
 }
 
 func ticketDigest(signer uint32, channel string, shard uint32, holder identity.Key, expiresMs int64) uint64 {
@@ -38,15 +35,14 @@ type notary uint32
 
 func (n notary) Round(heads []access.Head) (seals []*wire.Seal) {
 	for _, head := range heads {
-		seal := &wire.Seal{Signer: uint32(n), Epoch: head.Epoch, RoundMs: head.RoundMs, Stale: head.Stale}
-		seal.Signature = binary.BigEndian.AppendUint64(nil, sealDigest(uint32(n), head.Channel, seal, head.Run))
-		seals = append(seals, seal)
+		seals = append(seals, n.Seal(head.Channel, head.Epoch, head.Run))
 	}
 	return seals
 }
 
 func (n notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
-	return n.Round([]access.Head{{Channel: channel, Epoch: epoch, Run: run}})[0]
+	signature := binary.BigEndian.AppendUint64(nil, sealDigest(uint32(n), channel, epoch, run))
+	return &wire.Seal{Signer: uint32(n), Epoch: epoch, Signature: signature}
 }
 
 func (n notary) Ticket(channel string, shard uint32, holder identity.Key, expiresMs int64) *wire.Ticket {
@@ -62,7 +58,7 @@ func (c checker) signed(m *netmap.Map, signer uint32, signature []byte, sum uint
 }
 
 func (c checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.Seal) bool {
-	return seal != nil && c.signed(m, seal.Signer, seal.Signature, sealDigest(seal.Signer, channel, seal, run))
+	return seal != nil && c.signed(m, seal.Signer, seal.Signature, sealDigest(seal.Signer, channel, seal.Epoch, run))
 }
 
 func (c checker) Ticket(m *netmap.Map, channel string, shard uint32, holder identity.Key, ticket *wire.Ticket) bool {

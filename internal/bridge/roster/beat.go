@@ -44,7 +44,7 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 	r.tellOutages(now)
 	for peer := range r.slots[r.slot].All {
 		if r.turns >= peer.dueTurn {
-			r.beatAndWait(now, peer, due, true)
+			r.beatAndWait(now, peer, due)
 		}
 	}
 	r.handOutMap()
@@ -66,18 +66,18 @@ func (r *Roster) beatNextSlot(now time.Duration) {
 // rideAlong adds a beat that is half due to a write that is leaving anyway.
 func (r *Roster) rideAlong(now time.Duration, peer *member) {
 	if ahead := peer.dueTurn - r.turns; ahead > 0 && ahead <= (beatSlots+int(r.slack/slotTime))/2 {
-		r.beatAndWait(now, peer, now, false)
+		r.beatAndWait(now, peer, now)
 	}
 }
 
 // beatAndWait beats, and puts the peer where the wheel will be when its next beat is due.
-func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration, routine bool) {
+func (r *Roster) beatAndWait(now time.Duration, peer *member, due time.Duration) {
 	turns := beatSlots
 	if peer.brisk = peer.alone; peer.brisk {
 		turns /= 2
 	}
 	r.schedule(peer, turns+r.slackTurns())
-	r.beat(now, peer, due, routine)
+	r.beat(now, peer, due)
 }
 
 func (r *Roster) schedule(peer *member, turns int) {
@@ -89,7 +89,7 @@ func (r *Roster) schedule(peer *member, turns int) {
 	peer.dueTurn = r.turns + turns
 }
 
-func (r *Roster) beat(now time.Duration, peer *member, due time.Duration, routine bool) {
+func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 	peer.held = peer.primary && r.mustHold(peer.Shard)
 	beat := &wire.Beat{
 		TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Everywhere: r.count(peer.Shard).everywhere,
@@ -99,18 +99,12 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration, routin
 		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
 			continue
 		}
-		ticked := m.ticks
-		if m.ticks = !m.eager && m.topic.busy; m.ticks {
-			beat.Ticking, beat.Signer = append(beat.Ticking, m.topic.name), r.netmap.Named(r.Name).Key.Signer()
-		}
-		// The beat that first says so names the head too, since the parent may have failed before it.
-		if head := m.topic.window.Head.Seq; !m.eager && !(m.ticks && ticked) && head > m.told {
+		if head := m.topic.window.Head.Seq; !m.eager && head > m.told {
 			m.told = head
 			beat.Heads = append(beat.Heads, &wire.Head{Channel: m.topic.name, Seq: head})
 		}
 		r.introduce(now, m)
 	}
-	beat.Rare = len(beat.Ticking) > 0 && !beat.Brisk && !beat.Hold && len(beat.Stale) == 0 && r.slack == 0
 	switch {
 	case r.draining:
 		r.dismiss(peer, r.checkSeat(peer.Shard))
@@ -118,11 +112,7 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration, routin
 		r.dismiss(peer, peer.Rights.Ended())
 	case now-max(peer.heard, r.resumedAt) > wire.PeerSilence:
 		r.dismiss(peer, nil)
-	case routine && peer.maySkip(beat):
-		peer.rare = false
-		r.schedule(peer, int((wire.RareBeatEvery-wire.BeatEvery)/slotTime))
 	case peer.primary:
-		peer.rare, peer.ticking = beat.Rare, len(beat.Ticking)
 		r.Effects.Send(peer.link, beat)
 		r.countSilent(peer, !peer.answering(now))
 		r.callBack(now, peer)

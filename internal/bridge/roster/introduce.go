@@ -178,13 +178,13 @@ func (m *membership) forgetParent() {
 
 // warnSiblings follows a member's repair. Its parent's other children would learn only at their own next beats.
 func (r *Roster) warnSiblings(now time.Duration, m *membership) {
-	if m.given == nil || m.topic.busy || now < m.given.doubtedUntil {
+	if m.given == nil || now < m.given.doubtedUntil {
 		return
 	}
 	m.given.doubtedUntil = now + doubtTime
 	for sibling := range m.given.children.All {
 		if !sibling.eager && sibling.told < m.topic.window.Head.Seq && sibling != m {
-			r.beatAndWait(now, sibling.peer, now, false)
+			r.beatAndWait(now, sibling.peer, now)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (r *Roster) beatFollowers(now time.Duration, shard uint32, stale, ended []u
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
 			if peer.Shard == shard && (peer.follows(stale) || peer.follows(ended) && !r.mustHold(shard)) && peer.mayUrge(now) {
-				r.beat(now, peer, now, false)
+				r.beat(now, peer, now)
 			}
 		}
 	}

@@ -111,9 +111,6 @@ type member struct {
 	held bool
 	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
 	alone, brisk bool
-	// rare is whether it may go without its next beat, and ticking how many channels the last said to tick.
-	rare    bool
-	ticking int
 	// urgings paces its beats out of turn, once it has had one.
 	urgings *rate.Limiter
 	train   follow.Train

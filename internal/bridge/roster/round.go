@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -30,9 +29,8 @@ func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held 
 	due := t.restUntil
 	if held {
 		due = r.roundAt(now, t)
-		r.noteTick(t, due, true)
 	}
-	if r.unsealed.Get(t) == nil || due < t.sealAt {
+	if len(t.unsealed) == 0 || due < t.sealAt {
 		t.sealAt = due
 	}
 	t.unsealed, t.unsealedBytes = append(t.unsealed, run), t.unsealedBytes+run.Bytes()
@@ -62,16 +60,9 @@ func (r *Roster) sealDue(now time.Duration) {
 func (r *Roster) round(now time.Duration, topics []*topic) {
 	heads := make([]access.Head, len(topics))
 	for i, t := range topics {
-		heads[i] = access.Head{Channel: t.name, Epoch: t.epoch, Run: chain.At(t.window.Head.Seq, t.window.Head.Hash)}
-		if len(t.unsealed) > 0 {
-			heads[i].Run = chain.Concat(t.unsealed)
-		}
-		if now < t.owedUntil {
-			heads[i].RoundMs, heads[i].Stale = r.Feeds.NetworkMs(now), slices.Contains(r.stale, t.home)
-		}
+		heads[i] = access.Head{Channel: t.name, Epoch: t.epoch, Run: chain.Concat(t.unsealed)}
 		r.unsealed.Delete(t)
 		t.unsealed, t.unsealedBytes, t.head, t.restUntil = nil, 0, nil, now+sealEvery
-		r.keepTicking(now, t)
 	}
 	var written []*member
 	for i, seal := range r.Notary.Round(heads) {
@@ -87,14 +78,11 @@ func (r *Roster) round(now time.Duration, topics []*topic) {
 func (r *Roster) push(now time.Duration, t *topic, run follow.Sealed, written []*member) []*member {
 	r.memory.Append(now, &t.window, run)
 	frame, networkMs := run.Frame(t.name, run.Seal), r.Feeds.NetworkMs(now)
-	if run.Seal.RoundMs != 0 {
-		t.lastRound = chain.At(run.Through(), run.Hash()).Frame(t.name, run.Seal)
-	}
 	for m := range t.eager.All {
 		switch {
 		case !r.stillAllowed(m, networkMs):
 			continue
-		case m.placed && m.has == run.After() && (run.Len() > 0 || run.Seal.RoundMs != 0 && m.peer.Address.Port() != 0):
+		case m.placed && m.has == run.After() && run.Len() > 0:
 			if m.peer.train.Add(r.Effects, m.peer.link, frame) {
 				written = append(written, m.peer)
 			}

@@ -19,9 +19,6 @@ func (r *Roster) pull(now time.Duration, peer *member, heads []*wire.Head) {
 			m.has = max(m.has, head.Seq)
 			r.noteRepair(m)
 			r.Counters.Pulled += r.serve(m, &budget)
-			if m.topic.lastRound != nil && now < m.topic.owedUntil {
-				r.Effects.Send(peer.link, m.topic.lastRound)
-			}
 			r.warnSiblings(now, m)
 		}
 	}

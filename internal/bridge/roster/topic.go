@@ -45,7 +45,6 @@ type topic struct {
 	eager   ordered.Map[*membership, *membership]
 	circles ordered.Map[uint32, *circle]
 	repairs
-	heartbeat
 }
 
 // membership is one peer in one channel.
@@ -61,8 +60,6 @@ type membership struct {
 	has, told uint64
 	eager     bool
 	counted   bool
-	// ticks is whether the last beat said that it does.
-	ticks bool
 	// repairedIn is the topic's round that its last repair counts for.
 	repairedIn int
 	// undone is the topic's when the peer joined.
@@ -172,5 +169,4 @@ func (r *Roster) restart(t *topic, epoch uint32) {
 	r.memory.Clear(&t.window)
 	r.unsealed.Delete(t)
 	t.epoch, t.head, t.unsealed, t.unsealedBytes = epoch, nil, nil, 0
-	t.heartbeat = heartbeat{}
 }

@@ -14,8 +14,6 @@ type edge struct {
 	// has is the highest seq that the child holds or has been sent.
 	has       uint64
 	expiresMs int64
-	// roundMs is the date of the last round that it was sent.
-	roundMs int64
 	// user is the hash in its ticket.
 	user uint64
 }
@@ -136,18 +134,11 @@ func (n *Node) setPath(ch *channel, path []uint64) {
 // push sends an edge what it lacks, if the window reaches back that far.
 func (n *Node) push(ch *channel, e *edge) {
 	for _, run := range ch.window.Since(e.has) {
-		n.write(e, run.Frame(ch.name, run.Seal))
+		if e.to.train.Add(n.Effects, e.to.link, run.Frame(ch.name, run.Seal)) {
+			n.writing = append(n.writing, e.to)
+		}
 		n.Counters.Relayed += uint64(run.Len())
 		e.has = run.Through()
-	}
-	if ch.lastRound.GetSeal().GetRoundMs() > e.roundMs {
-		n.write(e, ch.lastRound)
-	}
-}
-
-func (n *Node) write(e *edge, run *wire.Run) {
-	if e.roundMs = max(e.roundMs, run.Seal.GetRoundMs()); e.to.train.Add(n.Effects, e.to.link, run) {
-		n.writing = append(n.writing, e.to)
 	}
 }
 

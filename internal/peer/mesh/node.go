@@ -111,9 +111,6 @@ type Node struct {
 	// starts counts the windows that have been begun.
 	starts uint64
 	lag    deliveryLag
-	// signer and bridgeSlack are from the last beat.
-	signer      uint32
-	bridgeSlack time.Duration
 }
 
 type channel struct {
@@ -122,7 +119,6 @@ type channel struct {
 	window      follow.Window
 	upstream
 	ladder ladder
-	heartbeat
 	// served are its children.
 	served   []*edge
 	reported standing
@@ -185,7 +181,6 @@ func (n *Node) SetBridge(now time.Duration, link wire.LinkID, shard uint32) {
 	if n.bridge, n.shard = link, shard; now-n.heardAt > offlineTime {
 		n.lag.onlineSince = now
 	}
-	n.learnTicking(now, &wire.Beat{})
 	n.announce(now, n.channels.Values())
 	if link != 0 && now-n.beatAt > awayTime {
 		n.pullAll(now)
@@ -269,7 +264,6 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		if n.heardAt = now; len(kind.Beat.Stale) == 0 {
 			n.beatAt = now
 		}
-		n.learnTicking(now, kind.Beat)
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 		n.checkDoubts(now)
@@ -308,13 +302,10 @@ func (n *Node) Tick(now time.Duration) {
 		if ch.grafting != nil && now >= ch.graftBy {
 			n.abandon(now, ch, ch.grafting)
 		}
-		if now >= n.missedAt(ch) {
-			n.missRound(now, ch)
-		}
 		if ch.ladder.step != level && now >= ch.ladder.next {
 			n.climb(now, ch, &pulls)
 		}
-		if ch.deadline() == wire.Never && !ch.ticking {
+		if ch.deadline() == wire.Never {
 			n.waiting.Delete(ch)
 		}
 	}
@@ -325,7 +316,7 @@ func (n *Node) Tick(now time.Duration) {
 func (n *Node) Deadline() time.Duration {
 	deadline := n.answerBy
 	for _, ch := range n.waiting.Values() {
-		deadline = min(deadline, ch.deadline(), n.missedAt(ch))
+		deadline = min(deadline, ch.deadline())
 	}
 	return deadline
 }
@@ -350,7 +341,7 @@ func (n *Node) tidy(now time.Duration) {
 		n.report(ch)
 	}
 	for ch := range n.waiting.All {
-		if ch.deadline() == wire.Never && !ch.ticking {
+		if ch.deadline() == wire.Never {
 			n.waiting.Delete(ch)
 		}
 	}

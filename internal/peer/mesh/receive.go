@@ -28,9 +28,8 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		return
 	}
 	fit := ch.window.Head.Fit(run)
-	round := n.newRound(ch, from, frame.Seal)
 	switch {
-	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old && !round || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run) || !run.Accounted()):
+	case frame.Seal.GetEpoch() != ch.epoch || fit == follow.Old || from != nil && (fit == follow.Gap || n.mayBeLost(ch, run) || !run.Accounted()):
 		n.Counters.Duplicates += uint64(run.Len())
 		return
 	case fit == follow.Fork && from == nil:
@@ -40,24 +39,12 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		n.reject(now, from)
 		return
 	}
-	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
-	seal := &wire.Seal{
-		Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature(), Proof: frame.Seal.GetProof(),
-		RoundMs: frame.Seal.GetRoundMs(), Stale: frame.Seal.GetStale(),
-	}
-	if round {
-		n.noteRound(now, ch, from, run, seal)
-	}
-	if fit == follow.Old {
-		n.Counters.Duplicates += uint64(run.Len())
-		n.advanceLadder(now, ch)
-		n.moved.Put(ch, ch)
-		return
-	}
 	ch.doubted = from != nil && n.predates(run, ch.joinedAt)
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
 	n.noteLag(now, ch, news)
+	// No signature covers a seal's unknown fields, with which a parent could overflow the children's links.
+	seal := &wire.Seal{Signer: frame.Seal.GetSigner(), Epoch: ch.epoch, Signature: frame.Seal.GetSignature(), Proof: frame.Seal.GetProof()}
 	if news.Len() < run.Len() {
 		// The window counts only what is new, so it must not keep the whole frame alive.
 		run, seal.Signature, seal.Proof = news.Clone(), slices.Clone(seal.Signature), slices.Clone(seal.Proof)

@@ -113,7 +113,6 @@ func (n *Node) grafted(now time.Duration, from *neighbour, answer *wire.Grafted)
 	n.setPath(ch, answer.Path)
 	if from == ch.grafting {
 		ch.parent, ch.grafting, ch.contacts, ch.ladder.strikes = from, nil, nil, 0
-		ch.roundAt = now
 	}
 	n.reportSource(ch)
 }

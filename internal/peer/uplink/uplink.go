@@ -133,8 +133,8 @@ type conn struct {
 	// flowed is when it last carried a page or part of a large frame. A Ping or its answer may be queued behind more.
 	flowed time.Duration
 	rhythm rhythm
-	// brisk is whether its last beat promised the next in half the time, and rare whether in twice the time.
-	brisk, rare bool
+	// brisk is whether its last beat promised the next in half the time.
+	brisk bool
 	// slack is how much later than usual it has said that it may speak.
 	slack time.Duration
 	// rtt is this link's own round trip. The Uplink's follows the nearer bridge.

@@ -38,8 +38,6 @@ func (u *Uplink) doubtAt() time.Duration {
 	beatTime := wire.BeatEvery
 	if u.primary.brisk {
 		beatTime /= 2
-	} else if u.primary.rare {
-		beatTime = wire.RareBeatEvery
 	}
 	silent := min(u.primary.heard+beatTime+u.primary.slack+beatSlack+u.rtt, u.overdueAt(&u.primary))
 	if u.primary.hinted > u.primary.heard {
@@ -196,7 +194,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	slack := min(time.Duration(beat.SlackMs)*time.Millisecond, wire.BeatEvery)
 	if c == &u.primary && beat.Echo == 0 {
 		u.timeBeat(now, beat.DueMs)
-		c.brisk, c.rare, c.slack = beat.Brisk, beat.Rare, slack
+		c.brisk, c.slack = beat.Brisk, slack
 		u.noteHold(beat.Hold)
 	} else if c == &u.standby || slack > c.slack {
 		c.slack = slack

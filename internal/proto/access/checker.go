@@ -70,7 +70,7 @@ func (c Checker) Seal(m *netmap.Map, channel string, run chain.Run, seal *wire.S
 	if seal == nil || bridge == nil {
 		return false
 	}
-	signed := chain.Proved(m.Network, chain.Dated(chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.RoundMs, seal.Stale), seal.Proof)
+	signed := chain.Proved(m.Network, chain.SealStatement(m.Network, channel, seal.Epoch, run), seal.Proof)
 	if len(seal.Proof) == 0 {
 		return c.verify(bridge.Key, signed, seal.Signature)
 	}

@@ -22,27 +22,24 @@ type Head struct {
 	Channel string
 	Epoch   uint32
 	Run     chain.Run
-	// RoundMs and Stale are the seal's.
-	RoundMs int64
-	Stale   bool
 }
 
 // Seal vouches for one head.
 func (n Notary) Seal(channel string, epoch uint32, run chain.Run) *wire.Seal {
-	return n.Round([]Head{{Channel: channel, Epoch: epoch, Run: run}})[0]
+	return n.Round([]Head{{channel, epoch, run}})[0]
 }
 
 // Round vouches for some heads with one signature, and returns a seal for each.
 func (n Notary) Round(heads []Head) []*wire.Seal {
 	statements, seals := make([][]byte, len(heads)), make([]*wire.Seal, len(heads))
 	for i, head := range heads {
-		statements[i] = chain.Dated(chain.SealStatement(n.Network, head.Channel, head.Epoch, head.Run), head.RoundMs, head.Stale)
+		statements[i] = chain.SealStatement(n.Network, head.Channel, head.Epoch, head.Run)
 	}
 	secret := sha256.Sum256(append([]byte("shardline salts\x00"), n.Key...))
 	signed, proofs := chain.Round(n.Network, secret[:], statements)
 	signature := n.sign(signed)
 	for i, head := range heads {
-		seals[i] = &wire.Seal{Signer: identity.Of(n.Key).Signer(), Epoch: head.Epoch, Signature: signature, Proof: proofs[i], RoundMs: head.RoundMs, Stale: head.Stale}
+		seals[i] = &wire.Seal{Signer: identity.Of(n.Key).Signer(), Epoch: head.Epoch, Signature: signature, Proof: proofs[i]}
 	}
 	return seals
 }

@@ -24,17 +24,6 @@ func SealStatement(network identity.Key, channel string, epoch uint32, run Run) 
 	return append(binary.BigEndian.AppendUint64(text, run.Through()), hash[:]...)
 }
 
-// Dated adds a ticking round's time to a seal statement, so that it cannot be replayed.
-func Dated(statement []byte, roundMs int64, stale bool) []byte {
-	if roundMs == 0 {
-		return statement
-	}
-	if stale {
-		roundMs = -roundMs
-	}
-	return binary.BigEndian.AppendUint64(statement, uint64(roundMs))
-}
-
 // TicketStatement is what a bridge signs to let a peer read a channel from relays.
 func TicketStatement(network identity.Key, channel string, shard uint32, holder identity.Key, expiresMs int64) []byte {
 	text := binary.BigEndian.AppendUint32(statement("shardline ticket", network, channel), shard)

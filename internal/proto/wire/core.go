@@ -25,9 +25,7 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// BeatEvery is the longest between two beats. It sets how long a broken path or a silent parent goes unnoticed.
 	BeatEvery = 1600 * time.Millisecond
-	// RareBeatEvery is the longest for a peer that hears rounds. Only a broken path to its bridge waits for that.
-	RareBeatEvery = 2 * BeatEvery
-	PingEvery     = 9 * time.Second
+	PingEvery = 9 * time.Second
 	// PeerSilence is how long a bridge keeps a peer that it does not hear.
 	PeerSilence = 35 * time.Second
 )

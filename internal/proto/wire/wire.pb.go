@@ -1628,10 +1628,7 @@ type Seal struct {
 	Epoch     uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The leaf's 16-byte salt, then the 32-byte siblings on the way up. Empty if the round has one head.
-	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// Set in a ticking channel's round, and signed: the network time, and whether the signer's feed was stale then.
-	RoundMs       int64 `protobuf:"varint,5,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`
-	Stale         bool  `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1692,20 +1689,6 @@ func (x *Seal) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
-}
-
-func (x *Seal) GetRoundMs() int64 {
-	if x != nil {
-		return x.RoundMs
-	}
-	return 0
-}
-
-func (x *Seal) GetStale() bool {
-	if x != nil {
-		return x.Stale
-	}
-	return false
 }
 
 // Consecutive records of one channel, from after+1 on. One without records states a head.
@@ -2155,12 +2138,7 @@ type Beat struct {
 	// From a primary: until its next beat, dial no standby that is only a spare.
 	Hold bool `protobuf:"varint,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	// The bridge has a queue, and its next beat, or an answer, may come this much later than usual.
-	SlackMs uint32 `protobuf:"varint,10,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
-	// From a primary: the channels whose rounds come every tick from the peer's parents, in place of heads here.
-	Ticking []string `protobuf:"bytes,30,rep,name=ticking,proto3" json:"ticking,omitempty"`
-	Signer  uint32   `protobuf:"fixed32,31,opt,name=signer,proto3" json:"signer,omitempty"`
-	// The next beat may take RareBeatEvery, unless it has something to say.
-	Rare          bool `protobuf:"varint,32,opt,name=rare,proto3" json:"rare,omitempty"`
+	SlackMs       uint32 `protobuf:"varint,10,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2263,27 +2241,6 @@ func (x *Beat) GetSlackMs() uint32 {
 		return x.SlackMs
 	}
 	return 0
-}
-
-func (x *Beat) GetTicking() []string {
-	if x != nil {
-		return x.Ticking
-	}
-	return nil
-}
-
-func (x *Beat) GetSigner() uint32 {
-	if x != nil {
-		return x.Signer
-	}
-	return 0
-}
-
-func (x *Beat) GetRare() bool {
-	if x != nil {
-		return x.Rare
-	}
-	return false
 }
 
 type Ping struct {
@@ -5233,14 +5190,12 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\bRejected\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\x99\x01\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"h\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x19\n" +
-	"\bround_ms\x18\x05 \x01(\x03R\aroundMs\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05stale\"\xbb\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xbb\x01\n" +
 	"\x03Run\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -5268,7 +5223,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"#\n" +
 	"\x05Leave\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xcd\x02\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\"\x87\x02\n" +
 	"\x04Beat\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x05heads\x18\x02 \x03(\v2\x12.shardline.v1.HeadR\x05heads\x12\x14\n" +
@@ -5282,10 +5237,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"everywhere\x12\x12\n" +
 	"\x04hold\x18\t \x01(\bR\x04hold\x12\x19\n" +
 	"\bslack_ms\x18\n" +
-	" \x01(\rR\aslackMs\x12\x18\n" +
-	"\aticking\x18\x1e \x03(\tR\aticking\x12\x16\n" +
-	"\x06signer\x18\x1f \x01(\aR\x06signer\x12\x12\n" +
-	"\x04rare\x18  \x01(\bR\x04rare\"I\n" +
+	" \x01(\rR\aslackMs\"I\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x15\n" +
