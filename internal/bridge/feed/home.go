@@ -203,7 +203,7 @@ func (r *Reader) probe(now time.Duration, h *home, prompt bool) *wire.Probe {
 	h.probedAt, h.unechoed = now, min(h.unechoed, now)
 	return &wire.Probe{
 		Shard: h.shard, Stamp: uint64(now), Prompt: prompt, Peers: h.peers,
-		Due: int64(r.netmap.NextTick(r.name, now, now+r.clock) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
+		Due: int64(r.netmap.NextTick(r.name, now) - h.path - margin), TickMs: uint32(r.netmap.Limits.Tick().Milliseconds()),
 	}
 }
 

@@ -41,7 +41,7 @@ func (r *Reader) gaugeLoad(now time.Duration) {
 		}
 	}
 	r.gauge.Add(tick, load, float64(r.netmap.Limits.Filled().PeerDeliveryRate))
-	r.gaugeAt = r.netmap.NextTick(r.name, now, now+r.clock)
+	r.gaugeAt = r.netmap.NextTick(r.name, now)
 	if r.Counters.LoadBytes += uint64(load * tick.Seconds()); r.Pressure() > 0 {
 		r.Counters.PressedMs += uint64(tick.Milliseconds())
 	}

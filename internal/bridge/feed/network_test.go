@@ -229,7 +229,7 @@ func (n *network) post(channel string) {
 func (b *node) waitOf(run chain.Run, held bool) time.Duration {
 	wait := b.now - time.Duration(run.Record(run.After()+1).ID().Stamp().UnixMilli())*time.Millisecond
 	if held {
-		wait += b.network.netmap.NextTick(b.name, b.time(), time.Duration(b.NetworkMs(b.time()))*time.Millisecond) - b.time()
+		wait += b.network.netmap.NextTick(b.name, b.time()) - b.time()
 	}
 	return wait
 }

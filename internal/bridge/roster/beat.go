@@ -99,7 +99,7 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 		if !r.stillAllowed(m, beat.TimeMs) || !r.stillOnChain(now, m) {
 			continue
 		}
-		if head := m.head(); !m.eager && head > m.told {
+		if head := m.topic.window.Head.Seq; !m.eager && head > m.told {
 			m.told = head
 			beat.Heads = append(beat.Heads, &wire.Head{Channel: m.topic.name, Seq: head})
 		}

@@ -26,9 +26,6 @@ const (
 type circle struct {
 	members, roots int
 	relays         ordered.Map[*membership, *membership]
-	// held is whether it waits for its shard's round, with nothing after sent.
-	held bool
-	sent uint64
 }
 
 // place is where a member stands in its mesh, as it last said.

@@ -14,7 +14,7 @@ func TestTheBeatAfterAnOutageNamesWhatWasWaitingForTheTick(t *testing.T) {
 	r.Deliver(0, "club", chain.At(5, chain.Hash{}), false)
 	r.wait(2 * slotTime)
 	r.stale = []uint32{0}
-	r.wait(r.netmap.NextTick(r.Name, r.now+3*slotTime, r.now+3*slotTime) - r.now + slotTime)
+	r.wait(r.netmap.NextTick(r.Name, r.now+3*slotTime) - r.now + slotTime)
 	r.stale, r.freshAt = nil, r.now
 	r.Deliver(r.now, "club", chain.At(9, chain.Hash{}), true)
 	if r.wait(3 * slotTime); r.head != 9 {

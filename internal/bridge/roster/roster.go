@@ -84,7 +84,6 @@ type Roster struct {
 	// unsealed are the topics with records that wait for their seal, the first of them until sealAt.
 	unsealed    ordered.Map[*topic, *topic]
 	sealAt      time.Duration
-	phases      ordered.Map[uint32, *phase]
 	memory      follow.Budget
 	chasedUntil time.Duration
 	// slack is how much later than usual beats may come, and queue the shortest on the way to another seat.

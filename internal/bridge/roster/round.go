@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -28,13 +27,8 @@ func (r *Roster) Deliver(now time.Duration, channel string, run chain.Run, held 
 		r.round(now, []*topic{t})
 	}
 	due := t.restUntil
-	if held && t.members > 0 {
-		due = wire.Never
-		r.hold(now, t)
-	} else {
-		for c := range t.circles.All {
-			c.held = false
-		}
+	if held {
+		due = r.roundAt(now, t)
 	}
 	if len(t.unsealed) == 0 || due < t.sealAt {
 		t.sealAt = due
@@ -61,14 +55,18 @@ func (r *Roster) sealDue(now time.Duration) {
 	if len(due) > 0 {
 		r.round(now, due)
 	}
-	r.shardRounds(now)
 }
 
 func (r *Roster) round(now time.Duration, topics []*topic) {
-	r.seal(now, slices.DeleteFunc(slices.Clone(topics), func(t *topic) bool { return len(t.unsealed) == 0 }))
+	heads := make([]access.Head, len(topics))
+	for i, t := range topics {
+		heads[i] = access.Head{Channel: t.name, Epoch: t.epoch, Run: chain.Concat(t.unsealed)}
+		r.unsealed.Delete(t)
+		t.unsealed, t.unsealedBytes, t.head, t.restUntil = nil, 0, nil, now+sealEvery
+	}
 	var written []*member
-	for _, t := range topics {
-		written = r.push(now, t, written)
+	for i, seal := range r.Notary.Round(heads) {
+		written = r.push(now, topics[i], follow.Sealed{Run: heads[i].Run, Seal: seal}, written)
 	}
 	for _, peer := range written {
 		peer.train.End(r.Effects, peer.link)
@@ -76,43 +74,20 @@ func (r *Roster) round(now time.Duration, topics []*topic) {
 	}
 }
 
-func (r *Roster) seal(now time.Duration, topics []*topic) {
-	if len(topics) == 0 {
-		return
-	}
-	heads := make([]access.Head, len(topics))
-	for i, t := range topics {
-		heads[i] = access.Head{Channel: t.name, Epoch: t.epoch, Run: chain.Concat(t.unsealed)}
-		r.unsealed.Delete(t)
-		t.unsealed, t.unsealedBytes, t.head, t.restUntil = nil, 0, nil, now+sealEvery
-	}
-	for i, seal := range r.Notary.Round(heads) {
-		r.memory.Append(now, &topics[i].window, follow.Sealed{Run: heads[i].Run, Seal: seal})
-	}
-}
-
-// push adds what they lack to the trains of the members that are fed and due, and those whose trains it begins to written.
-func (r *Roster) push(now time.Duration, t *topic, written []*member) []*member {
-	var frames []*wire.Run
-	networkMs := r.Feeds.NetworkMs(now)
+// push adds a run to the trains of the members that are fed, and those whose trains it begins to written.
+func (r *Roster) push(now time.Duration, t *topic, run follow.Sealed, written []*member) []*member {
+	r.memory.Append(now, &t.window, run)
+	frame, networkMs := run.Frame(t.name, run.Seal), r.Feeds.NetworkMs(now)
 	for m := range t.eager.All {
 		switch {
-		case m.circle.held && m.placed || !r.stillAllowed(m, networkMs):
+		case !r.stillAllowed(m, networkMs):
 			continue
-		case m.placed && m.has < t.window.Head.Seq && t.window.HoldsRecent(m.has, now-windowAge):
-			if len(frames) == 0 || frames[0].After != m.has {
-				frames = nil
-				for _, run := range t.window.Since(m.has) {
-					frames = append(frames, run.Frame(t.name, run.Seal))
-				}
+		case m.placed && m.has == run.After() && run.Len() > 0:
+			if m.peer.train.Add(r.Effects, m.peer.link, frame) {
+				written = append(written, m.peer)
 			}
-			for _, frame := range frames {
-				if m.peer.train.Add(r.Effects, m.peer.link, frame) {
-					written = append(written, m.peer)
-				}
-			}
-			r.Counters.Pushed += t.window.Head.Seq - m.has
-			m.has, m.pushed = t.window.Head.Seq, m.pushed+1
+			m.has, m.pushed = run.Through(), m.pushed+1
+			r.Counters.Pushed += uint64(run.Len())
 		default:
 			r.Counters.Pushed += r.serve(m, new(answerBytes))
 		}

@@ -21,6 +21,8 @@ const (
 	// With each count, the slack rises by slackRise or falls by slackFall.
 	slackRise = maxSlack / 4
 	slackFall = maxSlack / 25
+	// manyPushes in each round are worth a tick's delay.
+	manyPushes = 400
 	// leastSpare is the handshakes a second that a seat allows its members even so. With each count they
 	// grow by a factor and a step.
 	leastSpare           = 30
@@ -141,10 +143,10 @@ func (r *Roster) slackTurns() int {
 	return turns - r.Rand.IntN(turns/2+1)
 }
 
-// shardRoundAt returns the tick of a shard's next round. With over half the slack, that is every second one.
-func (r *Roster) shardRoundAt(now time.Duration, shard uint32) time.Duration {
-	at, tick := r.netmap.ShardTick(shard, now, time.Duration(r.Feeds.NetworkMs(now))*time.Millisecond), r.netmap.Limits.Tick()
-	if r.slack > maxSlack/2 && tick <= maxSlack/2 && at/tick%2 == 1 {
+// roundAt returns the tick of a topic's next round. With over half the slack, one that is pushed to many skips every second.
+func (r *Roster) roundAt(now time.Duration, t *topic) time.Duration {
+	at, tick := r.netmap.NextTick(r.Name, now), r.netmap.Limits.Tick()
+	if r.slack > maxSlack/2 && t.eager.Len() > manyPushes && tick <= maxSlack/2 && at/tick%2 == 1 {
 		at += tick
 	}
 	return at
