@@ -20,6 +20,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | entry | decision |
 | --- | --- |
 | [One queue](one-queue.md) | The present design for sends |
+| [Surges](surges.md) | One budget for all channels, against feedback from peers' lag |
 | [Overload](overload.md), [a fault in overload](fault-in-overload.md), [capped disks](capped-disks.md) | The designs that it replaced, and their runs |
 
 ## Delivery

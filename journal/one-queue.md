@@ -73,6 +73,13 @@ The peers had three shared cores. The slowest acks were not traced. I guessed th
 
 At 3,000 posts a second on four bridges, alternately, the ack's p99 was 34.8 and 12.0 ms before, and 11.3 and 10.2 after. A bridge used 1.6 and 1.4 cores before, and 1.0 and 1.1 after. Rounds and feeds changed in between too.
 
+**The slowest acks, traced.** With the core to themselves the bridges took 4,400 to 6,800 a second, and at 7,000, 21,000 and 70,000 offered no ack took over 3.9 s. With three or four busy loops on that core, 30,000 offered gave 4.6, 10.1, 5.7 and 5.6 s.
+Those posts had waited up to 7.9 s in their senders' lines, where a stall or a widening flight did not count. Counting all of it once a home has a window in force gave 5.9 and 4.3 s, and stays (37b54d8).
+Refusing after 1 s there gave 9.5 and 4.2 s, and refused 93 polite posts in the model's freeze. What is left is a sender's first seconds, before any leader's word.
+
+**A frozen leader.** In 36 simulated runs the slowest ack took 0.77 to 0.94 s: 0.7 to 0.8 for the election, up to 0.1 until the bridge's next look at its trunks, and 0.05 for the hint. 1,000 real peers gave 0.78, 0.98 and 1.04 s, against 0.99, 0.93 and 0.91 at 356f9af.
+With 2,000 on the same cores it was 1.1 s, of which up to 0.2 was the last attempt's own way. The hinted peers now move at 0.6 s, so their dials are the likely cause. I found none in the sender.
+
 ## The audience
 
 A budget of bytes times audience that lets the million's town square run at twice its peak would bind nothing in a smaller network, where the peers are no stronger. So the budget is small, 256 MiB a second, and
@@ -101,7 +108,7 @@ of Pebble's cache. With room left for both, 160 MB gave 221.
 
 **Ten times the posts everywhere failed, and worse than at 356f9af** (9 million late, by up to 28 s). Only 2,300 of 46,255 sends were refused. 36 of 58 million deliveries were late, by up to 85 s, and 17 sends had no answer.
 The homes could save all of it, and nearly every channel stayed under its own budget, so nothing stood against the sum. Bridges' hosts went to 91% busy, peers made 3.1 million repairs from them and 28,000 moves for silence, and acks queued behind deliveries.
-A budget for each channel cannot bound a network. What is missing is the feedback from peers' lag to the homes, without the fault that the old rule had: one late bridge must not throttle every home. It is not built.
+A budget for each channel cannot bound a network. [One budget for all channels](surges.md) followed.
 
 ## Repeats over a link that still has the attempt
 
