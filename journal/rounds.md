@@ -41,9 +41,22 @@ In a whole run it gives 5%, at the edge of the noise, since rounds had already r
 500 ms misses the largest channels' 500. 250 ms would meet the 300 ms for channels of 100 to 999, which 400 misses on one machine. I chose 400, because 250 costs 18% more writes with the million's traffic,
 and fitting its machines ranks above the steady wait. It is `network set --tick-ms`, and a small network may well lower it.
 
-## Not built
+## A phase for each bridge, or each shard
 
-One phase for all three bridges of a shard would let a relay merge their rounds. By arithmetic that saves under 0.2 writes, and it makes the shard's hosts burst together.
+In c0a5a02 (reverted in e3b9ca9) a shard's three bridges share one phase in network time, and a bridge makes a round for each of its shards. Its feeds still come once a tick, before the first.
+It was measured on b4037c3, and rebased afterwards: 10,000 packed peers for 12 s, seeds 8201 to 8203, the builds in turn, with [the heartbeat's machine and traffic](beats.md#rounds-as-the-heartbeat).
+
+| network | phase | writes a peer-second | a peer's µs | its signature checks | a bridge's cores | p99; slowest, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| One shard, standbys still dialling | **bridge** | 4.07, 4.13, 4.31 | 671, 590, 542 | 1.30–1.37 | 1.38, 1.35, 1.22 | 426–434; 485–524 |
+| | shard | 4.13, 4.11, 4.29 | 562, 558, 546 | 1.30–1.37 | 1.31, 1.29, 1.25 | 442–451; 504–523 |
+| Four shards on four bridges | **bridge** | 3.61, 3.59, 3.74 | 428, 420, 418 | 1.15–1.20 | 1.06, 1.04, 1.01 | 426; 473–492 |
+| | shard | 3.62, 3.63, 3.74 | 443, 408, 419 | 1.42–1.49 | 1.07, 0.97, 0.98 | 418; 460–497 |
+| The same simulated, 6,000 peers | **bridge** | 3.58, 3.56, 3.54 | | | | 418; 445–450 |
+| | shard | 3.59, 3.56, 3.54 | | | | 418; 522–532 |
+
+The bridge's phase stays. The shard's saves no write, where I had reckoned on up to 0.2: a bridge names only its own peers as parents, so in calm all that a peer gets is of one bridge's round already.
+It costs some 100 lines and 23% more signature checks, probably because a channel keeps the seal of whichever shard's round came first. A seal for each shard might win those back, but no writes.
 
 ## What is left
 
