@@ -215,9 +215,12 @@ export class LogFolder {
 
   private async removeLeftovers(): Promise<void> {
     const kept = new Set(this.earlier.map(({ number }) => sealedName(number)));
-    for (const name of await readdir(this.dir)) {
-      if (/^log\.(\d+|\d+\.next|new)$/.test(name) && !kept.has(name)) await rm(this.path(name));
-    }
+    const spent = (await readdir(this.dir)).filter(
+      (name) => /^log\.(\d+|\d+\.next|new)$/.test(name) && !kept.has(name),
+    );
+    for (const name of spent) await rm(this.path(name));
+    // Or a power cut would bring deleted payloads back.
+    if (spent.length > 0) await this.syncNames();
   }
 
   private syncNames(): Promise<void> {

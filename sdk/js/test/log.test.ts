@@ -212,6 +212,42 @@ test.each([1, 2, 3, 4])("a deep tree reads as memory does, and its logs stay in 
   expect(await contentOf(storage)).toBe(await contentOf(model));
 });
 
+test.each(SEEDS.slice(0, Number(process.env.SEEDS ?? 4)))(
+  "a deep tree outlasts a failing disk and power cuts, and a purge leaves no removed value: %i",
+  async (seed) => {
+    const random = seeded(seed);
+    const below = (bound: number) => Math.floor(random() * bound);
+    const [model, written, logBytes] = [new MemoryStorage(), [] as string[], 1 << (11 + (seed % 4))];
+    const reopen = (files?: Files) => {
+      disk = new ForgetfulDisk(random, DIR, files);
+      return FileStorage.open(DIR, { logBytes });
+    };
+    let storage = await reopen();
+    for (let step = 0; step < 100; step++) {
+      const [from, text] = [below(200), `<${step}>`.padEnd(random() < 0.05 ? 5000 : 50)];
+      const changes: Change[] = [{ clear: { from: sortable(from), to: sortable(from + below(12)) } }];
+      for (let n = below(12); n > 0; n--) changes.push({ put: sortable(below(200)), value: Buffer.from(text) });
+      written.push(text);
+      disk.afterStep = () => {
+        if (random() < 0.02) throw new Error("the disk is full");
+      };
+      if (random() < 0.1) await storage.purge().catch(() => {});
+      await storage.write(changes, true).catch(() => {
+        disk.afterStep = () => {};
+        return storage.write(changes, true);
+      });
+      await model.write(changes);
+      if (random() < 0.2) storage = await reopen(disk.afterPowerCut());
+      expect(await contentOf(storage)).toBe(await contentOf(model));
+    }
+    disk.afterStep = () => {};
+    await storage.purge();
+    const held = (parts: Uint8Array[], bytes = Buffer.concat(parts)) => written.filter((text) => bytes.includes(text));
+    const current = (await model.last(under(""), Infinity)).map(([, value]) => value);
+    expect(held(Object.values(disk.afterPowerCut()))).toEqual(held(current));
+  },
+);
+
 test("a damaged value stops only its readers, and a damaged page is reported at the next opening too", async () => {
   const { files } = await sample(3);
   const trial = new Trial(1, 16 << 20);
