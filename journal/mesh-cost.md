@@ -43,6 +43,20 @@ Three more changes came from the same counts:
 - **Depth and room wait for the next beat.** An orphan's subtree reported its depth twice.
 - **One child's repair warns its siblings** (70baeef). With it, peers carry 86–93% in the 3 s after a third of the relays die, in four runs. It was 76–88%.
 
+## Repairs in a storm
+
+With three-core bridges the peers' hosts fill first. Every relay is then a few hundred milliseconds slow, the ladder took that for a fault, and each repair was five writes: to the parent and the bridge, their answers,
+and a word to the parent of what had come. They were a quarter of a host's writes at the worst moment.
+
+| 31,250 peers, the million's script, one run each on the same hosts | repaired deliveries | over 5 s |
+| --- | --- | --- |
+| Before, twice | 295,000; 354,000 | 1,072; 10,333 |
+| Rounds on every second tick while callers wait at the door (not committed) | 314,000 | 12,952 |
+| **A parent that keeps speaking may lag by a beat, only a silent one is asked, and it is not told of the repair** | 191,000 | 848 |
+
+The count of late deliveries varies more between runs than between these rows, so only the repairs are shown to have fallen. Halving the rounds cut a host's writes by a fifth, and lengthened every wait by more than it saved.
+The patience first held for a parent that had been heard in the last second, which lowered the share after relays die to 83%. It now ends when the parent pauses: 88–89%.
+
 ## Wrong guesses
 
 - **The 21.8 s in the first seconds** of the second eighth looked like the mesh. It was a regression in reads: an idle home answered with group time 0, and every subscription reread its first message.
