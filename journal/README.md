@@ -31,6 +31,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [Beats](beats.md) | How seldom a bridge can speak, and the hint of a silent seat |
 | [The mesh's cost](mesh-cost.md) | Wide trees, paced offers, and the rules that went |
 | [The million](million.md) | The largest runs |
+| [Strain](strain.md) | What a bridge that is short of packets, and its peers, leave undone |
 | [Feeds](feeds.md) | One write a tick between two bridges |
 | [The mesh](mesh.md), [its edges](mesh-edges.md), [congested links](congested-links.md) | The first mesh; one eager edge or more; holding still |
 | [Placement](placement.md) | A peer's shard, by its smallest channel or by hash |

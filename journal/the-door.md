@@ -83,7 +83,7 @@ on two shared cores, which is too little for them, before and after side by side
 | Before | 3,016 | 2,212 | 2,393 | 36 s | 73 s |
 | After | 227 | 3,130 | 257 | 21 s | 60 s |
 
-Moves for silence are not damped, and why single peers wait so much longer than the rest is not traced. The 10,000 have not been run since.
+Moves for silence were not damped yet. [Strain](strain.md) goes on from here.
 
 ## A join
 
