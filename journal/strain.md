@@ -76,7 +76,7 @@ On one machine, 6,000 peers return to 6.5 GB on three bridges that share a core,
 ## What still fails
 
 - **A kill that the survivors cannot carry.** With 4,500 peers on three bridges at 70 to 88% of their packets, the failover alone overfills the queue. The link between the last two bridges then loses packets,
-  so there is no quorum, and repeats of sends keep the queue full. Most runs fell 40 s behind until the limit was lifted. The last two of three got through the kill in 5 and 8 s, and fell behind at the freeze.
+  so there is no quorum, and repeats of sends keep the queue full. Most runs fell 40 s behind until the limit was lifted. Two of the last three got through the kill in 5 and 8 s, and fell behind at a freeze 14 s later. It was not run again after 28e5571.
 - **A host of peers at 60% of its packets.** Its own peers, and their posts, are up to 20 s late, and they move for nothing. All is steady 5 s after. Dials of bridges rise from 8 a second to 130, and all dials do not.
 - **Bridges split two and two, in large shards.** Slack keeps peers from their third seat for some seconds. That is from the code, and was not run.
 - Small networks get little of this, since the least paces are absolute. The simulator's `crowded-door` with 160 peers is 22 s late.
