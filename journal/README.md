@@ -32,6 +32,7 @@ its day, so later ones can overrule it. [The manual](../README.md#documentation)
 | [The mesh's cost](mesh-cost.md) | Wide trees, paced offers, and the rules that went |
 | [The million](million.md) | The largest runs |
 | [Strain](strain.md) | What a bridge that is short of packets, and its peers, leave undone |
+| [Two events at once](two-events.md) | Where the time goes when faults add up; a force |
 | [Feeds](feeds.md) | One write a tick between two bridges |
 | [The mesh](mesh.md), [its edges](mesh-edges.md), [congested links](congested-links.md) | The first mesh; one eager edge or more; holding still |
 | [Placement](placement.md) | A peer's shard, by its smallest channel or by hash |

@@ -139,3 +139,24 @@ At 2 ms, one was an idle peer that did not hedge a dial to a frozen bridge after
 a busy sender returns with a crowd as a bridge fails, and its queued posts leave a few at a time, behind a machine's queue of half a second.
 At 300 ms, those that I traced were sums. An election takes 2.5 s and a feed's move 0.9 s, and a peer that has lost its parent too then waits
 out the ladder and pulls. A sender that returns into an election adds its reconnection instead.
+
+[Two events at once](two-events.md) continues this.
+
+## Do the guards guard?
+
+| Taken out | Result |
+| --- | --- |
+| A peer's holding still | Two of the mesh's tests fail, and 1 of the 8 seeds of `TestASharedLinkRecoversFromAFailover`. |
+| The gate and the lagging relay's rule | `crowded-door` collapses in 5 of 5 seeds, with waits of 15 to 29 s. With them all 5 hold (600 peers, 2 ms). |
+| Only the lagging relay's rule | Nothing changes in that scenario. Only its unit test speaks for it. |
+
+`crowded-door` has 60% of the peers return at once to bridges that are 70% busy. Its gate is the simulator's model of the door. Its size was chosen after seeing both: with 160 peers it
+collapses with the gate too, in 4 of 5 seeds. The peers' share stays near 55% and the bridges' queue grows for 40 s. The cause is not traced.
+
+## One of each
+
+Connections are shaped by `test/rig/shape`, processes are started by `test/rig/launch` or by the product's own `up`, and events are ordered by `test/sim/agenda`. A bridge's trunks are now a core:
+the simulator's copy had dropped an attempt's term and its doubt. Subscriptions, downloads and paging are still copies.
+
+`groupsim` and `sendsim` keep their own worlds. The first needs envelopes that are doubled, reordered or intercepted, and the second a disk with a byte rate under 12,000 posts a second. The
+network's model has neither. `sendsim`'s log is still a model, though it now applies entries with the real core.
