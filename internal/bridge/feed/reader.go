@@ -15,8 +15,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// watchEvery is how often a reader looks for late homes.
-const watchEvery = 100 * time.Millisecond
+const (
+	// watchEvery is how often a reader looks for late homes.
+	watchEvery = 100 * time.Millisecond
+	// electionWatch takes its place while attempts wait on a silent trunk for the next leader to be known.
+	electionWatch = 20 * time.Millisecond
+)
 
 // Effects is what a reader asks of its driver.
 type Effects interface {

@@ -141,6 +141,10 @@ func (ts *Trunks) Watch(now time.Duration, feeds *Reader) {
 		ts.Return(t, t.Deposed(now-t.heardAt, ts.effects.LeaderOf)...)
 		if t.open.Len() > 0 {
 			t.Asked(t.heardAt + doubtTime)
+			if now-t.heardAt > deposedSilence {
+				feeds.watchAt = min(feeds.watchAt, now+electionWatch)
+				feeds.dueAt = min(feeds.dueAt, feeds.watchAt)
+			}
 		}
 		switch {
 		case now-deadTime > t.pingedAt:
