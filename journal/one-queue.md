@@ -78,7 +78,9 @@ Those posts had waited up to 7.9 s in their senders' lines, where a stall or a w
 Refusing after 1 s there gave 9.5 and 4.2 s, and refused 93 polite posts in the model's freeze. What is left is a sender's first seconds, before any leader's word.
 
 **A frozen leader.** In 36 simulated runs the slowest ack took 0.77 to 0.94 s: 0.7 to 0.8 for the election, up to 0.1 until the bridge's next look at its trunks, and 0.05 for the hint. 1,000 real peers gave 0.78, 0.98 and 1.04 s, against 0.99, 0.93 and 0.91 at 356f9af.
-With 2,000 on the same cores it was 1.1 s, of which up to 0.2 was the last attempt's own way. The hinted peers now move at 0.6 s, so their dials are the likely cause. I found none in the sender.
+With 2,000 on the same cores it was 1.1 s, of which up to 0.2 was the last attempt's own way. The hinted peers now move at 0.6 s, so their dials are the likely cause. I found none in the sender. Looking every 20 ms while attempts are stranded (bc785ad) gave 0.74 to 0.85 s in 18 simulated runs.
+
+**The ack's p99 at 3,000 a second** is the disk's. On six cores of a busy machine it was 24.1 and 18.4 ms, and 6.4 and 4.4 with the data in memory. `GOGC=400` gave 27.1 and 14.6, which is noise. Nothing was changed.
 
 ## The audience
 

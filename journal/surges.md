@@ -50,3 +50,18 @@ Those processes got a 500th of a core. The eight cases listed from the stand-in 
 - Target load is 0.63 of the budget at every size of the traffic model. A network whose peers all share several busy channels is over it in calm, and its operator must raise it.
 - While many clubs are flooded, the bursts of an unflooded channel of about a thousand are refused: 408 refusals in the model's 15 s.
 - In the million's model, refused posts that come back are still being refused 10 s after a flood of thirty times.
+
+## The audit on new seeds
+
+At 37b54d8, on six cores of a machine at a load of 30 to 80. The slowest delivery in seconds, on seeds 501 to 505. A scenario wants all six cores, and most ran two at a time. Only `on-time` ever failed.
+
+| scenario | two at a time | alone |
+| --- | --- | --- |
+| `overload` | 2.4, 2.7, 2.2, 2.3, 3.0 | |
+| `overload-faults` | 2.6, 2.5, 2.5, 2.3, 2.4 | |
+| `capped-disks` | 3.4, 2.8, 2.8, 2.1, 2.2 | |
+| `floods` | 1.1, 2.0, 2.6, 0.9, 3.0 | |
+| `phones-flooded` | 2.2, 1.6, **8.5, 10.8, 15.0** | 503 to 505: 3.5, **5.9**, 1.6 |
+| `throttled` | 501 and 502: **19.2, 14.6** | 2.7, **6.3**, 3.5, 2.0, 2.7 |
+
+These networks of a few dozen peers are far under the budget, so nothing answers to their processors being full. That is the likely cause of the late runs, but they were not traced. Feedback from lag, beside the budget, is what could refuse there.
