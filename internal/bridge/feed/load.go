@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// loadTicks is how long a home's word of its load counts.
+	// loadTicks is how long a home's word of its load is fresh.
 	loadTicks = 3
 	// ownSlack allows for one bridge's load, which is less even than the network's.
 	ownSlack = 1.6
@@ -36,7 +36,9 @@ func (r *Reader) surging(now time.Duration, c *cursor, bytes int) bool {
 func (r *Reader) gaugeLoad(now time.Duration) {
 	tick, load := r.netmap.Limits.Tick(), 0.0
 	for shard := range r.homes {
-		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt {
+		// Words come late when the network is fullest, so a late one keeps up the pressure. It starts none,
+		// since a home that is electing saves nothing.
+		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 {
 			load += float64(h.load)
 		}
 	}
@@ -49,3 +51,6 @@ func (r *Reader) gaugeLoad(now time.Duration) {
 
 // Pressure returns how far the whole network is over its budget, from 0 to 1.
 func (r *Reader) Pressure() float64 { return r.gauge.Pressure() }
+
+// Gauge is what the seats of a shard tell each other. A seat knows only the audiences of the bridges that it feeds.
+func (r *Reader) Gauge() *surge.Gauge { return &r.gauge }

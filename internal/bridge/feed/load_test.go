@@ -48,3 +48,21 @@ func TestEveryBridgeFindsASurgeAndOnlyASurge(t *testing.T) {
 		}
 	}
 }
+
+func TestPressureOutlastsLateWords(t *testing.T) {
+	n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
+	for i := range 200 {
+		for _, b := range n.nodes {
+			b.join(fmt.Sprint("square", i), 1000)
+		}
+		n.chat(random, fmt.Sprint("square", i), 10)
+	}
+	n.run(3 * time.Second)
+	n.cut = func(_, _ string) bool { return true }
+	n.run(5 * time.Second)
+	for _, b := range n.nodes {
+		if b.Pressure() == 0 {
+			t.Errorf("%s takes the homes' silence for calm", b.name)
+		}
+	}
+}

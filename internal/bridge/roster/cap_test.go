@@ -151,3 +151,17 @@ func TestPlacesThatAnotherSeatLeavesFreeAreGivenAway(t *testing.T) {
 		t.Errorf("it let in %d, where the others have 33 of 100", r.Links())
 	}
 }
+
+func TestOnlyASeatWithFewMembersHeedsAnothersPressure(t *testing.T) {
+	r := newCappedRig()
+	r.admit(1, true, false)
+	if r.Census(0, "b", &wire.Census{Members: 2, Pressure: 1}); r.gauge.Pressure() != 0 {
+		t.Error("a seat that sees as much took another's pressure")
+	}
+	if r.Census(0, "b", &wire.Census{Members: 50, Pressure: 1}); r.gauge.Pressure() != 1 || r.gauge.Own() != 0 {
+		t.Errorf("the pressure is %v, of which %v would be passed on", r.gauge.Pressure(), r.gauge.Own())
+	}
+	if r.gauge.Add(time.Second, 0, 1); r.gauge.Pressure() != 0 {
+		t.Errorf("a second after the last word the pressure is %v", r.gauge.Pressure())
+	}
+}

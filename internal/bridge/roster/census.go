@@ -124,6 +124,10 @@ func (r *Roster) Census(now time.Duration, bridge string, census *wire.Census) {
 			last.members, last.at, last.known, last.cutOff, last.hinted = int(census.Members), now, true, false, false
 			last.time(now, census)
 			last.noteDoubts(census.Doubtful)
+			// A bridge whose peers have left sees little of the load, and may still lead.
+			if last.members > 2*r.count(census.Shard).present() {
+				r.Feeds.Gauge().Heed(float64(census.Pressure))
+			}
 		}
 	}
 }
@@ -177,7 +181,7 @@ func (r *Roster) tellCount(now time.Duration, shard uint32) {
 		if name != r.Name {
 			r.Effects.Tell(name, &wire.Census{
 				Shard: shard, Members: uint32(count.present()), AtEase: r.atEase(now, count), Doubtful: r.Feeds.Doubtful(now),
-				Stamp: uint64(now), Echo: count.others[seat].echo(now),
+				Stamp: uint64(now), Echo: count.others[seat].echo(now), Pressure: float32(r.Feeds.Gauge().Own()),
 			})
 		}
 	}

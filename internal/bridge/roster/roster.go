@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -37,6 +38,7 @@ type Feeds interface {
 	Stale(now time.Duration) []uint32
 	Doubtful(now time.Duration) []uint32
 	Lag(now time.Duration, home uint32) time.Duration
+	Gauge() *surge.Gauge
 }
 
 // Notary signs for the bridge. access.Notary is the real one.

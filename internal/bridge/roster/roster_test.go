@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -30,6 +31,7 @@ type rig struct {
 	told int
 	// freshAt is when the feeds last had all that their homes had saved.
 	freshAt time.Duration
+	gauge   surge.Gauge
 }
 
 func (r *rig) Send(link wire.LinkID, m wire.Message) {
@@ -53,6 +55,8 @@ func (r *rig) Unfollow(channel string)                       { delete(r.followed
 func (r *rig) NetworkMs(now time.Duration) int64             { return now.Milliseconds() }
 func (r *rig) Doubtful(time.Duration) []uint32               { return nil }
 func (r *rig) Stale(time.Duration) []uint32                  { return nil }
+
+func (r *rig) Gauge() *surge.Gauge { return &r.gauge }
 
 func (r *rig) Lag(now time.Duration, _ uint32) time.Duration { return now - r.freshAt }
 

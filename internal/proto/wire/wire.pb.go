@@ -4447,8 +4447,10 @@ type Census struct {
 	// Home shards whose news is overdue at the sender.
 	Doubtful []uint32 `protobuf:"varint,11,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// The sender's steady clock, and the receiver's last stamp plus the time since it came, or 0. They show queues.
-	Stamp         uint64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Echo          uint64 `protobuf:"varint,13,opt,name=echo,proto3" json:"echo,omitempty"`
+	Stamp uint64 `protobuf:"varint,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Echo  uint64 `protobuf:"varint,13,opt,name=echo,proto3" json:"echo,omitempty"`
+	// How far the network is over its budget by the sender's own gauge, from 0 to 1.
+	Pressure      float32 `protobuf:"fixed32,14,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4521,6 +4523,13 @@ func (x *Census) GetStamp() uint64 {
 func (x *Census) GetEcho() uint64 {
 	if x != nil {
 		return x.Echo
+	}
+	return 0
+}
+
+func (x *Census) GetPressure() float32 {
+	if x != nil {
+		return x.Pressure
 	}
 	return 0
 }
@@ -5410,7 +5419,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"\x97\x01\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\"\xb3\x01\n" +
 	"\x06Census\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x17\n" +
@@ -5418,7 +5427,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	" \x01(\bR\x06atEase\x12\x1a\n" +
 	"\bdoubtful\x18\v \x03(\rR\bdoubtful\x12\x14\n" +
 	"\x05stamp\x18\f \x01(\x04R\x05stamp\x12\x12\n" +
-	"\x04echo\x18\r \x01(\x04R\x04echo\"Q\n" +
+	"\x04echo\x18\r \x01(\x04R\x04echo\x12\x1a\n" +
+	"\bpressure\x18\x0e \x01(\x02R\bpressure\"Q\n" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +

@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -4041,6 +4042,12 @@ func (m *Census) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pressure != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Pressure))))
+		i--
+		dAtA[i] = 0x75
+	}
 	if m.Echo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Echo))
 		i--
@@ -6400,6 +6407,9 @@ func (m *Census) SizeVT() (n int) {
 	}
 	if m.Echo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Echo))
+	}
+	if m.Pressure != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16265,6 +16275,17 @@ func (m *Census) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressure", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Pressure = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
