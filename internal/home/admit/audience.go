@@ -34,9 +34,8 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	c.surges.spent = min(c.surges.spent, burst)
 
 	wait, over := alone.wait(now), alone.over
-	if surgeWait := together.wait(now); r.weather.Pressure == 0 {
-		together.promised = 0
-	} else if surgeWait > wait {
+	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
+	if surgeWait := r.surgeWait(now, together, u, c); surgeWait > wait {
 		wait, over = surgeWait, together.over
 	}
 	switch excuse := (charge{&u.excuses, bytes, excusedBytes, excusedRate, ""}); {
@@ -50,6 +49,24 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	default:
 		return overloaded(over, wait)
 	}
+	c.poster = u
 	c.habit.Add(now, &r.weather, together.cost)
 	return nil
+}
+
+// surgeWait returns how long the network's pressure puts a post off. A flood gets only what the channel's other users leave.
+func (r *rates) surgeWait(now time.Duration, together charge, u *user, c *channel) time.Duration {
+	floods := u.floods(now)
+	if floods {
+		together.burst = 0
+		// The neighbours' hints do not queue behind its own.
+		defer func(promised float64) { together.promised = min(together.promised, promised) }(together.promised)
+	}
+	wait := together.wait(now)
+	// A flood has spent a quiet channel's burst before it shows, and would never leave room for a large post.
+	if r.weather.Pressure == 0 || !floods && c.poster.floods(now) {
+		together.promised = 0
+		return 0
+	}
+	return wait
 }

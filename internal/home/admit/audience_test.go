@@ -57,3 +57,25 @@ func TestASendInDoubtIsSettledInAFloodAndAFalseClaimGainsLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderPressureAFlooderLeavesTheChannelsHabitToItsNeighbours(t *testing.T) {
+	for channel, gap := range map[string]time.Duration{"busy": 100 * time.Millisecond, "quiet": 6 * time.Second} {
+		r := newRig(nil)
+		for r.audience = 5000; r.clock < time.Minute; r.clock += gap {
+			r.post(fmt.Sprint(r.keys), "square", 1024, false)
+		}
+		r.SetPressure(r.clock, 1)
+		mallory := func() string { return "mallory" }
+		r.flood(5*time.Second, mallory, false)
+		for i := range 20 {
+			if o := r.post(fmt.Sprint("neighbour", i), "square", 1024, false); !o.saved() {
+				t.Errorf("in the %s channel, post %d of the neighbours got %v", channel, i, o)
+			}
+			r.flood(gap, mallory, false)
+		}
+		r.flood(2*time.Second, mallory, false)
+		if o := r.post("ada", "square", 128<<10, false); !o.saved() {
+			t.Errorf("in the %s channel, a large post got %v", channel, o)
+		}
+	}
+}

@@ -17,7 +17,8 @@ const (
 	// useLife is the time constant with which use is forgotten.
 	useLife = 10 * time.Second
 	// ordinaryUse is more than 20 posts of 2 KB a second come to.
-	ordinaryUse = 512 << 10
+	ordinaryUse  = 512 << 10
+	ordinaryPost = 2 << 10
 	// levelBytes is how many saved bytes the level is a mean of.
 	levelBytes = 1 << 20
 )
@@ -45,7 +46,11 @@ type user struct {
 	account
 	line
 	excuses bucket
+	// asked has the bytes of refused posts too, since under pressure a flood gets no more saved than its neighbours.
+	asked fading
 }
+
+func (u *user) floods(now time.Duration) bool { return u != nil && u.asked.value(now) > ordinaryUse }
 
 type channel struct {
 	account
@@ -54,6 +59,8 @@ type channel struct {
 	audience           int
 	limits             netmap.ChannelLimits
 	limitsFrom         int
+	// poster is the last whose post was admitted.
+	poster *user
 }
 
 // accounts holds those that were last seen.
