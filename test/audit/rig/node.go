@@ -143,6 +143,10 @@ type bridgeStatus struct {
 	Name       string
 	MapVersion uint64 `json:"map_version"`
 	Shards     []seatStatus
+	Counters   struct {
+		LoadBytes uint64 `json:"load_bytes"`
+		PressedMs uint64 `json:"pressed_ms"`
+	}
 }
 
 func (n *node) status() (status bridgeStatus, err error) {

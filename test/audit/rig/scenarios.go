@@ -52,6 +52,8 @@ var Scenarios = []Scenario{
 	{Name: "overload", About: "several times what the disks can take, in many channels", play: overload, conditions: true, refuses: true},
 	{Name: "overload-faults", About: "the same, with one leader frozen and another killed", play: overloadFaults, conditions: true, refuses: true},
 	{Name: "capped-disks", About: "twelve floods on disks that flushes share, with phones, a freeze and a kill", play: cappedDisks, conditions: true, refuses: true, Phones: 4},
+	{Name: "surges", About: "every channel flooded beyond the network's budget, with a freeze and a kill", play: surges, refuses: true, Phones: 2},
+	{Name: "stutters", About: "a bridge short of processor time, while another is frozen or killed", play: stutters, lurkerCount: 12, Phones: 2},
 	{Name: "throttled", About: "ten times the load with a third of the peers throttled; a burst against slow acks", play: throttled, conditions: true, deviceCount: 18},
 	{Name: "replace-stall", About: "one bridge dead and a second restarted, mended by replacing the first", play: replaceInStall},
 	{Name: "replace", About: "a dead bridge and a live one replaced, with old maps and disks about", play: replace},
