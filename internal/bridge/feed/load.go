@@ -10,6 +10,8 @@ import (
 const (
 	// loadTicks is how long a home's word of its load is fresh.
 	loadTicks = 3
+	// lateLoadTime ends a late one, or a home that stalls in a surge would press the others until it is back.
+	lateLoadTime = time.Minute
 	// ownSlack allows for one bridge's load, which is less even than the network's.
 	ownSlack = 1.6
 )
@@ -38,7 +40,7 @@ func (r *Reader) gaugeLoad(now time.Duration) {
 	for shard := range r.homes {
 		// Words come late when the network is fullest, so a late one keeps up the pressure. It starts none,
 		// since a home that is electing saves nothing.
-		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 {
+		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 && now-h.freshAt < lateLoadTime {
 			load += float64(h.load)
 		}
 	}

@@ -66,3 +66,22 @@ func TestPressureOutlastsLateWords(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeThatStallsInASurgeDoesNotPressTheOthersForGood(t *testing.T) {
+	n := newNetwork(3, 1, 2*time.Millisecond)
+	b := n.nodes["b0"]
+	budget := float64(n.netmap.Limits.Filled().PeerDeliveryRate)
+	b.homes[0].load = uint32(10 * budget)
+	b.gauge.Add(time.Second, 10*budget, budget)
+	for _, step := range []struct {
+		silence time.Duration
+		pressed bool
+	}{{30 * time.Second, true}, {2 * time.Minute, false}} {
+		for range 10 {
+			b.gaugeLoad(b.time() + step.silence)
+		}
+		if b.Pressure() > 0 != step.pressed {
+			t.Errorf("after %v of silence the pressure is %v", step.silence, b.Pressure())
+		}
+	}
+}
