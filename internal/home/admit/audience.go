@@ -11,7 +11,9 @@ const (
 	// twice a town square's peak. It may save up what its audience allows for deliveryBurstTime.
 	leastChannelRate  = 80 << 10
 	deliveryBurstTime = 10 * time.Second
-	// A user's sends in doubt pass the audience's limits up to these, which is all that a false claim gains.
+	// Sends in doubt may borrow a second burst of their channel's habit, and borrowedTime of its audience.
+	// A user's may do so up to excusedBytes and excusedRate, which is all that a false claim gains.
+	borrowedTime = 2 * time.Second
 	excusedBytes = 64 << 10
 	excusedRate  = 1 << 10
 )
@@ -31,23 +33,29 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	alone := charge{&c.deliveries, bytes / max(spare, leastChannelRate), share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"}
 	// This also runs down in calm, so the posts that make the pressure have used up their channels' bursts.
 	together := charge{&c.surges, c.habit.Cost(now, send.HeldBytes(), r.Tick()), share * burst, rate, "the network is delivering all that it can, and the channel is busier than usual"}
-	c.surges.spent = min(c.surges.spent, burst)
+	if c.surges.spent = min(c.surges.spent, 2*burst); r.weather.Pressure == 0 {
+		c.surges.spent = min(c.surges.spent, burst)
+	}
+	// A refusal cannot settle a send in doubt, so it goes first. It is still charged, since slow answers put a whole crowd in doubt.
+	excuse := charge{&u.excuses, bytes, excusedBytes, excusedRate, ""}
+	excused := send.InDoubt && excuse.wait(now) == 0
+	if excused {
+		alone.burst, together.burst = deliveryBurstTime.Seconds()+borrowedTime.Seconds(), 2*burst
+	}
 
 	wait, over := alone.wait(now), alone.over
 	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
-	if surgeWait := r.surgeWait(now, together, u, c); surgeWait > wait {
+	if surgeWait := r.surgeWait(now, together, c, u.floods(now) && !excused); surgeWait > wait {
 		wait, over = surgeWait, together.over
 	}
-	switch excuse := (charge{&u.excuses, bytes, excusedBytes, excusedRate, ""}); {
-	case c.limits.ByteRate > 0:
-	case wait == 0:
+	if c.limits.ByteRate == 0 {
+		if wait > 0 {
+			return overloaded(over, wait)
+		}
 		alone.spent, together.spent = alone.spent+alone.cost, together.spent+together.cost
-	case send.InDoubt && excuse.wait(now) == 0:
-		// A refusal cannot settle it, so it would stay in doubt for as long as the flood lasts.
+	}
+	if excused {
 		excuse.spent += excuse.cost
-		return nil
-	default:
-		return overloaded(over, wait)
 	}
 	c.poster = u
 	c.habit.Add(now, &r.weather, together.cost)
@@ -55,8 +63,7 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 }
 
 // surgeWait returns how long the network's pressure puts a post off. A flood gets only what the channel's other users leave.
-func (r *rates) surgeWait(now time.Duration, together charge, u *user, c *channel) time.Duration {
-	floods := u.floods(now)
+func (r *rates) surgeWait(now time.Duration, together charge, c *channel, floods bool) time.Duration {
 	if floods {
 		together.burst = 0
 		// The neighbours' hints do not queue behind its own.

@@ -79,3 +79,19 @@ func TestUnderPressureAFlooderLeavesTheChannelsHabitToItsNeighbours(t *testing.T
 		}
 	}
 }
+
+// Slow answers make every sender repeat, so a crowd's doubts must not get round the limits.
+func TestACrowdInDoubtIsHeldLikeAnyOther(t *testing.T) {
+	for _, pressure := range []float64{0, 1} {
+		steady := func(inDoubt bool) float64 {
+			r := surgeRig()
+			r.SetPressure(r.clock, pressure)
+			crowd := func() string { return fmt.Sprint(r.keys) }
+			r.flood(10*time.Second, crowd, inDoubt)
+			return r.flood(5*time.Second, crowd, inDoubt)
+		}
+		if certain, doubting := steady(false), steady(true); doubting > certain+1 {
+			t.Errorf("under the pressure %v a crowd got %v posts a second, and %v in doubt", pressure, certain, doubting)
+		}
+	}
+}
