@@ -15,8 +15,12 @@ Bridges have three-core hosts, and peers four-core ones with about 2,700 each. E
 | **1,000,000** | 0b267a5 | **301 million of 894 million;** 2,987 sends unanswered | 168 s | **Collapsed at the kill, and never recovered** |
 | 500,000 | 0b267a5 | 371,528 of 332 million | 28.4 s | Held through the kill and the freeze; late in the storm |
 | 500,000 | 02968da | 52,680 of 332 million | 24.4 s | The same hosts and trace, run just before the row above |
+| The slice, with a bridge frozen in the storm | 6ed9032 | 133,214 of 103 million | 12.9 s | All caught up in 15.2 s. Its peers' hosts were 80% busy in calm. |
+| **1,000,000** | 5a688c0 | **4.3 million of 906 million;** 12 sends unanswered | 28.5 s | [Held through the kill and the freeze](#the-second-million); late in the storm, and on one host |
 
 A real partition of a fifth of the eighth had 43 late deliveries at ff1412c (9.3 s), and 230,823 at f3d1a16, which lacked [`leisure`](mesh-cost.md#wrong-guesses).
+At 37b54d8 three runs had 176,454, 301 and 687. I mistimed two of them: the first was healed 1.5 to 2.5 s after the trace said, and counts that against the product, and the second's cut was ordered twice.
+In the last two nearly all late deliveries were on one weak host.
 
 ## The collapse
 
@@ -47,24 +51,42 @@ A seat that is not heard may have anything, so a bridge that is cut off still se
 | The slowest between peers that stayed, in the storm | 19.7 s | 5.7 s |
 | The slowest after the kill | 1.5 s | 2.9 s |
 
-**This does not show that the million is cured.** The old code did not collapse at half the size, so I have no reproduction, and no second million could be paid for:
-starting it cost 204 core-hours and the collapsed run 255. The three parts were not measured apart.
+That did not cure it. The old code did not collapse at half the size, and the three parts were not measured apart.
 
 A second reader then found that a seat which is often a little late would never count as having a home, so that peers could wait without bound.
-The mark now lasts 2 s at most, which covers an election, and another seat's count of doubtful homes no longer matters. That form has not run on many machines.
+The mark now lasts 2 s at most, which covers an election, and another seat's count of doubtful homes no longer matters.
 
 The TypeScript client follows the same rule. In its model an election cost it nine pings, a dial and a new standby, and now costs nothing. It heeds a beat's slack too,
 but not `hold`: it has no way yet to test a lone primary when a send stalls.
 
-## Deliveries that the lab calls lost
+## Reproducing it for a thirtieth of the cost
 
-The lab owes a peer that joins a channel in mid-run every message from 5 s after it *asked*. A join that takes longer starts later, and the lab counts the difference as lost: 169,685 in the million,
-and 1 in the half at 0b267a5. That one is peer 460283, which asked to join in the storm, and got 243 to 288 of 242 to 288. Those of the million's findings that I read have the same shape, a late start with no hole.
-But a report lists only a few, so I have not seen all of them. Promise 7 counts from when `Subscribe` returns. The lab now records that time for each join that took over 5 s, and counts what such a join passed over as late.
-Whatever was saved after the return and missed is still lost: a post first tried after it, or, which is new, one whose ID is 1.5 s later.
+What the million had, and the half did not, was bridges' hosts with no room. So I gave 31,250 peers six bridges on *two*-core hosts: 60 cores in all. They were 67% busy in calm, and one kill made 559,927 deliveries late, by up to 63 s.
+I should have tried that before the first million. Two lines of work followed, both on those machines: [half the bridges' writes went](mesh-cost.md#pacing-by-answers), and [a strained bridge sends less](strain.md).
+With the first alone the kill cost 3.1 s, and with the second alone 2.7 s.
+
+A storm's reads of a bridge's own homes each cost a quorum check. They now gather behind an unanswered one (6ed9032): 100,061 questions in a run before, and 20,603 after.
+
+## The second million
+
+It joined in 27.7 s. The kill cost 2.0 s and the freeze 2.4 s, where the first run never came back from the kill. Moves for silence fell from 1.1 million to 57,000, and urgent dials from 2.6 million to 30,000.
+The late deliveries have two causes:
+
+- **The storm, about nine in ten.** Every host has some 10,000, so I take them for a few slow posts to large channels, and not for slow readers. The queued posts of the 200,000 who dialled in one instant had a p99 of over 9 s.
+  The bridges' hosts were 89% busy on average, and 256,000 dials timed out in the whole run. Between peers that stayed, the slowest took 9.4 s.
+- **One host of 368,** 90% busy in calm, fell behind in the first seconds and took 40 s to come back. It has the slowest delivery, and the unanswered sends that the report lists.
+
+The eighth on eight-core hosts, which have twice the peers behind one ceiling of packets, failed much as that host did: 8.2 million late at 37b54d8, beginning before the freeze, with the hosts only 64% busy.
+
+Two designs have been tried for a starved host: [holding still](congested-links.md), and [patience with a slow parent](mesh-cost.md#repairs-in-a-storm). Not tried: such a peer gives up its parents, and gets all its channels from its bridge in one write a tick.
+By a model of the trace that is 1.6 writes a second for 2.4. It needs a cap at the bridge, or a storm would move everyone there at the worst moment.
+
+## Deliveries that the lab called lost
+
+The lab owed a peer that joins a channel in mid-run every message from 5 s after it *asked*, and so counted what a slower join passed over as lost: 169,685 in the first million.
+Promise 7 counts from when `Subscribe` returns. The lab now records that time and counts those as late (7ba88c2), and the second million lost none.
 
 ## What remains in the storm
 
-In the half, 100,000 returners fetch 10.4 GB. For some 10 s the bridges' hosts are 80% busy on average and the peers' 78–88%, and the door holds returners in line.
-The slowest was caught up in 26 s, against a target of 15. Tried: a lane of their own at two prices, history from the feed's last two minutes, and one question for a home's reads.
-Not tried: catching up from neighbours, and resuming TLS sessions.
+The 200,000 fetch 23 GB, and the slowest was caught up in 23 s, against a target of 15. Tried: a lane of their own at two prices, a second line, history from the feed's last two minutes, one question for a home's reads,
+and rounds on every second tick. Not tried: catching up from neighbours, and resuming TLS sessions. A peer with nothing to send could put off its first dial, but it cannot know that it is in a crowd, so every phone would pay for that.
