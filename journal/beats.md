@@ -69,7 +69,7 @@ My first build left the head out of the beat that announces the ticking, and fro
 
 My one-run figures were too kind. On a quiet machine, three runs in turn with 356f9af, 2,000 processes: frozen max 2.06, 1.80, 1.97 s against 1.44, 1.27, 1.31.
 In the eighth it was 2.43 s, and 0.91 s between peers that stayed with their bridges. So the loss is smaller than the prototype's, but it is not gone.
-I did not trace it. [Step by step](rounds.md#each-step-by-itself), the beats and hints changed neither the CPU nor the frozen maximum beyond noise, and most of the loss came later.
+A later trace on real machines found the sum of an election (1.0 s), the round that the post then waits for, and the ladder of a peer that has moved. Such a peer is now served as it joins, and 2,000 processes take 1.0–1.1 s. [Step by step](rounds.md#each-step-by-itself), the beats and hints changed neither the CPU nor the frozen maximum beyond noise, and most of the loss came later.
 One part is known: a peer whose parent has vanished learns of it only from its own next beat.
 
 A rolling restart of the benchmark's network takes 9.2–9.7 s, against 6.6–7.2. A draining bridge sends each peer away at its next beat, which is the likely reason.

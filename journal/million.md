@@ -56,8 +56,7 @@ That did not cure it. The old code did not collapse at half the size, and the th
 A second reader then found that a seat which is often a little late would never count as having a home, so that peers could wait without bound.
 The mark now lasts 2 s at most, which covers an election, and another seat's count of doubtful homes no longer matters.
 
-The TypeScript client follows the same rule. In its model an election cost it nine pings, a dial and a new standby, and now costs nothing. It heeds a beat's slack too,
-but not `hold`: it has no way yet to test a lone primary when a send stalls.
+The TypeScript client follows the same rule. In its model an election cost it nine pings, a dial and a new standby, and now costs nothing.
 
 ## Reproducing it for a thirtieth of the cost
 
