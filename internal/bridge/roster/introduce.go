@@ -39,6 +39,8 @@ type place struct {
 	children ordered.Map[*membership, *membership]
 	// root is whether the bridge means to go on pushing to it.
 	root bool
+	// resting is whether it wants no parent.
+	resting bool
 	// offers counts the introductions since it last had a parent. The next is due at offerAt.
 	// offeredAt is that of the last, until the member has a parent.
 	offers             int
@@ -79,7 +81,7 @@ func (r *Roster) noteStanding(now time.Duration, m *membership, standing *wire.S
 	if m.claim.seq == 0 && standing.After > m.topic.window.Head.Seq {
 		m.claim = claim{seq: standing.After, at: now}
 	}
-	m.has, m.room, m.leafRoom = max(m.has, standing.After), room, leafRoom
+	m.has, m.room, m.leafRoom, m.resting = max(m.has, standing.After), room, leafRoom, standing.Resting
 	if !m.eager || orphaned {
 		m.depth, m.offers, m.pushed = int(standing.Depth), 0, 0
 	}
@@ -105,6 +107,10 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 	r.callBack(now, m.peer)
 	// A new relay's place waits for its call back and for its first report. A member that returns finds trees that stand.
 	uncalled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling
+	if m.resting {
+		c.setRoot(m, false)
+		return
+	}
 	if !m.eager || !m.placed || uncalled && !m.peer.Returning || m.peer.reachable && !relay {
 		return
 	}

@@ -78,3 +78,13 @@ func TestAMemberWithAParentIsServedWhenItJoins(t *testing.T) {
 		t.Errorf("it was sent %d runs", r.pushes[2])
 	}
 }
+
+func TestAMemberThatRestsIsOfferedNoParent(t *testing.T) {
+	r := newCircle(2)
+	r.stand(2, &wire.Standing{Eager: true, After: 7, Resting: true})
+	r.wait(3 * wire.BeatEvery)
+	resting := r.offers
+	if r.stand(2, &wire.Standing{Eager: true, After: 7}); resting != 0 || r.offers != 1 {
+		t.Errorf("it had %d offers in its rest, and %d in all", resting, r.offers)
+	}
+}

@@ -52,7 +52,7 @@ func (n *Node) seekAll(now time.Duration) {
 // takeDial reports whether the node may try a contact now. A wait that has begun is kept to its end,
 // or else all the peers behind one queue would dial as it cleared.
 func (n *Node) takeDial(now time.Duration) bool {
-	if now < n.dialAt {
+	if now < n.dialAt || n.rest.resting() {
 		return false
 	}
 	waited := n.dialAt != 0

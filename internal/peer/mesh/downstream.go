@@ -28,7 +28,7 @@ func (ch *channel) edgeTo(other *neighbour) *edge {
 }
 
 // Lagging reports whether the node is too slow to take children. It would lose them, have room again, and be handed more.
-func (n *Node) Lagging() bool { return n.Uplink.Lag() >= relayLag }
+func (n *Node) Lagging() bool { return n.Uplink.Lag() >= relayLag || n.rest.resting() }
 
 // room returns how many more children the channel can take, and how many of them may be leaves.
 func (n *Node) room(ch *channel) (room, leafRoom int) {

@@ -111,6 +111,7 @@ type Node struct {
 	// starts counts the windows that have been begun.
 	starts uint64
 	lag    deliveryLag
+	rest   rest
 }
 
 type channel struct {
@@ -263,6 +264,9 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 	case *wire.Frame_Beat:
 		if n.heardAt = now; len(kind.Beat.Stale) == 0 {
 			n.beatAt = now
+		}
+		if kind.Beat.Echo == 0 {
+			n.reviewRest(now, kind.Beat)
 		}
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)

@@ -150,7 +150,7 @@ func (n *Node) dropEdges(now time.Duration, ch *channel) {
 
 // standing is what the bridge has been told of a node's place in a mesh.
 type standing struct {
-	fed                   bool
+	fed, resting          bool
 	depth, room, leafRoom int
 }
 
@@ -162,7 +162,7 @@ func (n *Node) reportSource(ch *channel) {
 }
 
 func (n *Node) report(ch *channel) {
-	current := standing{fed: ch.fed()}
+	current := standing{fed: ch.fed(), resting: n.rest.resting()}
 	if n.ListenPort != 0 {
 		current.depth = ch.depth()
 		current.room, current.leafRoom = n.room(ch)
@@ -172,7 +172,7 @@ func (n *Node) report(ch *channel) {
 	}
 	ch.reported = current
 	n.Effects.Send(n.bridge, &wire.Standing{
-		Channel: ch.name, Eager: ch.fed(), After: ch.window.Head.Seq,
+		Channel: ch.name, Eager: ch.fed(), Resting: current.resting, After: ch.window.Head.Seq,
 		Depth: uint32(current.depth), Room: uint32(current.room), LeafRoom: uint32(current.leafRoom),
 	})
 }

@@ -2315,8 +2315,10 @@ type Standing struct {
 	// Hops from a bridge; 1 for a root.
 	Depth uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
 	// Free places for children, and how many of those a leaf may take.
-	Room          uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
-	LeafRoom      uint32 `protobuf:"varint,6,opt,name=leaf_room,json=leafRoom,proto3" json:"leaf_room,omitempty"`
+	Room     uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
+	LeafRoom uint32 `protobuf:"varint,6,opt,name=leaf_room,json=leafRoom,proto3" json:"leaf_room,omitempty"`
+	// The peer is starved, and wants no parent for now.
+	Resting       bool `protobuf:"varint,7,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2391,6 +2393,13 @@ func (x *Standing) GetLeafRoom() uint32 {
 		return x.LeafRoom
 	}
 	return 0
+}
+
+func (x *Standing) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 type Contact struct {
@@ -5250,14 +5259,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04Ping\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\rR\x05lagMs\"\x97\x01\n" +
+	"\x06lag_ms\x18\x03 \x01(\rR\x05lagMs\"\xb1\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05eager\x18\x02 \x01(\bR\x05eager\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05depth\x18\x04 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1b\n" +
-	"\tleaf_room\x18\x06 \x01(\rR\bleafRoom\"?\n" +
+	"\tleaf_room\x18\x06 \x01(\rR\bleafRoom\x12\x18\n" +
+	"\aresting\x18\a \x01(\bR\aresting\"?\n" +
 	"\aContact\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"q\n" +

@@ -2204,6 +2204,16 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LeafRoom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeafRoom))
 		i--
@@ -5662,6 +5672,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.LeafRoom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeafRoom))
+	}
+	if m.Resting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11546,6 +11559,26 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
