@@ -77,8 +77,7 @@ The late deliveries have two causes:
 
 The eighth on eight-core hosts, which have twice the peers behind one ceiling of packets, failed much as that host did: 8.2 million late at 37b54d8, beginning before the freeze, with the hosts only 64% busy.
 
-Two designs have been tried for a starved host: [holding still](congested-links.md), and [patience with a slow parent](mesh-cost.md#repairs-in-a-storm). Not tried: such a peer gives up its parents, and gets all its channels from its bridge in one write a tick.
-By a model of the trace that is 1.6 writes a second for 2.4. It needs a cap at the bridge, or a storm would move everyone there at the worst moment.
+Neither [holding still](congested-links.md) nor [patience with a slow parent](mesh-cost.md#repairs-in-a-storm) was enough for such a host. After this run I added [a rest](mesh-cost.md#a-starved-peer-rests), which has not run on the million.
 
 ## Deliveries that the lab called lost
 
