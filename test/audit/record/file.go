@@ -17,12 +17,20 @@ import (
 // Suffix ends the name of a record's file.
 const Suffix = ".audit.jsonl.gz"
 
-// Writer appends to one file. It is safe for concurrent use.
+// batchBytes of lines are compressed together.
+const batchBytes = 1 << 20
+
+// Writer appends to one file. It is safe for concurrent use. No caller waits for the compression,
+// since a subscriber that did would get its next message late.
 type Writer struct {
-	mu   sync.Mutex
 	file *os.File
 	zip  *gzip.Writer
-	err  error
+
+	mu    sync.Mutex
+	lines []byte
+	err   error
+	// stored waits for every batch so far, and returns the first failure. Only its one successor calls it.
+	stored func() error
 }
 
 // Create starts the file NAME in a folder.
@@ -35,7 +43,7 @@ func Create(dir, name string) (*Writer, error) {
 		return nil, err
 	}
 	zip, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	return &Writer{file: file, zip: zip}, err
+	return &Writer{file: file, zip: zip, stored: func() error { return nil }}, err
 }
 
 // Write adds an entry. Close reports a failure.
@@ -43,10 +51,23 @@ func (w *Writer) Write(entry Entry) {
 	line, err := json.Marshal(entry)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil {
-		_, err = w.zip.Write(append(line, '\n'))
-	}
 	w.err = cmp.Or(w.err, err)
+	if w.lines = append(append(w.lines, line...), '\n'); len(w.lines) >= batchBytes {
+		w.store()
+	}
+}
+
+// store compresses the lines in the background, behind those before them.
+func (w *Writer) store() {
+	lines, earlier, done := w.lines, w.stored, make(chan error, 1)
+	w.lines, w.stored = make([]byte, 0, 2*batchBytes), func() error { return <-done }
+	go func() {
+		err := earlier()
+		if err == nil {
+			_, err = w.zip.Write(lines)
+		}
+		done <- err
+	}()
 }
 
 // Note opens a window, now unless it has a From, and returns the function that closes it.
@@ -62,7 +83,10 @@ func (w *Writer) Note(window Window) (end func()) {
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return errors.Join(w.err, w.zip.Close(), w.file.Close())
+	w.store()
+	err := w.stored()
+	w.stored = func() error { return os.ErrClosed }
+	return errors.Join(w.err, err, w.zip.Close(), w.file.Close())
 }
 
 // Record is the entries of any number of files.
