@@ -40,6 +40,19 @@ so the budget refuses what they could have delivered. That is the price of not a
 - **Clubs waited in calm,** since one bridge's own load is uneven. It now needs 1.6 budgets.
 - By arithmetic, one user's 1,024 devices in every channel would have been two thirds of the stand-in's budget. A user now counts for 64 memberships at a seat.
 
+## Where it failed open
+
+At 37b54d8 the stand-in saved 101,000 of 131,000 sends at thirty times, and fell 210 s behind. Its records and the audit's `surges` showed three holes, and one unfairness.
+
+| hole | how it showed | change |
+| --- | --- | --- |
+| Each user's first sends in doubt passed both of a channel's limits. Acks of 3 s put the whole crowd in doubt. | The town square saved up to 352 a second, where its limits come to about 42 and 70. In a unit test a crowd got 28 a second, and all 500 in doubt. | They are charged, and only borrow ahead of the others (3269975). |
+| A late word of a home's load counted as none. | Bridges were pressed for 3 to 25 s of a flood of 16 s and its long backlog. | It keeps up a pressure that has begun. |
+| A seat samples only the bridges that it feeds, so one whose peers had left saw little load, and still led. | Pressed for 1.2 s, where the others were for 7.2. | It heeds a fuller seat's pressure. |
+| A flooder kept its channel's allowance empty, and its hints at 10 s. | A phone's post waited 29 s. | A flooder gets only what the others leave. The same seed then gave 4.7 s. |
+
+With 2,000 processes on six cores at thirty times, one run each: 304,217 late and 25.5 s before all four, and none and 1.5 s after. They were not measured apart.
+
 ## Sends with no answer in 13 s
 
 The outbox gives up after 12 s, on the peer's timer. With all limits lifted at thirty times, timers that were over 0.8 s late had waited a mean of 0.4 s to run, 0.8 s behind readers and 1.3 s for the lock, and at worst 19 s for the lock.
@@ -47,6 +60,7 @@ Those processes got a 500th of a core. The eight cases listed from the stand-in 
 
 ## Left open
 
+- One user who floods many large channels causes pressure. In a trial with a tight budget, 10 to 171 of the others' attempts were refused, nearly all in the first 1.5 s, before the flooder shows. A cure needs a user's cost over all shards.
 - Target load is 0.63 of the budget at every size of the traffic model. A network whose peers all share several busy channels is over it in calm, and its operator must raise it.
 - While many clubs are flooded, the bursts of an unflooded channel of about a thousand are refused: 408 refusals in the model's 15 s.
 - In the million's model, refused posts that come back are still being refused 10 s after a flood of thirty times.
