@@ -57,6 +57,22 @@ and a word to the parent of what had come. They were a quarter of a host's write
 The count of late deliveries varies more between runs than between these rows, so only the repairs are shown to have fallen. Halving the rounds cut a host's writes by a fifth, and lengthened every wait by more than it saved.
 The patience first held for a parent that had been heard in the last second, which lowered the share after relays die to 83%. It now ends when the parent pauses: 88–89%.
 
+## A starved peer rests
+
+One host of the second million, and every eight-core host, fell tens of seconds behind and stayed there. Its peers got each message twice, from a repair and then from the parent, dropped that parent, and dialled the next.
+To reproduce it I gave two of twelve hosts half the cores: 27,000 peers, the million's script, on two sets of machines.
+
+| build | over 5 s | slowest | sends unanswered |
+| --- | --- | --- | --- |
+| Before | 1,054,139; 451,167 | 93; 75 s | 280; 60 |
+| A peer that lags at three beats in a row leaves its meshes for 30 to 60 s (not committed) | 98,134; 103,125 | 15; 13 s | 0; 0 |
+| **The same after 4 s of lagging,** and its bridge is told to offer nothing | 248,403; 230,062 | 23; 36 s | 19; 38 |
+
+The second row failed the simulator: one pause leaves three lagging beats behind, so a thawed peer rested, and its bridge went on offering parents. The third mends that, but acts one beat later, which gives back part of the gain.
+Its commit message has the second row's figures, which is wrong. A trigger that tells a new late beat from the memory of an old one should have both; I had no time to measure it.
+
+A bridge that has slack ends all rests, and one that holds its peers back allows no new one. So a storm cannot move everyone to the bridges, and for that reason a rest helps little in one.
+
 ## Wrong guesses
 
 - **The 21.8 s in the first seconds** of the second eighth looked like the mesh. It was a regression in reads: an idle home answered with group time 0, and every subscription reread its first message.
