@@ -49,3 +49,7 @@ The overload offered 9,600 posts of 1 KB a second to disks capped at 4 MiB/s, wh
 
 Four bridges and three loads on their own machines, for 225 s: power loss on one bridge, a freeze, a bridge and then a load cut off, an emptied disk, and power loss on all four, twice.
 Every promise held: 41,789 posts saved, 2.1 million deliveries, the slowest in 1.35 s, and 0.36 s to return from the cut. It left out the one-way cuts, the drains, the replacement, the restore and the overload.
+
+## At e0d0e3b
+
+The same machines and faults for 200 s, with one power loss on all four. Every promise held: 37,332 posts saved, 1.9 million deliveries, and the slowest in 3.2 s.

@@ -60,5 +60,5 @@ It costs some 100 lines and 23% more signature checks, probably because a channe
 
 ## What is left
 
-A peer of the half million makes 3.4 writes a second against a target of 2.5, and a packed peer costs 5.1 times the bare relay against 1.5. Idle, it makes 0.9 writes. The rest is one write a tick from each distinct parent, and the clubs' prompt messages.
+A peer of the million makes 3.2 writes a second against a target of 2.5, and a packed peer costs 5.1 times the bare relay against 1.5. Idle, it makes 0.9 writes. The rest is one write a tick from each distinct parent, and the clubs' prompt messages.
 Choosing one parent for several channels was meant to close that gap, and gained nothing in the simulator.

@@ -58,6 +58,16 @@ With 2,000 processes on six cores at thirty times, one run each: 304,217 late an
 The outbox gives up after 12 s, on the peer's timer. With all limits lifted at thirty times, timers that were over 0.8 s late had waited a mean of 0.4 s to run, 0.8 s behind readers and 1.3 s for the lock, and at worst 19 s for the lock.
 Those processes got a 500th of a core. The eight cases listed from the stand-in were all on one host. No run since c93f97b has had one.
 
+## On the whole stand-in
+
+| | ten times | thirty times |
+| --- | --- | --- |
+| 0.2.0 | 36 million late, 85 s | not run |
+| The budget (37b54d8) | 7,639 late, 7.5 s | 75 million late, 210 s; 101,000 of 131,000 sends saved |
+| With the gauge and the sends in doubt mended, and peers that rest (e0d0e3b) | None late, 4.7 s | 2.7 million late, 25 s; 43,000 saved |
+
+What is left comes from the flood's first second, which is accepted before any home has heard of the others' load.
+
 ## Left open
 
 - One user who floods many large channels causes pressure. In a trial with a tight budget, 10 to 171 of the others' attempts were refused, nearly all in the first 1.5 s, before the flooder shows. A cure needs a user's cost over all shards.
