@@ -73,3 +73,21 @@ func TestADeadPrimaryDoesNotTakeADialUnderWayWithIt(t *testing.T) {
 		t.Errorf("it has not given up its primary: %+v", u.Tally)
 	}
 }
+
+func TestWhatWasHeldUpInACutDoesNotPassForNews(t *testing.T) {
+	due := func(at time.Duration) *wire.Frame { return wire.Wrap(&wire.Beat{DueMs: uint32(at.Milliseconds())}) }
+	u := onThreeBridges(&pinger{})
+	u.SetGrants([]string{"grant"})
+	u.Tick(step)
+	u.Receive(step, 1, wire.Wrap(&wire.Welcome{}))
+	u.Receive(time.Second, 1, due(time.Second))
+	const healed = 11 * time.Second
+	for _, held := range []*wire.Frame{wire.Wrap(&wire.Run{}), due(3 * time.Second), due(5 * time.Second)} {
+		if u.Receive(healed, 1, held); u.State(healed) == Connected {
+			t.Errorf("it is connected by %v", held)
+		}
+	}
+	if u.Receive(healed, 1, due(healed-wire.BeatEvery)); u.State(healed) != Connected {
+		t.Errorf("with the bridge's latest beat it is %s", u.State(healed))
+	}
+}

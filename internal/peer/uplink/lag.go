@@ -6,6 +6,8 @@ const (
 	maxLag = time.Second
 	// calmLag, and a quarter of the round trip, is jitter and no sign of a queue.
 	calmLag = 30 * time.Millisecond
+	// oldNews is more than the gap between two beats, with all their slack.
+	oldNews = 3500 * time.Millisecond
 )
 
 // rhythm finds how long a link's beats have waited in queues, by comparing each with the quickest.
@@ -26,10 +28,25 @@ func (r *rhythm) lateness(now time.Duration, dueMs uint32) time.Duration {
 	return time.Duration(lateMs) * time.Millisecond
 }
 
+// backlog is what comes over a link after a long silence. Its bridge may have hung up since, so the
+// peer does not call itself connected before a recent beat, or until the backlog must have passed.
+type backlog struct {
+	until time.Duration
+	// usualMs is the rhythm's from before the silence.
+	usualMs uint32
+}
+
+func (b *backlog) noteBeat(now time.Duration, dueMs uint32) {
+	if int32(uint32(now.Milliseconds())-dueMs-b.usualMs) < int32(oldNews.Milliseconds()) {
+		b.until = 0
+	}
+}
+
 // noteLag keeps the worst of the recent waits.
 func (u *Uplink) noteLag(waited time.Duration) { u.lag = max(u.lag, min(waited, maxLag)) }
 
 func (u *Uplink) timeBeat(now time.Duration, dueMs uint32) {
+	u.primary.backlog.noteBeat(now, dueMs)
 	u.lag -= u.lag / 3
 	u.noteLag(u.primary.rhythm.lateness(now, dueMs))
 }

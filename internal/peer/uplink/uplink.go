@@ -131,8 +131,9 @@ type conn struct {
 	// answeredAt is when it last answered one, or 0. Unlike heard, a stream of acks does not move it.
 	answeredAt time.Duration
 	// flowed is when it last carried a page or part of a large frame. A Ping or its answer may be queued behind more.
-	flowed time.Duration
-	rhythm rhythm
+	flowed  time.Duration
+	rhythm  rhythm
+	backlog backlog
 	// brisk is whether its last beat promised the next in half the time.
 	brisk bool
 	// slack is how much later than usual it has said that it may speak.
@@ -239,7 +240,7 @@ func (u *Uplink) Bridges() (primary, standby string) {
 // State returns how well the peer is connected.
 func (u *Uplink) State(now time.Duration) State {
 	switch {
-	case !u.primary.welcomed || now >= u.doubtAt():
+	case !u.primary.welcomed || now < u.primary.backlog.until || now >= u.doubtAt():
 		return Connecting
 	case u.primary.newsless:
 		return Stale
@@ -278,6 +279,9 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 	c := u.find(link)
 	if c == nil {
 		return false
+	}
+	if c == &u.primary && c.rhythm.known && now-c.heard > oldNews {
+		c.backlog = backlog{now + wire.BeatEvery, c.rhythm.usualMs}
 	}
 	c.heard = now
 	switch kind := frame.Kind.(type) {
