@@ -124,3 +124,22 @@ Only the bridge knows how long a home has been silent, so its problem now says f
 One that stalls just as the call begins costs a little more than before, by arithmetic 6.7 s for 5.2 over 300 ms round trips, since the bridge counts silence from when a word was due.
 
 A frozen leader alone did not force the fault: in 28 timings over 300 ms the slowest call took 3.9 s, against a limit of 4.2. The test holds up the first votes, so that the election takes two rounds.
+
+## Seeds 601 and 602
+
+No run lost, repeated or reordered a message. Each scenario had three or four cores, where it asks for six.
+
+| commit | seed | held | failed | deliveries | slowest |
+| --- | --- | --- | --- | --- | --- |
+| 5a688c0 | 601 | 57 | `returns-far`, `phones-flooded` | 18.1 million | 10.0 s |
+| 05c9350 | 602 | 58 | `offline-grants`, `phones`, `phones-flooded` | 19.2 million | 6.0 s |
+| e538544 | 602 | 9, on cuts and absences | `returns-far` | 4.8 million | 5.4 s |
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| No scenario came near the budget of all channels, or starved a bridge. | | `surges` and `stutters`. The first found [two faults](surges.md#where-it-failed-open). |
+| 601: phones were late, while builds shared their cores. Alone on seven, both held, with 0.2.0's client too. | Probably the next row, and the builds. | |
+| `throttled`, seed 502, on six cores: 10.4 s | The recorder compressed under one lock, and about 50 readers queued for it. | It compresses in the background: 2.6 s. |
+| `offline-grants`: `connected` for 53 ms during a lapse | Frames that the cut had held up, from a bridge that had hung up since. | A Go peer waits for a recent beat. TypeScript is unchanged. |
+| 602: phones were up to 1 s late, after a suspension and in a flood of large posts. | Not traced. Both fell in the same two seconds, on the same cores. | None. |
+| `returns-far`: one post took 5.4 s. | By its times, the repeat of a send that had ended unknown waited for its own last attempt to lapse. | None. Passing that attempt is safe only if no earlier send was given up with it. |
