@@ -141,5 +141,5 @@ No run lost, repeated or reordered a message. Each scenario had three or four co
 | 601: phones were late, while builds shared their cores. Alone on seven, both held, with 0.2.0's client too. | Probably the next row, and the builds. | |
 | `throttled`, seed 502, on six cores: 10.4 s | The recorder compressed under one lock, and about 50 readers queued for it. | It compresses in the background: 2.6 s. |
 | `offline-grants`: `connected` for 53 ms during a lapse | Frames that the cut had held up, from a bridge that had hung up since. | A Go peer waits for a recent beat. TypeScript is unchanged. |
-| 602: phones were up to 1 s late, after a suspension and in a flood of large posts. | Not traced. Both fell in the same two seconds, on the same cores. | None. |
+| 602: phones were up to 1 s late, after a suspension and in a flood of large posts. | Only the phones lagged: one caught up at about 1,000 messages a second. Both fell in the same two seconds on the same cores, so processor time is the guess. | None. |
 | `returns-far`: one post took 5.4 s. | By its times, the repeat of a send that had ended unknown waited for its own last attempt to lapse. | None. Passing that attempt is safe only if no earlier send was given up with it. |
