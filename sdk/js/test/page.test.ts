@@ -250,7 +250,15 @@ test("what retention has removed does not pass for the channel's beginning", asy
   const neighbour = await network.client("neighbour");
   await say(neighbour, "general", numbered("gone", 3));
   await expect.poll(async () => (await neighbour.history("general")).expiredThrough).toBe(3);
-  await shown(await visit("latecomer"), "#beginning:visible").toEqual(["3 earlier messages expired."]);
+  // Each seat sweeps on its own timer, so a page may still get some of them from another. It must account for all three.
+  for (let visits = 0, kept = 3; kept > 0; visits++) {
+    const page = await visit(`latecomer${visits}`);
+    await shown(page, "#beginning:visible").toEqual([expect.stringMatching(/expired|is the beginning/)]);
+    kept = await page.locator("#messages .text").count();
+    const tops = ["3 earlier messages expired.", "2 earlier messages expired.", "1 earlier message expired."];
+    await shown(page, "#beginning:visible").toEqual([tops[kept] ?? "This is the beginning of the channel."]);
+    await page.close();
+  }
 });
 
 async function joinChannel(page: Page, name: string): Promise<void> {
