@@ -105,12 +105,12 @@ func (r *Roster) introduce(now time.Duration, m *membership) {
 	}
 	c, relay := m.circle, m.circle.relays.Get(m) != nil
 	r.callBack(now, m.peer)
-	// A new relay's place waits for its call back and for its first report. A member that returns finds trees that stand.
-	uncalled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling
 	if m.resting {
 		c.setRoot(m, false)
 		return
 	}
+	// A new relay's place waits for its call back and for its first report. A member that returns finds trees that stand.
+	uncalled := m.peer.awaitsTurn(now) || m.peer.calls == 0 && m.peer.calling
 	if !m.eager || !m.placed || uncalled && !m.peer.Returning || m.peer.reachable && !relay {
 		return
 	}

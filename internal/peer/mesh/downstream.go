@@ -59,18 +59,13 @@ func (n *Node) serve(now time.Duration, from *neighbour, frame *wire.Frame) {
 			n.removeEdge(now, ch, from)
 		}
 	case *wire.Frame_Pull:
-		have := &wire.Have{}
-		n.eachEdge(now, from, kind.Pull.After, func(ch *channel, e *edge) {
-			n.push(ch, e)
-			have.Heads = append(have.Heads, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
-		})
-		n.endTrains()
-		n.Effects.Send(from.link, have)
+		n.answerPull(now, from, kind.Pull.After)
 	}
 }
 
-// eachEdge notes a neighbour's heads, and visits the current edges that they belong to.
-func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, visit func(*channel, *edge)) {
+// answerPull sends a child what follows its heads, and then the node's own, in the channels where it has a current edge.
+func (n *Node) answerPull(now time.Duration, from *neighbour, heads []*wire.Head) {
+	have := &wire.Have{}
 	for _, head := range heads {
 		ch := n.channels.Get(head.Channel)
 		if ch == nil {
@@ -79,9 +74,12 @@ func (n *Node) eachEdge(now time.Duration, from *neighbour, heads []*wire.Head, 
 		n.expireEdges(now, ch)
 		if e := ch.edgeTo(from); e != nil {
 			e.has = max(e.has, head.Seq)
-			visit(ch, e)
+			n.push(ch, e)
+			have.Heads = append(have.Heads, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
 		}
 	}
+	n.endTrains()
+	n.Effects.Send(from.link, have)
 }
 
 func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Graft) {

@@ -83,6 +83,22 @@ type follower struct{ pinger }
 
 func (*follower) Follows(uint32) bool { return true }
 
+// play welcomes every dial, and has beat speak for the primary each second and answer each ping.
+func (p *follower) play(u *Uplink, until time.Duration, beat func(link wire.LinkID, echo uint64)) {
+	for p.now = step; p.now < until; p.now += step {
+		dialled := p.last
+		if u.Tick(p.now); p.last > dialled {
+			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+		}
+		if primary, _ := u.Links(); p.now%time.Second == step {
+			beat(primary, 0)
+		}
+		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+			beat(p.waiting[0].link, 1)
+		}
+	}
+}
+
 func TestAmongBridgesThatTurnStaleInTurnAPeerSoonStays(t *testing.T) {
 	p := &follower{}
 	u := onThreeBridges(p)
@@ -95,18 +111,7 @@ func TestAmongBridgesThatTurnStaleInTurnAPeerSoonStays(t *testing.T) {
 		}
 		u.Receive(p.now, link, wire.Wrap(frame))
 	}
-	for p.now = step; p.now < time.Minute; p.now += step {
-		dialled := p.last
-		if u.Tick(p.now); p.last > dialled {
-			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
-		}
-		if primary, _ := u.Links(); p.now%time.Second == step {
-			beat(primary, 0)
-		}
-		for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
-			beat(p.waiting[0].link, 1)
-		}
-	}
+	p.play(u, time.Minute, beat)
 	if u.Tally.MovesStale > 2 || p.last > 4 {
 		t.Errorf("in a minute: %+v", u.Tally)
 	}
@@ -158,18 +163,7 @@ func TestAHomeThatIsStaleOnEverySeatIsShownAndMovesNobody(t *testing.T) {
 			}
 			u.Receive(p.now, link, wire.Wrap(frame))
 		}
-		for p.now = step; p.now < 10*time.Second; p.now += step {
-			dialled := p.last
-			if u.Tick(p.now); p.last > dialled {
-				u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
-			}
-			if primary, _ := u.Links(); p.now%time.Second == step {
-				beat(primary, 0)
-			}
-			for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
-				beat(p.waiting[0].link, 1)
-			}
-		}
+		p.play(u, 10*time.Second, beat)
 		if p.last != dials || u.State(p.now) != Stale {
 			t.Errorf("everywhere %v: %d dials, and the state is %s", everywhere, p.last, u.State(p.now))
 		}
