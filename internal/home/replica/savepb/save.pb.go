@@ -1220,13 +1220,17 @@ type Answer struct {
 	Founding   bool   `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
 	Everywhere uint64 `protobuf:"varint,9,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// An index that this seat once applied, by a record that lies outside its data folder.
-	Witnessed uint64    `protobuf:"varint,10,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
-	Version   uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Seats     []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
+	Witnessed uint64 `protobuf:"varint,10,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// That entry's term, or 0 if the record does not say.
+	WitnessedTerm uint64    `protobuf:"varint,12,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
+	Version       uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Seats         []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It still holds a log of an earlier epoch.
 	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// Data that it has set aside as damaged lies in its folder.
-	Damaged       bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Where the log of that earlier epoch ends.
+	Copy          *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1314,13 @@ func (x *Answer) GetWitnessed() uint64 {
 	return 0
 }
 
+func (x *Answer) GetWitnessedTerm() uint64 {
+	if x != nil {
+		return x.WitnessedTerm
+	}
+	return 0
+}
+
 func (x *Answer) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -1338,6 +1349,82 @@ func (x *Answer) GetDamaged() bool {
 	return false
 }
 
+func (x *Answer) GetCopy() *Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+type Copy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// No roll call has cleared it on this bridge, as is so of a backup.
+	Restored      bool `protobuf:"varint,4,opt,name=restored,proto3" json:"restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Copy) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Copy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Copy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Copy) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // A channel's newest message, and the newest that retention has removed: each an ID and a chain hash.
 type Mark struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1352,7 +1439,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1451,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1464,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1417,7 +1504,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1516,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1529,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1463,7 +1550,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1562,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1575,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1605,7 +1692,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xd2\x02\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa6\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1618,11 +1705,18 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"everywhere\x18\t \x01(\x04R\n" +
 	"everywhere\x12\x1c\n" +
 	"\twitnessed\x18\n" +
-	" \x01(\x04R\twitnessed\x12\x18\n" +
+	" \x01(\x04R\twitnessed\x12%\n" +
+	"\x0ewitnessed_term\x18\f \x01(\x04R\rwitnessedTerm\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
-	"\adamaged\x18\v \x01(\bR\adamaged\"`\n" +
+	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
+	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\"b\n" +
+	"\x04Copy\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\brestored\x18\x04 \x01(\bR\brestored\"`\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x12\n" +
@@ -1655,7 +1749,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),     // 0: shardline.save.v1.Fitness
 	(Space)(0),       // 1: shardline.save.v1.Space
@@ -1670,16 +1764,17 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Envelope)(nil), // 10: shardline.save.v1.Envelope
 	(*Call)(nil),     // 11: shardline.save.v1.Call
 	(*Answer)(nil),   // 12: shardline.save.v1.Answer
-	(*Mark)(nil),     // 13: shardline.save.v1.Mark
-	(*Marks)(nil),    // 14: shardline.save.v1.Marks
-	(*Manifest)(nil), // 15: shardline.save.v1.Manifest
+	(*Copy)(nil),     // 13: shardline.save.v1.Copy
+	(*Mark)(nil),     // 14: shardline.save.v1.Mark
+	(*Marks)(nil),    // 15: shardline.save.v1.Marks
+	(*Manifest)(nil), // 16: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	4,  // 0: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
 	6,  // 1: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
 	10, // 2: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
 	10, // 3: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	14, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	15, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 5: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	8,  // 6: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
 	9,  // 7: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
@@ -1688,14 +1783,15 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	11, // 10: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
 	12, // 11: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
 	6,  // 12: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	13, // 13: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 14: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	13, // 15: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 13: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	14, // 14: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 15: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	14, // 16: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -1727,7 +1823,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
