@@ -47,7 +47,7 @@ type Log interface {
 	Progress() *savepb.Progress
 	Committed() uint64
 	Holders(index uint64) []int
-	Propose(sends []*wire.Send, keysUnused bool) (uint64, error)
+	Propose(sends []*wire.Send) (uint64, error)
 	Trailing() bool
 	Full() bool
 	Budget() int

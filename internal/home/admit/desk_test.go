@@ -47,7 +47,7 @@ func (r *rig) Status() replica.Status {
 	return replica.Status{Term: 1, Settled: r.Leads(), Open: r.Leads()}
 }
 
-func (r *rig) Propose(sends []*wire.Send, _ bool) (uint64, error) {
+func (r *rig) Propose(sends []*wire.Send) (uint64, error) {
 	r.entries = append(r.entries, sends)
 	return uint64(len(r.entries)), nil
 }

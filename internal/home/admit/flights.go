@@ -137,12 +137,11 @@ func (d *Desk) propose(batch []*flight) {
 	if len(batch) == 0 {
 		return
 	}
-	// A settled leader's log holds nothing unapplied but its own flights.
-	sends, keysUnused := make([]*wire.Send, len(batch)), true
+	sends := make([]*wire.Send, len(batch))
 	for i, f := range batch {
-		sends[i], keysUnused = f.Send, keysUnused && len(d.flights[apply.NameOf(f.Send)]) == 1
+		sends[i] = f.Send
 	}
-	index, err := d.log.Propose(sends, keysUnused)
+	index, err := d.log.Propose(sends)
 	if err == nil {
 		d.proposed = append(d.proposed, proposal{index, batch, d.now, d.logBytes})
 		return

@@ -63,6 +63,10 @@ func (r *Replica) Drain() {
 	}
 }
 
+// Doubt says what the seat's applied state must wait for before it counts, or "" if nothing. Until then the
+// seat logs and votes, but answers nothing, and leads only if no other can, without taking proposals.
+func (r *Replica) Doubt(waiting string) { r.doubt = waiting }
+
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
 func (r *Replica) Disconnected(seat int) { r.endLease(seat, LinkClosed) }
 
@@ -82,7 +86,7 @@ func (r *Replica) loseLeader(reason Reason) {
 
 func (r *Replica) fitness() savepb.Fitness {
 	switch {
-	case !r.roll.cleared || r.vote.draining || r.space == savepb.Space_SPACE_EXHAUSTED:
+	case !r.roll.cleared || r.doubt != "" || r.vote.draining || r.space == savepb.Space_SPACE_EXHAUSTED:
 		return savepb.Fitness_FITNESS_UNFIT
 	case r.clock.elapsed < r.vote.slowUntil || r.space != savepb.Space_SPACE_AMPLE:
 		return savepb.Fitness_FITNESS_RELUCTANT

@@ -26,13 +26,12 @@ func (r *Replica) Trusted() chain.Stamp {
 	return cmp.Or(r.clock.trusted, now)
 }
 
-// Propose logs sends as one entry and returns its index. The seat must be Open. For
-// keysUnused, see savepb.Batch.
-func (r *Replica) Propose(sends []*wire.Send, keysUnused bool) (uint64, error) {
+// Propose logs sends as one entry and returns its index. The seat must be Open.
+func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
 	// It may have settled since SetTime.
 	r.learnTimeFromLog()
 	stamp := r.Now()
-	batch := &savepb.Batch{Sends: make([][]byte, len(sends)), KeysUnused: keysUnused}
+	batch := &savepb.Batch{Sends: make([][]byte, len(sends))}
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(&wire.Send{
 			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
@@ -55,7 +54,7 @@ func (r *Replica) WantTime(ms int64) {
 	case leader != r.config.Seat:
 		r.send(leader, r.peers[leader].boot, &savepb.Envelope{Kind: &savepb.Envelope_WantTimeMs{WantTimeMs: ms}})
 	case r.Status().Open && r.Now().UnixMilli() >= ms && r.latestStamp().UnixMilli() < ms:
-		_, _ = r.Propose(nil, false)
+		_, _ = r.Propose(nil)
 	}
 }
 

@@ -26,6 +26,7 @@ const (
 	Draining     Reason = "it is draining"
 	LowDisk      Reason = "its disk is nearly full"
 	SlowWrite    Reason = "its writes are slow"
+	InDoubt      Reason = "its data is in doubt"
 	HandedBack   Reason = "the first seat is fit to lead"
 )
 
@@ -72,6 +73,8 @@ func (r *Replica) whyHandOver() Reason {
 	switch {
 	case r.vote.draining:
 		return Draining
+	case r.doubt != "":
+		return InDoubt
 	case r.space != savepb.Space_SPACE_AMPLE:
 		return LowDisk
 	case r.clock.elapsed < r.vote.slowUntil:

@@ -133,6 +133,7 @@ type Replica struct {
 	ticks  int
 	space  savepb.Space
 	strain strain
+	doubt  string
 	out    Output
 }
 
@@ -190,11 +191,14 @@ func (r *Replica) Take() Output {
 func (r *Replica) Status() Status {
 	status := Status{Epoch: r.layout.Epoch, Term: r.hard.Term, Leader: Nobody, Cleared: r.roll.cleared, Waiting: r.roll.waiting, Space: r.space}
 	status.Newcomer = r.roll.calling && r.mayBeNewcomer()
+	if status.Cleared && r.doubt != "" {
+		status.Cleared, status.Waiting = false, r.doubt
+	}
 	if r.node != nil {
 		raftStatus := r.node.BasicStatus()
 		status.Term, status.Leader = raftStatus.GetTerm(), seatOf(raftStatus.Lead)
 		status.Settled = status.Leader == r.config.Seat && r.progress.Term == status.Term
-		status.Open = status.Settled && raftStatus.LeadTransferee == raft.None
+		status.Open = status.Settled && raftStatus.LeadTransferee == raft.None && r.doubt == ""
 	}
 	return status
 }

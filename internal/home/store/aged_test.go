@@ -53,7 +53,7 @@ func TestASweepThatWaitsForTheDiskHoldsUpNoApply(t *testing.T) {
 // post applies count messages to 312 channels, which is a shard's share of the million's, at a time.
 func (s *seat) post(count, bytes int, at, cutoff chain.Stamp) {
 	index, payload := s.progress.Index+1, make([]byte, bytes)
-	batch := &savepb.Batch{Stamp: uint64(at), Cutoff: uint64(cutoff), KeysUnused: true}
+	batch := &savepb.Batch{Stamp: uint64(at), Cutoff: uint64(cutoff)}
 	for i := range count {
 		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Send{
 			Channel: fmt.Sprint("c", rand.IntN(312)), User: "ada", Key: fmt.Sprint(index, "-", i), Payload: payload,

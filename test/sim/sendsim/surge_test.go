@@ -60,7 +60,7 @@ func (*quickHome) SetBudget(int)                         {}
 func (*quickHome) Head(string) (apply.Mark, error)       { return apply.Mark{}, nil }
 func (*quickHome) Find(apply.Name) (chain.Record, error) { return nil, nil }
 
-func (h *quickHome) Propose(sends []*wire.Send, _ bool) (uint64, error) {
+func (h *quickHome) Propose(sends []*wire.Send) (uint64, error) {
 	h.entries = append(h.entries, sends)
 	return h.index + uint64(len(h.entries)), nil
 }

@@ -133,7 +133,7 @@ type Batch struct {
 	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// Each is a shardline.v1.Send, without its signature and routing.
 	Sends [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
-	// The leader found none of the send keys saved, or earlier in its log, so no seat need look again.
+	// Set only in entries of releases up to 0.3.0, where it keeps every seat from looking the send keys up.
 	KeysUnused bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
 	// As in Progress, while retention is on.
 	Aged          uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
@@ -768,10 +768,12 @@ func (*Packet_Pairs) isPacket_Kind() {}
 
 // A range of the store's keys, within one kind and shard.
 type Mend struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Lower         []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
-	Upper         []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lower []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
+	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
+	HeadsAt       uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +827,13 @@ func (x *Mend) GetUpper() []byte {
 		return x.Upper
 	}
 	return nil
+}
+
+func (x *Mend) GetHeadsAt() uint64 {
+	if x != nil {
+		return x.HeadsAt
+	}
+	return 0
 }
 
 // Keys of the store in order, and their values.
@@ -1653,11 +1662,12 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairsB\x06\n" +
-	"\x04kind\"H\n" +
+	"\x04kind\"c\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
-	"\x05upper\x18\x03 \x01(\fR\x05upper\"3\n" +
+	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
+	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xed\x04\n" +

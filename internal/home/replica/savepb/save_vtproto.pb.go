@@ -603,6 +603,12 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadsAt != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeadsAt))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Upper) > 0 {
 		i -= len(m.Upper)
 		copy(dAtA[i:], m.Upper)
@@ -1578,6 +1584,9 @@ func (m *Mend) SizeVT() (n int) {
 	l = len(m.Upper)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeadsAt != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3187,6 +3196,16 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Upper = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadsAt", wireType)
+			}
+			m.HeadsAt = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadsAt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
