@@ -81,6 +81,33 @@ func TestAnOversizedQueryGoesNoFurtherThanItsBridge(t *testing.T) {
 	}
 }
 
+func TestPaddingInAQueryGoesNoFurtherThanItsBridge(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	channel := "club"
+	for network.Map.HasSeat(network.Map.Bridges[0].Name, network.Map.Home(channel)) {
+		channel += "s"
+	}
+	query := &wire.Query{Channel: channel}
+	l, read := bareLink(t, network, identity.Generate(), "ada"), &wire.Read{Queries: []*wire.Query{query}}
+	pad(read, query)
+	l.Send(read)
+	if spans := answer(t, l, (*wire.Frame).GetSpans).Spans; spans[0].Problem != nil {
+		t.Errorf("the padded query got %v", spans[0].Problem)
+	}
+	query.ProtoReflect().SetUnknown(protowire.AppendTag(protowire.AppendTag(nil, 15, protowire.StartGroupType), 14, protowire.EndGroupType))
+	read.Id++
+	l.Send(read)
+	for {
+		frame := must(l.ReadWithin(testnet.Patience))(t)
+		if frame.GetSpans() != nil {
+			t.Fatal("a malformed query was passed on to its home")
+		} else if frame.GetGoodbye().GetCode() == wire.Code_CODE_INVALID {
+			return
+		}
+	}
+}
+
 // It counts the process's goroutines, so it runs alone.
 func TestCancelledReadsDoNotPileUp(t *testing.T) {
 	const reads = 1000

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -38,27 +37,49 @@ func decode(body []byte) (*wire.Frame, error) {
 	return frame, nil
 }
 
-// unmarshal shares the body with the frame, unless it is padded with unknown fields or with ones
-// that later fields overwrite. Whoever kept the frame would keep those too, and count none of them.
+// unmarshal drops unknown fields, so no node passes on what it has not checked. It shares the body with the frame,
+// unless that is padded with those or with fields that later ones overwrite. Whoever kept the frame would keep the padding too.
 func unmarshal(body []byte) (*wire.Frame, error) {
-	frame := new(wire.Frame)
-	if len(body) <= smallFrame {
-		return frame, frame.UnmarshalVTUnsafe(body)
-	}
-	var found survey
+	frame, found := new(wire.Frame), survey{}
 	if err := found.walk(body, frame.ProtoReflect().Descriptor()); err != nil {
 		return nil, err
 	}
-	if found.unknownBytes <= smallFrame {
-		if err := frame.UnmarshalVTUnsafe(body); err != nil || len(body) <= frame.SizeVT()+smallFrame {
-			return frame, err
+	if err := frame.UnmarshalVTUnsafe(body); err != nil {
+		return nil, err
+	}
+	if found.unknown {
+		dropUnknown(frame.ProtoReflect())
+	}
+	if len(body) <= smallFrame || len(body) <= frame.SizeVT()+smallFrame {
+		return frame, nil
+	}
+	body, err := frame.MarshalVT()
+	if frame = new(wire.Frame); err != nil {
+		return nil, err
+	}
+	return frame, frame.UnmarshalVTUnsafe(body)
+}
+
+func dropUnknown(message protoreflect.Message) {
+	message.SetUnknown(nil)
+	for field, value := range message.Range {
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				dropUnknown(value.List().Get(i).Message())
+			}
+		default:
+			dropUnknown(value.Message())
 		}
 	}
-	return frame, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, frame)
 }
 
 // survey is what a frame holds, found without allocating.
-type survey struct{ parts, unknownBytes int }
+type survey struct {
+	parts   int
+	unknown bool
+}
 
 func (s *survey) walk(fields []byte, message protoreflect.MessageDescriptor) error {
 	for kinds := message.Fields(); len(fields) > 0; {
@@ -68,7 +89,7 @@ func (s *survey) walk(fields []byte, message protoreflect.MessageDescriptor) err
 		}
 		kind := kinds.ByNumber(number)
 		if kind == nil {
-			s.unknownBytes += size
+			s.unknown = true
 		} else if kind.IsList() || kind.Message() != nil {
 			if s.parts++; s.parts > maxParts {
 				return fmt.Errorf("it has over %d parts", maxParts)

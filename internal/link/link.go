@@ -155,17 +155,10 @@ func (l *Link) Read() (*wire.Frame, error) {
 	if size > wire.MaxFrameBytes {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame of %d bytes is over the limit of %d", size, wire.MaxFrameBytes)
 	}
-	taken, err := l.allowance.take(size)
-	if err != nil {
-		return nil, err
-	}
-	defer l.allowance.give(taken)
-	body := make([]byte, size)
-	l.socket.frameBytes = int(size)
-	_, err = io.ReadFull(l.stream, body)
+	body, err := l.readBody(int(size))
 	l.socket.trickle.whole()
 	if l.socket.frameBytes = 0; err != nil {
-		return nil, l.socket.cause(err)
+		return nil, err
 	}
 	return decode(body)
 }

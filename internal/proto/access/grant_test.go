@@ -40,6 +40,11 @@ func TestWhichGrantsAreTaken(t *testing.T) {
 		"iat far ahead":        {claims: fields{"iat": now.Unix() + 302}, want: "in the future"},
 		"exp, with no leeway":  {claims: fields{"exp": now.Unix()}, want: "expired"},
 		"a scope of odd shape": {claims: fields{"read": "club"}, want: "malformed"},
+		"a null prefix":        {claims: fields{"read": fields{"prefixes": []any{"club/", nil}}}, want: "null"},
+		"a null member":        {claims: fields{"post": fields{"members": []any{nil}}}, want: "null"},
+		"a null channel":       {claims: fields{"moderate": fields{"channels": []any{nil}}}, want: "null"},
+		"a null list":          {claims: fields{"read": fields{"prefixes": nil}}},
+		"aud names nobody":     {claims: fields{"aud": []string{}}, want: "aud"},
 	} {
 		claims := jwt.MapClaims{"sub": "ada", "identity": device, "iat": now.Unix(), "exp": now.Unix() + 600}
 		maps.Copy(claims, c.claims)

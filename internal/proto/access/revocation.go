@@ -38,7 +38,7 @@ func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Ti
 // ParseRevocation checks that one of the map's issuers signed a revocation.
 func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, error) {
 	var claims revocation
-	_, err := verify(token, m, &claims)
+	_, err := verify(token, m, &claims, &claims.RegisteredClaims)
 	switch {
 	case err != nil:
 	case !claims.Revoke:

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 )
@@ -10,12 +12,31 @@ const Separator = "/"
 
 // Scope is a set of channels.
 type Scope struct {
-	Channels []string `json:"channels,omitempty"`
+	Channels Names `json:"channels,omitempty"`
 	// Prefixes cover every channel that begins with one, so "" covers them all.
-	Prefixes []string `json:"prefixes,omitempty"`
-	// Members are prefixes that cover a channel only if the user is one of its parts after the prefix.
+	Prefixes Names `json:"prefixes,omitempty"`
+	// Members are prefixes that cover a channel only if the user is one of its whole parts after the prefix.
 	// A user whose name holds the separator is no part of any.
-	Members []string `json:"members,omitempty"`
+	Members Names `json:"members,omitempty"`
+}
+
+// Names is a list in a scope.
+type Names []string
+
+// UnmarshalJSON refuses null as an entry, which would otherwise be read as the prefix of every channel.
+func (n *Names) UnmarshalJSON(text []byte) error {
+	var entries []*string
+	if err := json.Unmarshal(text, &entries); err != nil {
+		return err
+	}
+	*n = nil
+	for _, entry := range entries {
+		if entry == nil {
+			return errors.New("a list of channels, prefixes or members has a null in it")
+		}
+		*n = append(*n, *entry)
+	}
+	return nil
 }
 
 // Everything returns the scope of all channels.
@@ -23,10 +44,14 @@ func Everything() Scope { return Scope{Prefixes: []string{""}} }
 
 // Covers reports whether the channel is in a user's scope.
 func (s Scope) Covers(user, channel string) bool {
-	return slices.Contains(s.Channels, channel) ||
+	return channel != "" && slices.Contains(s.Channels, channel) ||
 		slices.ContainsFunc(s.Prefixes, func(prefix string) bool { return strings.HasPrefix(channel, prefix) }) ||
 		slices.ContainsFunc(s.Members, func(prefix string) bool {
 			parts, under := strings.CutPrefix(channel, prefix)
+			if prefix != "" && !strings.HasSuffix(prefix, Separator) {
+				// The rest of the part in which the prefix ends is no whole one.
+				_, parts, _ = strings.Cut(parts, Separator)
+			}
 			return under && slices.Contains(strings.Split(parts, Separator), user)
 		})
 }

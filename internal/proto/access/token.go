@@ -32,7 +32,7 @@ func Tag(token string) string {
 }
 
 // verify finds a token's issuer, and only then decodes it.
-func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err error) {
+func verify(token string, m *netmap.Map, claims any, registered *jwt.RegisteredClaims) (issuer identity.Key, err error) {
 	token = strings.TrimSpace(token)
 	i := slices.IndexFunc(m.Issuers, func(issuer identity.Key) bool { return issuer.SignedToken(token) })
 	if i < 0 {
@@ -42,7 +42,7 @@ func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err e
 		Algorithm string          `json:"alg"`
 		Critical  json.RawMessage `json:"crit"`
 	}
-	switch err = decode(token, &header, claims); {
+	switch err = decode(token, &header, claims, registered); {
 	case err != nil:
 	case header.Algorithm != "EdDSA" && header.Algorithm != "Ed25519":
 		err = fmt.Errorf("its alg is %.20q, not EdDSA or Ed25519", header.Algorithm)
@@ -52,15 +52,16 @@ func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err e
 	return m.Issuers[i], err
 }
 
-// decode reads a JWT's header and claims. The JWT library knows the name Ed25519 only if told so
-// for the whole process, which may be an app's.
-func decode(token string, header, claims any) error {
+// decode reads a JWT's header and claims, of which registered is a part. The JWT library knows the name
+// Ed25519 only if told so for the whole process, which may be an app's.
+func decode(token string, header, claims any, registered *jwt.RegisteredClaims) error {
 	parts := strings.SplitN(strings.TrimSpace(token), ".", 3)
 	if len(parts) < 3 {
 		return errors.New("it is not a JWT")
 	}
-	for i, into := range []any{header, claims} {
-		text, err := base64.RawURLEncoding.DecodeString(parts[i])
+	var lossy lossyClaims
+	for i, into := range []any{header, claims, &lossy} {
+		text, err := base64.RawURLEncoding.DecodeString(parts[min(i, 1)])
 		if err == nil {
 			err = json.Unmarshal(text, into)
 		}
@@ -68,6 +69,7 @@ func decode(token string, header, claims any) error {
 			return fmt.Errorf("it is malformed: %w", err)
 		}
 	}
+	lossy.correct(registered)
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -11,6 +13,31 @@ import (
 
 // maxChannelLimits keeps the map small, since every peer gets it.
 const maxChannelLimits = 1000
+
+// A larger limit counts as highestLimit, which nothing reaches and no arithmetic on limits overflows.
+const (
+	highestLimit   = min(1<<40, math.MaxInt)
+	longestSeconds = 60 * 365 * 24 * 3600
+)
+
+func (m *Map) bound() {
+	l := &m.Limits
+	atMost(highestLimit, &l.ShardPeers, &l.BridgeLinks, &l.UserMessageRate, &l.UserMessageBurst,
+		&l.ChannelMessageRate, &l.ChannelMessageBurst, &l.ChannelByteRate, &l.ChannelByteBurst, &l.TickMs)
+	atMost(highestLimit, &l.UserByteRate, &l.UserByteBurst, &l.UserJoinRate, &l.UserReadRate, &l.UserPlaces, &l.ChannelDeliveryRate, &l.PeerDeliveryRate)
+	m.OwnLimits = slices.Clone(m.OwnLimits)
+	for i := range m.OwnLimits {
+		c := &m.OwnLimits[i]
+		atMost(highestLimit, &c.MessageRate, &c.MessageBurst, &c.ByteRate, &c.ByteBurst)
+		atMost(longestSeconds, &c.SlowSeconds)
+	}
+}
+
+func atMost[T int | int64](highest T, limits ...*T) {
+	for _, limit := range limits {
+		*limit = min(*limit, highest)
+	}
+}
 
 // Budgets are the limits that a map may leave out. Zero stands for the default, which Limits.Filled gives.
 type Budgets struct {

@@ -20,10 +20,7 @@ func (m *Map) check() error {
 	case len(m.Issuers) == 0:
 		return errors.New("it names no grant issuer")
 	}
-	if err := errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check()); err != nil {
-		return err
-	}
-	return m.checkCapacity()
+	return errors.Join(m.checkBridges(), m.checkShards(), m.Limits.check(), m.Limits.Budgets.check(), m.OwnLimits.check())
 }
 
 // checkBridges, like the other checks, avoids a search for each bridge, since every peer runs it when it joins.

@@ -23,12 +23,20 @@ type document struct {
 // Sign checks a draft and returns it signed with the network's key.
 func Sign(draft Map, network ed25519.PrivateKey) (*Map, error) {
 	draft.Format = Format
+	draft.bound()
 	claims := document{RegisteredClaims: jwt.RegisteredClaims{Issuer: identity.Of(network).String()}, Map: &draft}
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(network)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(signed, identity.Of(network))
+	m, err := Parse(signed, identity.Of(network))
+	if err != nil {
+		return nil, err
+	}
+	if err := m.checkCapacity(); err != nil {
+		return nil, fmt.Errorf("invalid network map: %w", err)
+	}
+	return m, nil
 }
 
 // ParseSelfSigned reads a map of whichever network signed it. It is for a map that an operator
@@ -55,6 +63,7 @@ func Parse(signed string, network identity.Key) (*Map, error) {
 	if claims.Map == nil {
 		return nil, errors.New("not a signed network map: it has no map claim")
 	}
+	claims.Map.bound()
 	if err := claims.Map.check(); err != nil {
 		return nil, fmt.Errorf("invalid network map: %w", err)
 	}
