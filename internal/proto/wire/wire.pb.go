@@ -1059,7 +1059,10 @@ type Problem struct {
 	Detail  string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	RetryMs uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
 	// In the span of a home that gave no answer: for how much longer it may only be electing. Zero once it is stalled.
-	ElectingMs    uint32 `protobuf:"varint,4,opt,name=electing_ms,json=electingMs,proto3" json:"electing_ms,omitempty"`
+	ElectingMs uint32 `protobuf:"varint,4,opt,name=electing_ms,json=electingMs,proto3" json:"electing_ms,omitempty"`
+	// In the same span: the home's committed group time when the bridge last heard from it, or 0 if it never has.
+	// Whatever is committed later has a later stamp.
+	Committed     uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1121,13 @@ func (x *Problem) GetRetryMs() uint32 {
 func (x *Problem) GetElectingMs() uint32 {
 	if x != nil {
 		return x.ElectingMs
+	}
+	return 0
+}
+
+func (x *Problem) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
 	}
 	return 0
 }
@@ -3246,7 +3256,10 @@ type Query struct {
 	// Absent: no limit. With newest, a limit of 0 is the empty range at the head.
 	Limit *uint64 `protobuf:"varint,6,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The limit keeps the range's newest messages, not its oldest.
-	Newest        bool `protobuf:"varint,7,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest bool `protobuf:"varint,7,opt,name=newest,proto3" json:"newest,omitempty"`
+	// before_id is a guess at the committed time of a home that gave no answer. If the home was between terms
+	// by then, it moves the bound back past all that it may have logged and not committed.
+	BeforeIsGuess bool `protobuf:"varint,8,opt,name=before_is_guess,json=beforeIsGuess,proto3" json:"before_is_guess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3326,6 +3339,13 @@ func (x *Query) GetLimit() uint64 {
 func (x *Query) GetNewest() bool {
 	if x != nil {
 		return x.Newest
+	}
+	return false
+}
+
+func (x *Query) GetBeforeIsGuess() bool {
+	if x != nil {
+		return x.BeforeIsGuess
 	}
 	return false
 }
@@ -3765,9 +3785,13 @@ func (x *ReadEnd) GetProblem() *Problem {
 
 // All that the shard had saved in an epoch, through a group time.
 type TailPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A stamp of 0 with this asks for all that the shard has ever had, and without it for the oldest that is kept.
+	Begun bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Where the latest forces before this epoch cut theirs off, oldest first.
+	Ends          []*TailPlace `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3814,6 +3838,20 @@ func (x *TailPlace) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *TailPlace) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *TailPlace) GetEnds() []*TailPlace {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
 }
 
 // Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
@@ -3901,7 +3939,9 @@ type Tailed struct {
 	// The shard has lost what came between next and the request's place. There are no messages.
 	Undone bool `protobuf:"varint,6,opt,name=undone,proto3" json:"undone,omitempty"`
 	// Retention has removed some of what came between the request's place and next. There are no messages.
-	Expired       bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The shard's committed group time, which is past all that was acknowledged before the request.
+	Committed     uint64 `protobuf:"fixed64,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3983,6 +4023,13 @@ func (x *Tailed) GetExpired() bool {
 		return x.Expired
 	}
 	return false
+}
+
+func (x *Tailed) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 type Follow struct {
@@ -4210,7 +4257,9 @@ type Fresh struct {
 	TookMs uint32 `protobuf:"varint,7,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
 	HeldMs uint32 `protobuf:"varint,8,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
 	// What the shard's newest messages cost the mean peer, in bytes a second with an allowance for packets.
-	Load          uint32 `protobuf:"varint,9,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint32 `protobuf:"varint,9,opt,name=load,proto3" json:"load,omitempty"`
+	// The committed group time that the seat had applied.
+	Committed     uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4304,6 +4353,13 @@ func (x *Fresh) GetHeldMs() uint32 {
 func (x *Fresh) GetLoad() uint32 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *Fresh) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
 	}
 	return 0
 }
@@ -5167,13 +5223,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
 	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
 	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
-	"\x04kind\"\x85\x01\n" +
+	"\x04kind\"\xa3\x01\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
 	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\x12\x1f\n" +
 	"\velecting_ms\x18\x04 \x01(\rR\n" +
-	"electingMs\"9\n" +
+	"electingMs\x12\x1c\n" +
+	"\tcommitted\x18\n" +
+	" \x01(\x06R\tcommitted\"9\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
@@ -5334,7 +5392,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05route\x18\x06 \x01(\x04R\x05route\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\b \x01(\tR\x06leader\x12\x10\n" +
-	"\x03via\x18\t \x01(\x04R\x03via\"\xe1\x01\n" +
+	"\x03via\x18\t \x01(\x04R\x03via\"\x89\x02\n" +
 	"\x05Query\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.shardline.v1.CursorR\x05after\x12\x19\n" +
@@ -5343,7 +5401,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"before_seq\x18\x05 \x01(\x04R\tbeforeSeq\x12\x19\n" +
 	"\x05limit\x18\x06 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12\x16\n" +
-	"\x06newest\x18\a \x01(\bR\x06newestB\b\n" +
+	"\x06newest\x18\a \x01(\bR\x06newest\x12&\n" +
+	"\x0fbefore_is_guess\x18\b \x01(\bR\rbeforeIsGuessB\b\n" +
 	"\x06_limit\"\x80\x03\n" +
 	"\x04Span\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12*\n" +
@@ -5378,15 +5437,17 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"J\n" +
 	"\aReadEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"7\n" +
+	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"z\n" +
 	"\tTailPlace\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"q\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\bR\x05begun\x12+\n" +
+	"\x04ends\x18\x04 \x03(\v2\x17.shardline.v1.TailPlaceR\x04ends\"q\n" +
 	"\x04Tail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x05after\x18\x03 \x01(\v2\x17.shardline.v1.TailPlaceR\x05after\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\rR\x05bytes\"\xbb\x01\n" +
+	"\x05bytes\x18\x04 \x01(\rR\x05bytes\"\xd9\x01\n" +
 	"\x06Tailed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bmessages\x18\x02 \x01(\fR\bmessages\x12+\n" +
@@ -5394,7 +5455,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x12\n" +
 	"\x04left\x18\x05 \x01(\x04R\x04left\x12\x16\n" +
 	"\x06undone\x18\x06 \x01(\bR\x06undone\x12\x18\n" +
-	"\aexpired\x18\a \x01(\bR\aexpired\"^\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
+	"\tcommitted\x18\b \x01(\x06R\tcommitted\"^\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12(\n" +
@@ -5409,7 +5471,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x03due\x18\x05 \x01(\x12R\x03due\x12\x17\n" +
 	"\atick_ms\x18\x06 \x01(\rR\x06tickMs\x120\n" +
 	"\taudiences\x18\a \x03(\v2\x12.shardline.v1.HeadR\taudiences\x12\x14\n" +
-	"\x05peers\x18\b \x01(\rR\x05peers\"\xd8\x01\n" +
+	"\x05peers\x18\b \x01(\rR\x05peers\"\xf6\x01\n" +
 	"\x05Fresh\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12\x17\n" +
@@ -5419,7 +5481,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\achecked\x18\x06 \x01(\x12R\achecked\x12\x17\n" +
 	"\atook_ms\x18\a \x01(\rR\x06tookMs\x12\x17\n" +
 	"\aheld_ms\x18\b \x01(\rR\x06heldMs\x12\x12\n" +
-	"\x04load\x18\t \x01(\rR\x04load\"]\n" +
+	"\x04load\x18\t \x01(\rR\x04load\x12\x1c\n" +
+	"\tcommitted\x18\n" +
+	" \x01(\x06R\tcommitted\"]\n" +
 	"\x06Locate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
@@ -5653,20 +5717,21 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	35, // 67: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
 	13, // 68: shardline.v1.Page.run:type_name -> shardline.v1.Run
 	3,  // 69: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	41, // 70: shardline.v1.Tail.after:type_name -> shardline.v1.TailPlace
-	41, // 71: shardline.v1.Tailed.next:type_name -> shardline.v1.TailPlace
-	16, // 72: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	15, // 73: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	34, // 74: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	3,  // 75: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
-	3,  // 76: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
-	56, // 77: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
-	56, // 78: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	41, // 70: shardline.v1.TailPlace.ends:type_name -> shardline.v1.TailPlace
+	41, // 71: shardline.v1.Tail.after:type_name -> shardline.v1.TailPlace
+	41, // 72: shardline.v1.Tailed.next:type_name -> shardline.v1.TailPlace
+	16, // 73: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 74: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	34, // 75: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	3,  // 76: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
+	3,  // 77: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	56, // 78: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	56, // 79: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
