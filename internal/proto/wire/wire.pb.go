@@ -1256,7 +1256,9 @@ type Hello struct {
 	// The channel for whose sake a newcomer chose the shard. Each may draw only so many.
 	DrawnBy string `protobuf:"bytes,20,opt,name=drawn_by,json=drawnBy,proto3" json:"drawn_by,omitempty"`
 	// Set on a standby: the signer of its primary. The bridge warns it if that seat falls silent.
-	Primary       uint32 `protobuf:"fixed32,15,opt,name=primary,proto3" json:"primary,omitempty"`
+	Primary uint32 `protobuf:"fixed32,15,opt,name=primary,proto3" json:"primary,omitempty"`
+	// On a feed or pages link: the dialler's digests. The bans that it lacks come before all else.
+	Bans          *BanQuery `protobuf:"bytes,70,opt,name=bans,proto3" json:"bans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,6 +1368,13 @@ func (x *Hello) GetPrimary() uint32 {
 		return x.Primary
 	}
 	return 0
+}
+
+func (x *Hello) GetBans() *BanQuery {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
 }
 
 type Welcome struct {
@@ -2470,7 +2479,7 @@ type Ticket struct {
 	Signer    uint32                 `protobuf:"fixed32,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	ExpiresMs int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The hash of the holder's user, which the signature covers too. A pass has none.
+	// Stands for the holder's user and its grant's issuer, and the signature covers it too. A pass has none.
 	User          uint64 `protobuf:"fixed64,4,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2881,7 +2890,9 @@ type Send struct {
 	// The user may delete others' messages.
 	Moderates bool `protobuf:"varint,81,opt,name=moderates,proto3" json:"moderates,omitempty"`
 	// Set by a seat that passes it on to the leader, which happens once at most.
-	Via           uint64 `protobuf:"varint,12,opt,name=via,proto3" json:"via,omitempty"`
+	Via uint64 `protobuf:"varint,12,opt,name=via,proto3" json:"via,omitempty"`
+	// Set by the bridge that took the send, which may have missed a ban or a map. It is not logged.
+	Warrant       *Warrant `protobuf:"bytes,70,opt,name=warrant,proto3" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3035,6 +3046,75 @@ func (x *Send) GetVia() uint64 {
 	return 0
 }
 
+func (x *Send) GetWarrant() *Warrant {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
+}
+
+// The grant by which a bridge has let a send through.
+type Warrant struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IssuedMs int64                  `protobuf:"varint,1,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	// The first four bytes of the issuer's key, and the version of the bridge's map.
+	Issuer        uint32 `protobuf:"fixed32,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warrant) Reset() {
+	*x = Warrant{}
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warrant) ProtoMessage() {}
+
+func (x *Warrant) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warrant.ProtoReflect.Descriptor instead.
+func (*Warrant) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Warrant) GetIssuedMs() int64 {
+	if x != nil {
+		return x.IssuedMs
+	}
+	return 0
+}
+
+func (x *Warrant) GetIssuer() uint32 {
+	if x != nil {
+		return x.Issuer
+	}
+	return 0
+}
+
+func (x *Warrant) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // The attempt is saved only if the user's message with this key and salt has been, or if
 // lapses_ms is set and group time has passed it.
 type Behind struct {
@@ -3048,7 +3128,7 @@ type Behind struct {
 
 func (x *Behind) Reset() {
 	*x = Behind{}
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3140,7 @@ func (x *Behind) String() string {
 func (*Behind) ProtoMessage() {}
 
 func (x *Behind) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[30]
+	mi := &file_proto_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3153,7 @@ func (x *Behind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Behind.ProtoReflect.Descriptor instead.
 func (*Behind) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Behind) GetKey() string {
@@ -3126,7 +3206,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3218,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[31]
+	mi := &file_proto_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3231,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ack) GetChannel() string {
@@ -3266,7 +3346,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3358,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[32]
+	mi := &file_proto_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3371,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Query) GetChannel() string {
@@ -3380,7 +3460,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3472,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[33]
+	mi := &file_proto_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3485,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Span) GetProblem() *Problem {
@@ -3502,7 +3582,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3594,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[34]
+	mi := &file_proto_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3607,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Read) GetId() uint64 {
@@ -3575,7 +3655,7 @@ type Spans struct {
 
 func (x *Spans) Reset() {
 	*x = Spans{}
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3667,7 @@ func (x *Spans) String() string {
 func (*Spans) ProtoMessage() {}
 
 func (x *Spans) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[35]
+	mi := &file_proto_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3680,7 @@ func (x *Spans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spans.ProtoReflect.Descriptor instead.
 func (*Spans) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Spans) GetId() uint64 {
@@ -3629,7 +3709,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3721,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[36]
+	mi := &file_proto_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3734,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Page) GetId() uint64 {
@@ -3688,7 +3768,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3780,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[37]
+	mi := &file_proto_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3793,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Credit) GetId() uint64 {
@@ -3741,7 +3821,7 @@ type ReadEnd struct {
 
 func (x *ReadEnd) Reset() {
 	*x = ReadEnd{}
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3833,7 @@ func (x *ReadEnd) String() string {
 func (*ReadEnd) ProtoMessage() {}
 
 func (x *ReadEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[38]
+	mi := &file_proto_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3846,7 @@ func (x *ReadEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEnd.ProtoReflect.Descriptor instead.
 func (*ReadEnd) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadEnd) GetId() uint64 {
@@ -3798,7 +3878,7 @@ type TailPlace struct {
 
 func (x *TailPlace) Reset() {
 	*x = TailPlace{}
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3890,7 @@ func (x *TailPlace) String() string {
 func (*TailPlace) ProtoMessage() {}
 
 func (x *TailPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[39]
+	mi := &file_proto_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3903,7 @@ func (x *TailPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPlace.ProtoReflect.Descriptor instead.
 func (*TailPlace) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TailPlace) GetStamp() uint64 {
@@ -3869,7 +3949,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3961,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[40]
+	mi := &file_proto_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3974,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Tail) GetId() uint64 {
@@ -3948,7 +4028,7 @@ type Tailed struct {
 
 func (x *Tailed) Reset() {
 	*x = Tailed{}
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4040,7 @@ func (x *Tailed) String() string {
 func (*Tailed) ProtoMessage() {}
 
 func (x *Tailed) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[41]
+	mi := &file_proto_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4053,7 @@ func (x *Tailed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tailed.ProtoReflect.Descriptor instead.
 func (*Tailed) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Tailed) GetId() uint64 {
@@ -4043,7 +4123,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4135,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[42]
+	mi := &file_proto_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4148,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Follow) GetShard() uint32 {
@@ -4103,7 +4183,7 @@ type Unfollow struct {
 
 func (x *Unfollow) Reset() {
 	*x = Unfollow{}
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4195,7 @@ func (x *Unfollow) String() string {
 func (*Unfollow) ProtoMessage() {}
 
 func (x *Unfollow) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[43]
+	mi := &file_proto_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4208,7 @@ func (x *Unfollow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfollow.ProtoReflect.Descriptor instead.
 func (*Unfollow) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Unfollow) GetShard() uint32 {
@@ -4165,7 +4245,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4257,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[44]
+	mi := &file_proto_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4270,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Probe) GetShard() uint32 {
@@ -4266,7 +4346,7 @@ type Fresh struct {
 
 func (x *Fresh) Reset() {
 	*x = Fresh{}
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4358,7 @@ func (x *Fresh) String() string {
 func (*Fresh) ProtoMessage() {}
 
 func (x *Fresh) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[45]
+	mi := &file_proto_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4371,7 @@ func (x *Fresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fresh.ProtoReflect.Descriptor instead.
 func (*Fresh) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fresh) GetShard() uint32 {
@@ -4376,7 +4456,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_proto_wire_wire_proto_msgTypes[46]
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4468,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[46]
+	mi := &file_proto_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4481,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Locate) GetId() uint64 {
@@ -4439,7 +4519,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4531,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[47]
+	mi := &file_proto_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4544,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -4522,7 +4602,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4614,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[48]
+	mi := &file_proto_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4627,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Census) GetShard() uint32 {
@@ -4612,7 +4692,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4704,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[49]
+	mi := &file_proto_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4717,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inspect) GetChannel() string {
@@ -4675,7 +4755,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4767,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[50]
+	mi := &file_proto_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4780,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Erase) GetUser() string {
@@ -4736,7 +4816,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4748,7 +4828,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[51]
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4761,7 +4841,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Erased) GetProblem() *Problem {
@@ -4789,14 +4869,16 @@ func (x *Erased) GetNext() []byte {
 type Revoke struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A JWT from an issuer.
-	Token         string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The bridge saves it, and does not wait for the others.
+	OnlyHere      bool `protobuf:"varint,2,opt,name=only_here,json=onlyHere,proto3" json:"only_here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4890,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4903,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Revoke) GetToken() string {
@@ -4831,19 +4913,28 @@ func (x *Revoke) GetToken() string {
 	return ""
 }
 
+func (x *Revoke) GetOnlyHere() bool {
+	if x != nil {
+		return x.OnlyHere
+	}
+	return false
+}
+
 type Revoked struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Problem *Problem               `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The bridges that have it on disk, and the others, which fetch it when they are back in touch.
-	SavedBy       []string `protobuf:"bytes,2,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
-	Missed        []string `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
+	SavedBy []string `protobuf:"bytes,2,rep,name=saved_by,json=savedBy,proto3" json:"saved_by,omitempty"`
+	Missed  []string `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
+	// The latest iat that a grant from before the call can have, by the issuers' clocks as bridges have seen them.
+	IssuedMs      int64 `protobuf:"varint,4,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +4946,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +4959,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Revoked) GetProblem() *Problem {
@@ -4892,6 +4983,13 @@ func (x *Revoked) GetMissed() []string {
 	return nil
 }
 
+func (x *Revoked) GetIssuedMs() int64 {
+	if x != nil {
+		return x.IssuedMs
+	}
+	return 0
+}
+
 // A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
 type Ban struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4909,7 +5007,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5019,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5032,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Ban) GetUser() string {
@@ -4988,7 +5086,7 @@ type BanQuery struct {
 
 func (x *BanQuery) Reset() {
 	*x = BanQuery{}
-	mi := &file_proto_wire_wire_proto_msgTypes[55]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5098,7 @@ func (x *BanQuery) String() string {
 func (*BanQuery) ProtoMessage() {}
 
 func (x *BanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[55]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5111,7 @@ func (x *BanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanQuery.ProtoReflect.Descriptor instead.
 func (*BanQuery) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BanQuery) GetId() uint64 {
@@ -5051,20 +5149,25 @@ func (x *BanQuery) GetFrom() uint32 {
 	return 0
 }
 
+// With id 0 it is no answer, but news that must be taken before the link's next frame.
 type BanAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Bans  []*Ban                 `protobuf:"bytes,2,rep,name=bans,proto3" json:"bans,omitempty"`
 	// The query is answered in full. If not, ask again with the buckets, from next.
-	Whole         bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
-	Next          uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	Whole bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	Next  uint32 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// The bridge has yet to fetch what it may have missed or lost.
+	Starting bool `protobuf:"varint,5,opt,name=starting,proto3" json:"starting,omitempty"`
+	// How far ahead of network time it has lately seen an issuer's clock.
+	AheadMs       int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BanAnswer) Reset() {
 	*x = BanAnswer{}
-	mi := &file_proto_wire_wire_proto_msgTypes[56]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5179,7 @@ func (x *BanAnswer) String() string {
 func (*BanAnswer) ProtoMessage() {}
 
 func (x *BanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[56]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5192,7 @@ func (x *BanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanAnswer.ProtoReflect.Descriptor instead.
 func (*BanAnswer) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BanAnswer) GetId() uint64 {
@@ -5120,6 +5223,20 @@ func (x *BanAnswer) GetNext() uint32 {
 	return 0
 }
 
+func (x *BanAnswer) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
+func (x *BanAnswer) GetAheadMs() int64 {
+	if x != nil {
+		return x.AheadMs
+	}
+	return 0
+}
+
 // To a relay: the hashes of users whose tickets it must no longer honour.
 type Banned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5130,7 +5247,7 @@ type Banned struct {
 
 func (x *Banned) Reset() {
 	*x = Banned{}
-	mi := &file_proto_wire_wire_proto_msgTypes[57]
+	mi := &file_proto_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5142,7 +5259,7 @@ func (x *Banned) String() string {
 func (*Banned) ProtoMessage() {}
 
 func (x *Banned) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[57]
+	mi := &file_proto_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5155,7 +5272,7 @@ func (x *Banned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Banned.ProtoReflect.Descriptor instead.
 func (*Banned) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Banned) GetUsers() []uint64 {
@@ -5237,7 +5354,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xca\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf6\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12&\n" +
@@ -5251,7 +5368,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04pass\x18\b \x01(\v2\x14.shardline.v1.TicketR\x04pass\x12\x16\n" +
 	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x19\n" +
 	"\bdrawn_by\x18\x14 \x01(\tR\adrawnBy\x12\x18\n" +
-	"\aprimary\x18\x0f \x01(\aR\aprimary\"`\n" +
+	"\aprimary\x18\x0f \x01(\aR\aprimary\x12*\n" +
+	"\x04bans\x18F \x01(\v2\x16.shardline.v1.BanQueryR\x04bans\"`\n" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12(\n" +
@@ -5353,7 +5471,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05Prune\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xb6\x03\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xe7\x03\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -5373,7 +5491,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	" \x01(\fR\x06sender\x12\x14\n" +
 	"\x05route\x18\v \x01(\x04R\x05route\x12\x1c\n" +
 	"\tmoderates\x18Q \x01(\bR\tmoderates\x12\x10\n" +
-	"\x03via\x18\f \x01(\x04R\x03via\"K\n" +
+	"\x03via\x18\f \x01(\x04R\x03via\x12/\n" +
+	"\awarrant\x18F \x01(\v2\x15.shardline.v1.WarrantR\awarrant\"_\n" +
+	"\aWarrant\x12\x1b\n" +
+	"\tissued_ms\x18\x01 \x01(\x03R\bissuedMs\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\aR\x06issuer\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\"K\n" +
 	"\x06Behind\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x1b\n" +
@@ -5514,13 +5638,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06Erased\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\x04R\adeleted\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x1e\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\";\n" +
 	"\x06Revoke\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"m\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
+	"\tonly_here\x18\x02 \x01(\bR\bonlyHere\"\x8a\x01\n" +
 	"\aRevoked\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x19\n" +
 	"\bsaved_by\x18\x02 \x03(\tR\asavedBy\x12\x16\n" +
-	"\x06missed\x18\x03 \x03(\tR\x06missed\"\x88\x01\n" +
+	"\x06missed\x18\x03 \x03(\tR\x06missed\x12\x1b\n" +
+	"\tissued_ms\x18\x04 \x01(\x03R\bissuedMs\"\x88\x01\n" +
 	"\x03Ban\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5533,12 +5659,14 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
 	"\abuckets\x18\x04 \x03(\x06R\abuckets\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\rR\x04from\"l\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\"\xa3\x01\n" +
 	"\tBanAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\rR\x04next\"\x1e\n" +
+	"\x04next\x18\x04 \x01(\rR\x04next\x12\x1a\n" +
+	"\bstarting\x18\x05 \x01(\bR\bstarting\x12\x19\n" +
+	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\"\x1e\n" +
 	"\x06Banned\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\x06R\x05users*\xb8\x02\n" +
 	"\x04Code\x12\x14\n" +
@@ -5583,7 +5711,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -5617,34 +5745,35 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Prune)(nil),     // 29: shardline.v1.Prune
 	(*Have)(nil),      // 30: shardline.v1.Have
 	(*Send)(nil),      // 31: shardline.v1.Send
-	(*Behind)(nil),    // 32: shardline.v1.Behind
-	(*Ack)(nil),       // 33: shardline.v1.Ack
-	(*Query)(nil),     // 34: shardline.v1.Query
-	(*Span)(nil),      // 35: shardline.v1.Span
-	(*Read)(nil),      // 36: shardline.v1.Read
-	(*Spans)(nil),     // 37: shardline.v1.Spans
-	(*Page)(nil),      // 38: shardline.v1.Page
-	(*Credit)(nil),    // 39: shardline.v1.Credit
-	(*ReadEnd)(nil),   // 40: shardline.v1.ReadEnd
-	(*TailPlace)(nil), // 41: shardline.v1.TailPlace
-	(*Tail)(nil),      // 42: shardline.v1.Tail
-	(*Tailed)(nil),    // 43: shardline.v1.Tailed
-	(*Follow)(nil),    // 44: shardline.v1.Follow
-	(*Unfollow)(nil),  // 45: shardline.v1.Unfollow
-	(*Probe)(nil),     // 46: shardline.v1.Probe
-	(*Fresh)(nil),     // 47: shardline.v1.Fresh
-	(*Locate)(nil),    // 48: shardline.v1.Locate
-	(*Fetch)(nil),     // 49: shardline.v1.Fetch
-	(*Census)(nil),    // 50: shardline.v1.Census
-	(*Inspect)(nil),   // 51: shardline.v1.Inspect
-	(*Erase)(nil),     // 52: shardline.v1.Erase
-	(*Erased)(nil),    // 53: shardline.v1.Erased
-	(*Revoke)(nil),    // 54: shardline.v1.Revoke
-	(*Revoked)(nil),   // 55: shardline.v1.Revoked
-	(*Ban)(nil),       // 56: shardline.v1.Ban
-	(*BanQuery)(nil),  // 57: shardline.v1.BanQuery
-	(*BanAnswer)(nil), // 58: shardline.v1.BanAnswer
-	(*Banned)(nil),    // 59: shardline.v1.Banned
+	(*Warrant)(nil),   // 32: shardline.v1.Warrant
+	(*Behind)(nil),    // 33: shardline.v1.Behind
+	(*Ack)(nil),       // 34: shardline.v1.Ack
+	(*Query)(nil),     // 35: shardline.v1.Query
+	(*Span)(nil),      // 36: shardline.v1.Span
+	(*Read)(nil),      // 37: shardline.v1.Read
+	(*Spans)(nil),     // 38: shardline.v1.Spans
+	(*Page)(nil),      // 39: shardline.v1.Page
+	(*Credit)(nil),    // 40: shardline.v1.Credit
+	(*ReadEnd)(nil),   // 41: shardline.v1.ReadEnd
+	(*TailPlace)(nil), // 42: shardline.v1.TailPlace
+	(*Tail)(nil),      // 43: shardline.v1.Tail
+	(*Tailed)(nil),    // 44: shardline.v1.Tailed
+	(*Follow)(nil),    // 45: shardline.v1.Follow
+	(*Unfollow)(nil),  // 46: shardline.v1.Unfollow
+	(*Probe)(nil),     // 47: shardline.v1.Probe
+	(*Fresh)(nil),     // 48: shardline.v1.Fresh
+	(*Locate)(nil),    // 49: shardline.v1.Locate
+	(*Fetch)(nil),     // 50: shardline.v1.Fetch
+	(*Census)(nil),    // 51: shardline.v1.Census
+	(*Inspect)(nil),   // 52: shardline.v1.Inspect
+	(*Erase)(nil),     // 53: shardline.v1.Erase
+	(*Erased)(nil),    // 54: shardline.v1.Erased
+	(*Revoke)(nil),    // 55: shardline.v1.Revoke
+	(*Revoked)(nil),   // 56: shardline.v1.Revoked
+	(*Ban)(nil),       // 57: shardline.v1.Ban
+	(*BanQuery)(nil),  // 58: shardline.v1.BanQuery
+	(*BanAnswer)(nil), // 59: shardline.v1.BanAnswer
+	(*Banned)(nil),    // 60: shardline.v1.Banned
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
 	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
@@ -5657,12 +5786,12 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	25, // 7: shardline.v1.Frame.introduce:type_name -> shardline.v1.Introduce
 	26, // 8: shardline.v1.Frame.pull:type_name -> shardline.v1.Pull
 	31, // 9: shardline.v1.Frame.send:type_name -> shardline.v1.Send
-	33, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
-	36, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
-	37, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
-	38, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
-	39, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
-	40, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
+	34, // 10: shardline.v1.Frame.ack:type_name -> shardline.v1.Ack
+	37, // 11: shardline.v1.Frame.read:type_name -> shardline.v1.Read
+	38, // 12: shardline.v1.Frame.spans:type_name -> shardline.v1.Spans
+	39, // 13: shardline.v1.Frame.page:type_name -> shardline.v1.Page
+	40, // 14: shardline.v1.Frame.credit:type_name -> shardline.v1.Credit
+	41, // 15: shardline.v1.Frame.read_end:type_name -> shardline.v1.ReadEnd
 	27, // 16: shardline.v1.Frame.graft:type_name -> shardline.v1.Graft
 	28, // 17: shardline.v1.Frame.grafted:type_name -> shardline.v1.Grafted
 	29, // 18: shardline.v1.Frame.prune:type_name -> shardline.v1.Prune
@@ -5674,64 +5803,66 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
 	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	54, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
-	55, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
-	57, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
-	58, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
-	59, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
-	52, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
-	53, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
-	42, // 34: shardline.v1.Frame.tail:type_name -> shardline.v1.Tail
-	43, // 35: shardline.v1.Frame.tailed:type_name -> shardline.v1.Tailed
-	44, // 36: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
-	45, // 37: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
-	46, // 38: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
-	47, // 39: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
-	48, // 40: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
-	49, // 41: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
-	50, // 42: shardline.v1.Frame.census:type_name -> shardline.v1.Census
-	51, // 43: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
+	55, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
+	56, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
+	58, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
+	59, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
+	60, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
+	53, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
+	54, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
+	43, // 34: shardline.v1.Frame.tail:type_name -> shardline.v1.Tail
+	44, // 35: shardline.v1.Frame.tailed:type_name -> shardline.v1.Tailed
+	45, // 36: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
+	46, // 37: shardline.v1.Frame.unfollow:type_name -> shardline.v1.Unfollow
+	47, // 38: shardline.v1.Frame.probe:type_name -> shardline.v1.Probe
+	48, // 39: shardline.v1.Frame.fresh:type_name -> shardline.v1.Fresh
+	49, // 40: shardline.v1.Frame.locate:type_name -> shardline.v1.Locate
+	50, // 41: shardline.v1.Frame.fetch:type_name -> shardline.v1.Fetch
+	51, // 42: shardline.v1.Frame.census:type_name -> shardline.v1.Census
+	52, // 43: shardline.v1.Frame.inspect:type_name -> shardline.v1.Inspect
 	10, // 44: shardline.v1.Frame.progress:type_name -> shardline.v1.Progress
 	9,  // 45: shardline.v1.Frame.handover:type_name -> shardline.v1.Handover
 	0,  // 46: shardline.v1.Problem.code:type_name -> shardline.v1.Code
 	1,  // 47: shardline.v1.Hello.role:type_name -> shardline.v1.Role
 	24, // 48: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	24, // 49: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
-	3,  // 50: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
-	12, // 51: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
-	16, // 52: shardline.v1.Join.wants:type_name -> shardline.v1.Want
-	3,  // 53: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
-	15, // 54: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
-	24, // 55: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
-	23, // 56: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
-	15, // 57: shardline.v1.Pull.after:type_name -> shardline.v1.Head
-	24, // 58: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
-	15, // 59: shardline.v1.Have.heads:type_name -> shardline.v1.Head
-	32, // 60: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
-	3,  // 61: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
-	14, // 62: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
-	3,  // 63: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
-	14, // 64: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
-	14, // 65: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
-	34, // 66: shardline.v1.Read.queries:type_name -> shardline.v1.Query
-	35, // 67: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
-	13, // 68: shardline.v1.Page.run:type_name -> shardline.v1.Run
-	3,  // 69: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
-	41, // 70: shardline.v1.TailPlace.ends:type_name -> shardline.v1.TailPlace
-	41, // 71: shardline.v1.Tail.after:type_name -> shardline.v1.TailPlace
-	41, // 72: shardline.v1.Tailed.next:type_name -> shardline.v1.TailPlace
-	16, // 73: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
-	15, // 74: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
-	34, // 75: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	3,  // 76: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
-	3,  // 77: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
-	56, // 78: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
-	56, // 79: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	58, // 49: shardline.v1.Hello.bans:type_name -> shardline.v1.BanQuery
+	24, // 50: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
+	3,  // 51: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
+	12, // 52: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
+	16, // 53: shardline.v1.Join.wants:type_name -> shardline.v1.Want
+	3,  // 54: shardline.v1.Joined.problem:type_name -> shardline.v1.Problem
+	15, // 55: shardline.v1.Beat.heads:type_name -> shardline.v1.Head
+	24, // 56: shardline.v1.Introduce.ticket:type_name -> shardline.v1.Ticket
+	23, // 57: shardline.v1.Introduce.contacts:type_name -> shardline.v1.Contact
+	15, // 58: shardline.v1.Pull.after:type_name -> shardline.v1.Head
+	24, // 59: shardline.v1.Graft.ticket:type_name -> shardline.v1.Ticket
+	15, // 60: shardline.v1.Have.heads:type_name -> shardline.v1.Head
+	33, // 61: shardline.v1.Send.behind:type_name -> shardline.v1.Behind
+	32, // 62: shardline.v1.Send.warrant:type_name -> shardline.v1.Warrant
+	3,  // 63: shardline.v1.Ack.problem:type_name -> shardline.v1.Problem
+	14, // 64: shardline.v1.Query.after:type_name -> shardline.v1.Cursor
+	3,  // 65: shardline.v1.Span.problem:type_name -> shardline.v1.Problem
+	14, // 66: shardline.v1.Span.after:type_name -> shardline.v1.Cursor
+	14, // 67: shardline.v1.Span.reset_to:type_name -> shardline.v1.Cursor
+	35, // 68: shardline.v1.Read.queries:type_name -> shardline.v1.Query
+	36, // 69: shardline.v1.Spans.spans:type_name -> shardline.v1.Span
+	13, // 70: shardline.v1.Page.run:type_name -> shardline.v1.Run
+	3,  // 71: shardline.v1.ReadEnd.problem:type_name -> shardline.v1.Problem
+	42, // 72: shardline.v1.TailPlace.ends:type_name -> shardline.v1.TailPlace
+	42, // 73: shardline.v1.Tail.after:type_name -> shardline.v1.TailPlace
+	42, // 74: shardline.v1.Tailed.next:type_name -> shardline.v1.TailPlace
+	16, // 75: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
+	15, // 76: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
+	35, // 77: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
+	3,  // 78: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
+	3,  // 79: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	57, // 80: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	57, // 81: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -5792,14 +5923,14 @@ func file_proto_wire_wire_proto_init() {
 		(*Frame_Handover)(nil),
 	}
 	file_proto_wire_wire_proto_msgTypes[14].OneofWrappers = []any{}
-	file_proto_wire_wire_proto_msgTypes[32].OneofWrappers = []any{}
+	file_proto_wire_wire_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCJ1CgdQcm9ibGVtEiAKBGNvZGUYASABKA4yEi5zaGFyZGxpbmUudjEuQ29kZRIOCgZkZXRhaWwYAiABKAkSEAoIcmV0cnlfbXMYAyABKA0SEwoLZWxlY3RpbmdfbXMYBCABKA0SEQoJY29tbWl0dGVkGAogASgGIioKCUNoYWxsZW5nZRINCgVub25jZRgBIAEoDBIOCgZicmlkZ2UYAiABKAwiLAoFUHJvb2YSEAoIaWRlbnRpdHkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMIusBCgVIZWxsbxIPCgd2ZXJzaW9uGAEgASgNEg8KB25ldHdvcmsYAiABKAwSIAoEcm9sZRgDIAEoDjISLnNoYXJkbGluZS52MS5Sb2xlEhMKC21hcF92ZXJzaW9uGAQgASgEEg0KBXNoYXJkGAUgASgNEhMKC2xpc3Rlbl9wb3J0GAYgASgNEg4KBmdyYW50cxgHIAMoCRIiCgRwYXNzGAggASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBIOCgZ1cmdlbnQYCSABKAgSEAoIZHJhd25fYnkYFCABKAkSDwoHcHJpbWFyeRgPIAEoByJMCgdXZWxjb21lEg8KB3RpbWVfbXMYASABKAMSDAoEdXNlchgCIAEoCRIiCgRwYXNzGAMgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldCIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIlQKCFJlamVjdGVkEg0KBWdyYW50GAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIRCgl3aXRoZHJhd24YAyABKAgiRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSK6AQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIEhIKCmV2ZXJ5d2hlcmUYCCADKA0SDAoEaG9sZBgJIAEoCBIQCghzbGFja19tcxgKIAEoDSI0CgRQaW5nEg0KBXN0YW1wGAEgASgEEg0KBWFsb25lGAIgASgIEg4KBmxhZ19tcxgDIAEoDSJ6CghTdGFuZGluZxIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEg0KBWFmdGVyGAMgASgEEg0KBWRlcHRoGAQgASgNEgwKBHJvb20YBSABKA0SEQoJbGVhZl9yb29tGAYgASgNEg8KB3Jlc3RpbmcYByABKAgiLAoHQ29udGFjdBIQCghpZGVudGl0eRgBIAEoDBIPCgdhZGRyZXNzGAIgASgJIk0KBlRpY2tldBIOCgZzaWduZXIYASABKAcSEgoKZXhwaXJlc19tcxgCIAEoAxIRCglzaWduYXR1cmUYAyABKAwSDAoEdXNlchgEIAEoBiJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKuAgoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDwoHZGVsZXRlcxhQIAEoCBIMCgR1c2VyGAkgASgJEg4KBnNlbmRlchgKIAEoDBINCgVyb3V0ZRgLIAEoBBIRCgltb2RlcmF0ZXMYUSABKAgSCwoDdmlhGAwgASgEIjYKBkJlaGluZBILCgNrZXkYASABKAkSDAoEc2FsdBgCIAEoDBIRCglsYXBzZXNfbXMYAyABKAMi5QEKA0FjaxIPCgdjaGFubmVsGEYgASgJEg8KB2F0dGVtcHQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEgoKAmlkGAMgASgMEhAKCHNhdmVkX2J5GAQgAygJEg8KB3RpbWVfbXMYBSABKAMSDAoEdGVybRgKIAEoBBIOCgZ3aW5kb3cYCyABKA0SDAoEaGVsZBgMIAEoCBINCgVyb3V0ZRgGIAEoBBINCgVzaGFyZBgHIAEoDRIOCgZsZWFkZXIYCCABKAkSCwoDdmlhGAkgASgEIr0BCgVRdWVyeRIPCgdjaGFubmVsGAEgASgJEiMKBWFmdGVyGAIgASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIQCghhZnRlcl9pZBgDIAEoDBIRCgliZWZvcmVfaWQYBCABKAwSEgoKYmVmb3JlX3NlcRgFIAEoBBISCgVsaW1pdBgGIAEoBEgAiAEBEg4KBm5ld2VzdBgHIAEoCBIXCg9iZWZvcmVfaXNfZ3Vlc3MYCCABKAhCCAoGX2xpbWl0IpMCCgRTcGFuEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISDwoHdGhyb3VnaBgDIAEoBBIPCgdoZWFkX2lkGAQgASgMEgwKBG1vcmUYBSABKAgSGQoRY29tcGxldGVfdW50aWxfbXMYBiABKAMSDQoFZXBvY2gYByABKA0SJgoIcmVzZXRfdG8YCCABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEhcKD2V4cGlyZWRfdGhyb3VnaBgJIAEoBBIRCgl1bnN0YW1wZWQYCiABKAgSEAoIcmV2aXNpb24YUCABKAYiagoEUmVhZBIKCgJpZBgBIAEoBBIkCgdxdWVyaWVzGAIgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5EhIKCmRlc2NlbmRpbmcYAyABKAgSDgoGd2luZG93GAQgASgNEgwKBG1vc3QYBSABKA0iNgoFU3BhbnMSCgoCaWQYASABKAQSIQoFc3BhbnMYAiADKAsyEi5zaGFyZGxpbmUudjEuU3BhbiJBCgRQYWdlEgoKAmlkGAEgASgEEg0KBXF1ZXJ5GAIgASgNEh4KA3J1bhgDIAEoCzIRLnNoYXJkbGluZS52MS5SdW4iIwoGQ3JlZGl0EgoKAmlkGAEgASgEEg0KBWJ5dGVzGAIgASgNIj0KB1JlYWRFbmQSCgoCaWQYASABKAQSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIl8KCVRhaWxQbGFjZRINCgVzdGFtcBgBIAEoBhINCgVlcG9jaBgCIAEoDRINCgViZWd1bhgDIAEoCBIlCgRlbmRzGAQgAygLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZSJYCgRUYWlsEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiYKBWFmdGVyGAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRINCgVieXRlcxgEIAEoDSKdAQoGVGFpbGVkEgoKAmlkGAEgASgEEhAKCG1lc3NhZ2VzGAIgASgMEiUKBG5leHQYAyABKAsyFy5zaGFyZGxpbmUudjEuVGFpbFBsYWNlEgwKBG1vcmUYBCABKAgSDAoEbGVmdBgFIAEoBBIOCgZ1bmRvbmUYBiABKAgSDwoHZXhwaXJlZBgHIAEoCBIRCgljb21taXR0ZWQYCCABKAYiSQoGRm9sbG93Eg0KBXNoYXJkGAEgASgNEg0KBWVwb2NoGAIgASgNEiEKBXdhbnRzGAMgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiKwoIVW5mb2xsb3cSDQoFc2hhcmQYASABKA0SEAoIY2hhbm5lbHMYAiADKAkiiQEKBVByb2JlEg0KBXNoYXJkGAEgASgNEg0KBXN0YW1wGAIgASgEEg4KBnByb21wdBgEIAEoCBILCgNkdWUYBSABKBISDwoHdGlja19tcxgGIAEoDRIlCglhdWRpZW5jZXMYByADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVwZWVycxgIIAEoDSKoAQoFRnJlc2gSDQoFc2hhcmQYASABKA0SDAoEZWNobxgCIAEoBBIPCgd0aW1lX21zGAMgASgDEg4KBmxlYWRlchgEIAEoCRINCgVlcG9jaBgFIAEoDRIPCgdjaGVja2VkGAYgASgSEg8KB3Rvb2tfbXMYByABKA0SDwoHaGVsZF9tcxgIIAEoDRIMCgRsb2FkGAkgASgNEhEKCWNvbW1pdHRlZBgKIAEoBiJJCgZMb2NhdGUSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJAoHcXVlcmllcxgDIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeSJTCgVGZXRjaBIKCgJpZBgBIAEoBBIPCgdjaGFubmVsGAIgASgJEg0KBWVwb2NoGAMgASgNEg0KBWFmdGVyGAQgASgEEg8KB3Rocm91Z2gYBSABKAQiegoGQ2Vuc3VzEg0KBXNoYXJkGAEgASgNEg8KB21lbWJlcnMYAiABKA0SDwoHYXRfZWFzZRgKIAEoCBIQCghkb3VidGZ1bBgLIAMoDRINCgVzdGFtcBgMIAEoBBIMCgRlY2hvGA0gASgEEhAKCHByZXNzdXJlGA4gASgCIjkKB0luc3BlY3QSDwoHY2hhbm5lbBgBIAEoCRIMCgR1c2VyGAIgASgJEg8KB3Jlc2VydmUYAyABKAgiMgoFRXJhc2USDAoEdXNlchgBIAEoCRINCgVzaGFyZBgCIAEoDRIMCgRmcm9tGAMgASgMIk8KBkVyYXNlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SDwoHZGVsZXRlZBgCIAEoBBIMCgRuZXh0GAMgASgMIhcKBlJldm9rZRINCgV0b2tlbhgBIAEoCSJTCgdSZXZva2VkEiYKB3Byb2JsZW0YASABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIQCghzYXZlZF9ieRgCIAMoCRIOCgZtaXNzZWQYAyADKAkiXAoDQmFuEgwKBHVzZXIYASABKAkSDwoHY2hhbm5lbBgCIAEoCRISCgp0aHJvdWdoX21zGAMgASgDEhAKCHVudGlsX21zGAQgASgDEhAKCHRha2VuX21zGAUgASgDImYKCEJhblF1ZXJ5EgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg4KBmRpZ2VzdBgDIAEoBhIPCgdidWNrZXRzGAQgAygGEgwKBGZyb20YBSABKA0iVQoJQmFuQW5zd2VyEgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg0KBXdob2xlGAMgASgIEgwKBG5leHQYBCABKA0iFwoGQmFubmVkEg0KBXVzZXJzGAEgAygGKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCJ1CgdQcm9ibGVtEiAKBGNvZGUYASABKA4yEi5zaGFyZGxpbmUudjEuQ29kZRIOCgZkZXRhaWwYAiABKAkSEAoIcmV0cnlfbXMYAyABKA0SEwoLZWxlY3RpbmdfbXMYBCABKA0SEQoJY29tbWl0dGVkGAogASgGIioKCUNoYWxsZW5nZRINCgVub25jZRgBIAEoDBIOCgZicmlkZ2UYAiABKAwiLAoFUHJvb2YSEAoIaWRlbnRpdHkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMIpECCgVIZWxsbxIPCgd2ZXJzaW9uGAEgASgNEg8KB25ldHdvcmsYAiABKAwSIAoEcm9sZRgDIAEoDjISLnNoYXJkbGluZS52MS5Sb2xlEhMKC21hcF92ZXJzaW9uGAQgASgEEg0KBXNoYXJkGAUgASgNEhMKC2xpc3Rlbl9wb3J0GAYgASgNEg4KBmdyYW50cxgHIAMoCRIiCgRwYXNzGAggASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBIOCgZ1cmdlbnQYCSABKAgSEAoIZHJhd25fYnkYFCABKAkSDwoHcHJpbWFyeRgPIAEoBxIkCgRiYW5zGEYgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5IkwKB1dlbGNvbWUSDwoHdGltZV9tcxgBIAEoAxIMCgR1c2VyGAIgASgJEiIKBHBhc3MYAyABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Ih4KB1Byb21vdGUSEwoLbWFwX3ZlcnNpb24YASABKAQiGgoISGFuZG92ZXISDgoGYnJpZGdlGAEgASgJIiQKCFByb2dyZXNzEhgKEGJ5dGVzX3Blcl9zZWNvbmQYASABKA0iVAoIUmVqZWN0ZWQSDQoFZ3JhbnQYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEhEKCXdpdGhkcmF3bhgDIAEoCCJHCgRTZWFsEg4KBnNpZ25lchgBIAEoBxINCgVlcG9jaBgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwSDQoFcHJvb2YYBCABKAwihgEKA1J1bhIPCgdjaGFubmVsGAEgASgJEg0KBWFmdGVyGAIgASgEEhAKCHByZXZpb3VzGAMgASgMEg8KB3JlY29yZHMYBCABKAwSIAoEc2VhbBgFIAEoCzISLnNoYXJkbGluZS52MS5TZWFsEgwKBG1vcmUYBiABKAgSDAoEaGVsZBgHIAEoCCI1CgZDdXJzb3ISCwoDc2VxGAEgASgEEg0KBWVwb2NoGAIgASgNEg8KB3RpbWVfbXMYAyABKAMiJAoESGVhZBIPCgdjaGFubmVsGAEgASgJEgsKA3NlcRgCIAEoBCJSCgRXYW50Eg8KB2NoYW5uZWwYASABKAkSEgoFYWZ0ZXIYAiABKARIAIgBARINCgVlYWdlchgDIAEoCBIMCgRoYXNoGAQgASgGQggKBl9hZnRlciIpCgRKb2luEiEKBXdhbnRzGAEgAygLMhIuc2hhcmRsaW5lLnYxLldhbnQiQQoGSm9pbmVkEg8KB2NoYW5uZWwYASABKAkSJgoHcHJvYmxlbRgCIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtIhkKBUxlYXZlEhAKCGNoYW5uZWxzGAEgAygJIroBCgRCZWF0Eg8KB3RpbWVfbXMYASABKAMSIQoFaGVhZHMYAiADKAsyEi5zaGFyZGxpbmUudjEuSGVhZBINCgVzdGFsZRgDIAMoDRIMCgRlY2hvGAQgASgEEg4KBmR1ZV9tcxgFIAEoDRIOCgZzaWxlbnQYBiABKAcSDQoFYnJpc2sYByABKAgSEgoKZXZlcnl3aGVyZRgIIAMoDRIMCgRob2xkGAkgASgIEhAKCHNsYWNrX21zGAogASgNIjQKBFBpbmcSDQoFc3RhbXAYASABKAQSDQoFYWxvbmUYAiABKAgSDgoGbGFnX21zGAMgASgNInoKCFN0YW5kaW5nEg8KB2NoYW5uZWwYASABKAkSDQoFZWFnZXIYAiABKAgSDQoFYWZ0ZXIYAyABKAQSDQoFZGVwdGgYBCABKA0SDAoEcm9vbRgFIAEoDRIRCglsZWFmX3Jvb20YBiABKA0SDwoHcmVzdGluZxgHIAEoCCIsCgdDb250YWN0EhAKCGlkZW50aXR5GAEgASgMEg8KB2FkZHJlc3MYAiABKAkiTQoGVGlja2V0Eg4KBnNpZ25lchgBIAEoBxISCgpleHBpcmVzX21zGAIgASgDEhEKCXNpZ25hdHVyZRgDIAEoDBIMCgR1c2VyGAQgASgGImsKCUludHJvZHVjZRIPCgdjaGFubmVsGAEgASgJEiQKBnRpY2tldBgCIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSJwoIY29udGFjdHMYAyADKAsyFS5zaGFyZGxpbmUudjEuQ29udGFjdCIpCgRQdWxsEiEKBWFmdGVyGAEgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQiYgoFR3JhZnQSDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg0KBWFmdGVyGAQgASgEEhMKC2xpc3Rlbl9wb3J0GAUgASgNIigKB0dyYWZ0ZWQSDwoHY2hhbm5lbBgBIAEoCRIMCgRwYXRoGAMgAygGIhgKBVBydW5lEg8KB2NoYW5uZWwYASABKAkiKQoESGF2ZRIhCgVoZWFkcxgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkItYCCgRTZW5kEg8KB2F0dGVtcHQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEhEKCXNpZ25hdHVyZRgGIAEoDBISCgpleHBpcmVzX21zGAcgASgDEiQKBmJlaGluZBgIIAEoCzIULnNoYXJkbGluZS52MS5CZWhpbmQSDQoFZXBvY2gYDSABKA0SDAoEdGVybRgOIAEoBBIQCghpbl9kb3VidBgPIAEoCBIPCgdkZWxldGVzGFAgASgIEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEg0KBXJvdXRlGAsgASgEEhEKCW1vZGVyYXRlcxhRIAEoCBILCgN2aWEYDCABKAQSJgoHd2FycmFudBhGIAEoCzIVLnNoYXJkbGluZS52MS5XYXJyYW50IkEKB1dhcnJhbnQSEQoJaXNzdWVkX21zGAEgASgDEg4KBmlzc3VlchgCIAEoBxITCgttYXBfdmVyc2lvbhgDIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIuUBCgNBY2sSDwoHY2hhbm5lbBhGIAEoCRIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCK9AQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAgSFwoPYmVmb3JlX2lzX2d1ZXNzGAggASgIQggKBl9saW1pdCKTAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIEhAKCHJldmlzaW9uGFAgASgGImoKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDRIMCgRtb3N0GAUgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJfCglUYWlsUGxhY2USDQoFc3RhbXAYASABKAYSDQoFZXBvY2gYAiABKA0SDQoFYmVndW4YAyABKAgSJQoEZW5kcxgEIAMoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2UiWAoEVGFpbBIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRImCgVhZnRlchgDIAEoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USDQoFYnl0ZXMYBCABKA0inQEKBlRhaWxlZBIKCgJpZBgBIAEoBBIQCghtZXNzYWdlcxgCIAEoDBIlCgRuZXh0GAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRIMCgRtb3JlGAQgASgIEgwKBGxlZnQYBSABKAQSDgoGdW5kb25lGAYgASgIEg8KB2V4cGlyZWQYByABKAgSEQoJY29tbWl0dGVkGAggASgGIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJIokBCgVQcm9iZRINCgVzaGFyZBgBIAEoDRINCgVzdGFtcBgCIAEoBBIOCgZwcm9tcHQYBCABKAgSCwoDZHVlGAUgASgSEg8KB3RpY2tfbXMYBiABKA0SJQoJYXVkaWVuY2VzGAcgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFcGVlcnMYCCABKA0iqAEKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0SDwoHY2hlY2tlZBgGIAEoEhIPCgd0b29rX21zGAcgASgNEg8KB2hlbGRfbXMYCCABKA0SDAoEbG9hZBgJIAEoDRIRCgljb21taXR0ZWQYCiABKAYiSQoGTG9jYXRlEgoKAmlkGAEgASgEEg0KBXNoYXJkGAIgASgNEiQKB3F1ZXJpZXMYAyADKAsyEy5zaGFyZGxpbmUudjEuUXVlcnkiUwoFRmV0Y2gSCgoCaWQYASABKAQSDwoHY2hhbm5lbBgCIAEoCRINCgVlcG9jaBgDIAEoDRINCgVhZnRlchgEIAEoBBIPCgd0aHJvdWdoGAUgASgEInoKBkNlbnN1cxINCgVzaGFyZBgBIAEoDRIPCgdtZW1iZXJzGAIgASgNEg8KB2F0X2Vhc2UYCiABKAgSEAoIZG91YnRmdWwYCyADKA0SDQoFc3RhbXAYDCABKAQSDAoEZWNobxgNIAEoBBIQCghwcmVzc3VyZRgOIAEoAiI5CgdJbnNwZWN0Eg8KB2NoYW5uZWwYASABKAkSDAoEdXNlchgCIAEoCRIPCgdyZXNlcnZlGAMgASgIIjIKBUVyYXNlEgwKBHVzZXIYASABKAkSDQoFc2hhcmQYAiABKA0SDAoEZnJvbRgDIAEoDCJPCgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDCIqCgZSZXZva2USDQoFdG9rZW4YASABKAkSEQoJb25seV9oZXJlGAIgASgIImYKB1Jldm9rZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEhAKCHNhdmVkX2J5GAIgAygJEg4KBm1pc3NlZBgDIAMoCRIRCglpc3N1ZWRfbXMYBCABKAMiXAoDQmFuEgwKBHVzZXIYASABKAkSDwoHY2hhbm5lbBgCIAEoCRISCgp0aHJvdWdoX21zGAMgASgDEhAKCHVudGlsX21zGAQgASgDEhAKCHRha2VuX21zGAUgASgDImYKCEJhblF1ZXJ5EgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg4KBmRpZ2VzdBgDIAEoBhIPCgdidWNrZXRzGAQgAygGEgwKBGZyb20YBSABKA0ieQoJQmFuQW5zd2VyEgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg0KBXdob2xlGAMgASgIEgwKBG5leHQYBCABKA0SEAoIc3RhcnRpbmcYBSABKAgSEAoIYWhlYWRfbXMYBiABKAMiFwoGQmFubmVkEg0KBXVzZXJzGAEgAygGKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -524,6 +524,13 @@ export type Hello = Message<"shardline.v1.Hello"> & {
    * @generated from field: fixed32 primary = 15;
    */
   primary: number;
+
+  /**
+   * On a feed or pages link: the dialler's digests. The bans that it lacks come before all else.
+   *
+   * @generated from field: shardline.v1.BanQuery bans = 70;
+   */
+  bans?: BanQuery | undefined;
 };
 
 /**
@@ -1118,7 +1125,7 @@ export type Ticket = Message<"shardline.v1.Ticket"> & {
   signature: Uint8Array;
 
   /**
-   * The hash of the holder's user, which the signature covers too. A pass has none.
+   * Stands for the holder's user and its grant's issuer, and the signature covers it too. A pass has none.
    *
    * @generated from field: fixed64 user = 4;
    */
@@ -1386,6 +1393,13 @@ export type Send = Message<"shardline.v1.Send"> & {
    * @generated from field: uint64 via = 12;
    */
   via: bigint;
+
+  /**
+   * Set by the bridge that took the send, which may have missed a ban or a map. It is not logged.
+   *
+   * @generated from field: shardline.v1.Warrant warrant = 70;
+   */
+  warrant?: Warrant | undefined;
 };
 
 /**
@@ -1394,6 +1408,37 @@ export type Send = Message<"shardline.v1.Send"> & {
  */
 export const SendSchema: GenMessage<Send> = /*@__PURE__*/
   messageDesc(file_wire, 29);
+
+/**
+ * The grant by which a bridge has let a send through.
+ *
+ * @generated from message shardline.v1.Warrant
+ */
+export type Warrant = Message<"shardline.v1.Warrant"> & {
+  /**
+   * @generated from field: int64 issued_ms = 1;
+   */
+  issuedMs: bigint;
+
+  /**
+   * The first four bytes of the issuer's key, and the version of the bridge's map.
+   *
+   * @generated from field: fixed32 issuer = 2;
+   */
+  issuer: number;
+
+  /**
+   * @generated from field: uint64 map_version = 3;
+   */
+  mapVersion: bigint;
+};
+
+/**
+ * Describes the message shardline.v1.Warrant.
+ * Use `create(WarrantSchema)` to create a new message.
+ */
+export const WarrantSchema: GenMessage<Warrant> = /*@__PURE__*/
+  messageDesc(file_wire, 30);
 
 /**
  * The attempt is saved only if the user's message with this key and salt has been, or if
@@ -1423,7 +1468,7 @@ export type Behind = Message<"shardline.v1.Behind"> & {
  * Use `create(BehindSchema)` to create a new message.
  */
 export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
@@ -1515,7 +1560,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 
 /**
  * A range of one channel. Every bound is optional and exclusive.
@@ -1576,7 +1621,7 @@ export type Query = Message<"shardline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 33);
 
 /**
  * What a Query comes to: the messages from after.seq+1 to through.
@@ -1663,7 +1708,7 @@ export type Span = Message<"shardline.v1.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 33);
+  messageDesc(file_wire, 34);
 
 /**
  * Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -1708,7 +1753,7 @@ export type Read = Message<"shardline.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_wire, 34);
+  messageDesc(file_wire, 35);
 
 /**
  * @generated from message shardline.v1.Spans
@@ -1730,7 +1775,7 @@ export type Spans = Message<"shardline.v1.Spans"> & {
  * Use `create(SpansSchema)` to create a new message.
  */
 export const SpansSchema: GenMessage<Spans> = /*@__PURE__*/
-  messageDesc(file_wire, 35);
+  messageDesc(file_wire, 36);
 
 /**
  * @generated from message shardline.v1.Page
@@ -1759,7 +1804,7 @@ export type Page = Message<"shardline.v1.Page"> & {
  * Use `create(PageSchema)` to create a new message.
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
-  messageDesc(file_wire, 36);
+  messageDesc(file_wire, 37);
 
 /**
  * @generated from message shardline.v1.Credit
@@ -1781,7 +1826,7 @@ export type Credit = Message<"shardline.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_wire, 37);
+  messageDesc(file_wire, 38);
 
 /**
  * From the bridge it ends the answer; from the peer it cancels the request.
@@ -1805,7 +1850,7 @@ export type ReadEnd = Message<"shardline.v1.ReadEnd"> & {
  * Use `create(ReadEndSchema)` to create a new message.
  */
 export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
-  messageDesc(file_wire, 38);
+  messageDesc(file_wire, 39);
 
 /**
  * All that the shard had saved in an epoch, through a group time.
@@ -1843,7 +1888,7 @@ export type TailPlace = Message<"shardline.v1.TailPlace"> & {
  * Use `create(TailPlaceSchema)` to create a new message.
  */
 export const TailPlaceSchema: GenMessage<TailPlace> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 40);
 
 /**
  * Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
@@ -1881,7 +1926,7 @@ export type Tail = Message<"shardline.v1.Tail"> & {
  * Use `create(TailSchema)` to create a new message.
  */
 export const TailSchema: GenMessage<Tail> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 41);
 
 /**
  * @generated from message shardline.v1.Tailed
@@ -1947,7 +1992,7 @@ export type Tailed = Message<"shardline.v1.Tailed"> & {
  * Use `create(TailedSchema)` to create a new message.
  */
 export const TailedSchema: GenMessage<Tailed> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 42);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -1974,7 +2019,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 43);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -1998,7 +2043,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 44);
 
 /**
  * All times are in nanoseconds on the asker's own clock.
@@ -2055,7 +2100,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 45);
 
 /**
  * Follows every Run that a quorum had saved at the time checked.
@@ -2129,7 +2174,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 45);
+  messageDesc(file_wire, 46);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -2158,7 +2203,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 46);
+  messageDesc(file_wire, 47);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -2197,7 +2242,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 47);
+  messageDesc(file_wire, 48);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -2254,7 +2299,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 48);
+  messageDesc(file_wire, 49);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -2285,7 +2330,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 49);
+  messageDesc(file_wire, 50);
 
 /**
  * From an operator to a shard's leader, which looks through some of the shard and deletes the user's
@@ -2317,7 +2362,7 @@ export type Erase = Message<"shardline.v1.Erase"> & {
  * Use `create(EraseSchema)` to create a new message.
  */
 export const EraseSchema: GenMessage<Erase> = /*@__PURE__*/
-  messageDesc(file_wire, 50);
+  messageDesc(file_wire, 51);
 
 /**
  * @generated from message shardline.v1.Erased
@@ -2346,7 +2391,7 @@ export type Erased = Message<"shardline.v1.Erased"> & {
  * Use `create(ErasedSchema)` to create a new message.
  */
 export const ErasedSchema: GenMessage<Erased> = /*@__PURE__*/
-  messageDesc(file_wire, 51);
+  messageDesc(file_wire, 52);
 
 /**
  * On a guest's link. Answered by Revoked.
@@ -2360,6 +2405,13 @@ export type Revoke = Message<"shardline.v1.Revoke"> & {
    * @generated from field: string token = 1;
    */
   token: string;
+
+  /**
+   * The bridge saves it, and does not wait for the others.
+   *
+   * @generated from field: bool only_here = 2;
+   */
+  onlyHere: boolean;
 };
 
 /**
@@ -2367,7 +2419,7 @@ export type Revoke = Message<"shardline.v1.Revoke"> & {
  * Use `create(RevokeSchema)` to create a new message.
  */
 export const RevokeSchema: GenMessage<Revoke> = /*@__PURE__*/
-  messageDesc(file_wire, 52);
+  messageDesc(file_wire, 53);
 
 /**
  * @generated from message shardline.v1.Revoked
@@ -2389,6 +2441,13 @@ export type Revoked = Message<"shardline.v1.Revoked"> & {
    * @generated from field: repeated string missed = 3;
    */
   missed: string[];
+
+  /**
+   * The latest iat that a grant from before the call can have, by the issuers' clocks as bridges have seen them.
+   *
+   * @generated from field: int64 issued_ms = 4;
+   */
+  issuedMs: bigint;
 };
 
 /**
@@ -2396,7 +2455,7 @@ export type Revoked = Message<"shardline.v1.Revoked"> & {
  * Use `create(RevokedSchema)` to create a new message.
  */
 export const RevokedSchema: GenMessage<Revoked> = /*@__PURE__*/
-  messageDesc(file_wire, 53);
+  messageDesc(file_wire, 54);
 
 /**
  * A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
@@ -2441,7 +2500,7 @@ export type Ban = Message<"shardline.v1.Ban"> & {
  * Use `create(BanSchema)` to create a new message.
  */
 export const BanSchema: GenMessage<Ban> = /*@__PURE__*/
-  messageDesc(file_wire, 54);
+  messageDesc(file_wire, 55);
 
 /**
  * Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
@@ -2484,9 +2543,11 @@ export type BanQuery = Message<"shardline.v1.BanQuery"> & {
  * Use `create(BanQuerySchema)` to create a new message.
  */
 export const BanQuerySchema: GenMessage<BanQuery> = /*@__PURE__*/
-  messageDesc(file_wire, 55);
+  messageDesc(file_wire, 56);
 
 /**
+ * With id 0 it is no answer, but news that must be taken before the link's next frame.
+ *
  * @generated from message shardline.v1.BanAnswer
  */
 export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
@@ -2511,6 +2572,20 @@ export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
    * @generated from field: uint32 next = 4;
    */
   next: number;
+
+  /**
+   * The bridge has yet to fetch what it may have missed or lost.
+   *
+   * @generated from field: bool starting = 5;
+   */
+  starting: boolean;
+
+  /**
+   * How far ahead of network time it has lately seen an issuer's clock.
+   *
+   * @generated from field: int64 ahead_ms = 6;
+   */
+  aheadMs: bigint;
 };
 
 /**
@@ -2518,7 +2593,7 @@ export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
  * Use `create(BanAnswerSchema)` to create a new message.
  */
 export const BanAnswerSchema: GenMessage<BanAnswer> = /*@__PURE__*/
-  messageDesc(file_wire, 56);
+  messageDesc(file_wire, 57);
 
 /**
  * To a relay: the hashes of users whose tickets it must no longer honour.
@@ -2537,7 +2612,7 @@ export type Banned = Message<"shardline.v1.Banned"> & {
  * Use `create(BannedSchema)` to create a new message.
  */
 export const BannedSchema: GenMessage<Banned> = /*@__PURE__*/
-  messageDesc(file_wire, 57);
+  messageDesc(file_wire, 58);
 
 /**
  * @generated from enum shardline.v1.Code
