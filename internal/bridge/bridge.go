@@ -182,11 +182,8 @@ func (b *Bridge) Drain(ctx context.Context) error {
 }
 
 // Backup writes a consistent copy of the store to a new folder, which can serve as a bridge's Dir.
-func (b *Bridge) Backup(dir string) error {
-	if err := b.host.Backup(dir); err != nil {
-		return err
-	}
-	return b.bans.file.copyTo(dir)
+func (b *Bridge) Backup(ctx context.Context, dir string) error {
+	return b.host.Backup(ctx, dir, b.bans.file.copyTo)
 }
 
 // Close stops the bridge at once.

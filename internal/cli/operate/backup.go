@@ -25,7 +25,7 @@ const (
 
 // BackupHandler obeys an order signed with the bridge's own key: a JWT whose subject is the
 // destination. The admin address is open to monitoring, which must not choose where a bridge writes.
-func BackupHandler(bridge identity.Key, backup func(dir string) error) http.Handler {
+func BackupHandler(bridge identity.Key, backup func(ctx context.Context, dir string) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var order jwt.RegisteredClaims
 		_, err := jwt.ParseWithClaims(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), &order,
@@ -33,7 +33,7 @@ func BackupHandler(bridge identity.Key, backup func(dir string) error) http.Hand
 			jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithExpirationRequired(), jwt.WithAudience(backupAudience))
 		if err != nil {
 			http.Error(w, "the order is not signed with this bridge's key: "+err.Error(), http.StatusForbidden)
-		} else if err := backup(order.Subject); err != nil {
+		} else if err := backup(r.Context(), order.Subject); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http/httptest"
@@ -173,7 +174,7 @@ func TestOneVersionIsNeverSignedTwiceUnnoticed(t *testing.T) {
 
 func TestOnlyTheBridgesKeyOrdersABackup(t *testing.T) {
 	key, destination := identity.Generate(), filepath.Join(t.TempDir(), "backup")
-	server := httptest.NewServer(BackupHandler(identity.Of(key), func(dir string) error { return os.Mkdir(dir, 0o700) }))
+	server := httptest.NewServer(BackupHandler(identity.Of(key), func(_ context.Context, dir string) error { return os.Mkdir(dir, 0o700) }))
 	defer server.Close()
 	if err := RequestBackup(t.Context(), server.URL, identity.Generate(), destination); err == nil {
 		t.Error("another key has ordered a backup")
@@ -184,6 +185,22 @@ func TestOnlyTheBridgesKeyOrdersABackup(t *testing.T) {
 	if err := RequestBackup(t.Context(), server.URL, key, destination); err == nil || !strings.Contains(err.Error(), "exists") {
 		t.Errorf("want the bridge's own error, got %v", err)
 	}
+}
+
+func TestABackupIsGivenUpWithItsCommand(t *testing.T) {
+	key, ended := identity.Generate(), make(chan struct{})
+	command, interrupt := context.WithCancel(t.Context())
+	server := httptest.NewServer(BackupHandler(identity.Of(key), func(ctx context.Context, _ string) error {
+		interrupt()
+		<-ctx.Done()
+		close(ended)
+		return ctx.Err()
+	}))
+	defer server.Close()
+	if err := RequestBackup(command, server.URL, key, "backup"); err == nil {
+		t.Error("an interrupted backup has succeeded")
+	}
+	<-ended
 }
 
 // Such a seat stays cleared though it may take no entries, so restarting another would stall the shard.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,12 +13,13 @@ import (
 // backupWait is how long a backup waits for a shard's quorum.
 const backupWait = 10 * time.Second
 
-// Backup copies the data into a new folder, which can later serve as a bridge's Dir. The copy
-// holds all that the bridge's shards had acknowledged before the call.
-func (h *Host) Backup(dir string) error {
+// Backup copies the data into a new folder, which can later serve as a bridge's Dir. The copy holds
+// all that the bridge's shards had acknowledged before the call, and what each of extras adds to its
+// draft. If ctx ends first, there is none.
+func (h *Host) Backup(ctx context.Context, dir string, extras ...func(draft string) error) error {
 	before := h.Status()
 	for _, status := range before {
-		if problem := h.awaitCurrent(status.Shard); problem != nil {
+		if problem := h.awaitCurrent(ctx, status.Shard); problem != nil {
 			return fmt.Errorf("the copy could lack messages of shard %d: %s", status.Shard, problem.Detail)
 		}
 	}
@@ -26,22 +28,21 @@ func (h *Host) Backup(dir string) error {
 	if h.store == nil || h.ctx.Err() != nil {
 		return errors.New("the store is closed")
 	}
-	if err := h.store.Backup(dir); err != nil {
-		return err
-	}
-	// A force, a move or damage can empty a seat.
-	if !slices.EqualFunc(before, h.Status(), func(a, b Status) bool { return a.Shard == b.Shard && a.Epoch == b.Epoch && b.Cleared }) {
-		return fmt.Errorf("the bridge's seats changed during the copy: delete %s, and try again", dir)
-	}
-	return nil
+	return h.store.Backup(dir, append(slices.Clip(extras), func(string) error {
+		// A force, a move or damage can empty a seat.
+		if !slices.EqualFunc(before, h.Status(), func(a, b Status) bool { return a.Shard == b.Shard && a.Epoch == b.Epoch && b.Cleared }) {
+			return errors.New("the bridge's seats changed during the copy: try again")
+		}
+		return ctx.Err()
+	})...)
 }
 
 // awaitCurrent waits until a cleared seat has applied all that its group has committed by now.
-func (h *Host) awaitCurrent(shard uint32) *wire.Problem {
+func (h *Host) awaitCurrent(ctx context.Context, shard uint32) *wire.Problem {
 	s := h.seat(shard)
 	if s == nil {
 		return notSeated(shard)
 	}
-	_, problem := s.await(h.ctx, 0, backupWait)
+	_, problem := s.await(ctx, 0, backupWait)
 	return problem
 }

@@ -247,7 +247,7 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 	survivor := c.nodes[1]
 	kept := []chain.ID{c.save("club", "a", nil), c.save("club", "b", nil)}
 	c.wantHistory("club", kept, survivor)
-	if err := survivor.host.Load().Backup("/backups/one"); err != nil {
+	if err := survivor.host.Load().Backup(t.Context(), "/backups/one"); err != nil {
 		t.Fatal(err)
 	}
 	lost := c.save("club", "c", []byte("after the backup"))

@@ -39,7 +39,7 @@ func TestADamagedSurvivorDoesNotBeginAnEmptyEpoch(t *testing.T) {
 			c.start(survivor)
 			c.awaitCleared(survivor)
 			for _, n := range c.nodes[:2] {
-				must(0, n.host.Load().Backup(filepath.Join(root, "restored-"+n.name)))
+				must(0, n.host.Load().Backup(t.Context(), filepath.Join(root, "restored-"+n.name)))
 			}
 			c.stop(c.nodes...)
 			sound := filepath.Join(root, "restored-"+c.nodes[1].name)
@@ -72,12 +72,12 @@ func TestASeatThatHasYetToRefillIsNotBackedUp(t *testing.T) {
 	emptied.dir = "/new-disk"
 	emptied.cut.Store(true)
 	c.start(emptied)
-	if err := emptied.host.Load().Backup("/backup"); err == nil || !strings.Contains(err.Error(), "shard 0") {
+	if err := emptied.host.Load().Backup(t.Context(), "/backup"); err == nil || !strings.Contains(err.Error(), "shard 0") {
 		t.Fatalf("a backup that holds nothing: %v", err)
 	}
 	emptied.cut.Store(false)
 	c.wantHistory("club", ids, emptied)
-	if err := emptied.host.Load().Backup("/backup"); err != nil {
+	if err := emptied.host.Load().Backup(t.Context(), "/backup"); err != nil {
 		t.Error(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,39 +13,85 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
-// backupMark is an empty file that lies in a backup until a bridge first opens it.
-const backupMark = "BACKUP"
+const (
+	// backupMark is an empty file that lies in a backup until a bridge first opens it.
+	backupMark = "BACKUP"
+	// draftName is the folder in which a backup is put together.
+	draftName = "unfinished"
+)
 
-// Backup writes a consistent copy into a new folder, which can later serve as a data folder.
-func (s *Store) Backup(dir string) error {
+// Backup writes a consistent copy into a new folder, which can later serve as a data folder. Each of
+// finish may add files to the draft, or refuse it. The database arrives last and in one step, and no
+// bridge starts from a backup that lacks it.
+func (s *Store) Backup(dir string, finish ...func(draft string) error) error {
 	files := s.folder.fs
-	if names, _ := files.List(dir); len(names) > 0 {
-		return fmt.Errorf("backup folder %s is not empty", dir)
+	mark, draft := files.PathJoin(dir, backupMark), files.PathJoin(dir, draftName)
+	if err := checkVacant(files, dir); err != nil {
+		return err
 	}
 	s.copying.Lock()
 	defer s.copying.Unlock()
-	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
-	if err := s.db.Flush(); err != nil {
-		return err
-	}
 	if err := makeDurableDir(files, dir); err != nil {
 		return err
 	}
-	mark, err := files.Create(files.PathJoin(dir, backupMark), vfs.WriteCategoryUnspecified)
+	lock, err := files.Lock(mark)
 	if err != nil {
+		return fmt.Errorf("backup folder %s cannot be written, or another backup is writing it: %w", dir, err)
+	}
+	defer lock.Close()
+	// Another backup may have finished meanwhile.
+	if err := checkVacant(files, dir); err != nil {
 		return err
 	}
-	if err := errors.Join(mark.Close(), syncDir(files, dir)); err != nil {
-		return err
+	if err := s.draftBackup(draft, finish); err != nil {
+		return errors.Join(err, files.RemoveAll(draft), files.Remove(mark))
 	}
-	copied := files.PathJoin(dir, databaseName)
-	if err = s.db.Checkpoint(copied, pebble.WithFlushedWAL()); err == nil {
-		err = s.checkCopy(copied)
+	return publishBackup(files, draft, dir)
+}
+
+// checkVacant allows what a backup that was killed has left.
+func checkVacant(files vfs.FS, dir string) error {
+	names, _ := files.List(dir)
+	if slices.Contains(names, backupMark) {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == backupMark || name == draftName })
 	}
-	if err != nil {
-		return errors.Join(err, files.RemoveAll(copied), files.Remove(files.PathJoin(dir, backupMark)))
+	if len(names) > 0 {
+		return fmt.Errorf("backup folder %s is not empty", dir)
 	}
 	return nil
+}
+
+func (s *Store) draftBackup(draft string, finish []func(draft string) error) error {
+	files := s.folder.fs
+	// A restore notices a table that is missing or cut short, and does not notice that of a write-ahead log.
+	if err := errors.Join(syncDir(files, files.PathDir(draft)), files.RemoveAll(draft), s.db.Flush()); err != nil {
+		return err
+	}
+	copied := files.PathJoin(draft, databaseName)
+	err := s.db.Checkpoint(copied, pebble.WithFlushedWAL())
+	if err == nil {
+		err = s.checkCopy(copied)
+	}
+	for _, step := range finish {
+		if err == nil {
+			err = step(draft)
+		}
+	}
+	return err
+}
+
+func publishBackup(files vfs.FS, draft, dir string) error {
+	names, err := files.List(draft)
+	names = append(slices.DeleteFunc(names, func(name string) bool { return name == databaseName }), databaseName)
+	for _, name := range names {
+		if err == nil {
+			err = errors.Join(files.Rename(files.PathJoin(draft, name), files.PathJoin(dir, name)), syncDir(files, dir))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return files.Remove(draft)
 }
 
 // checkCopy keeps damage that nothing has read yet from passing into a backup.

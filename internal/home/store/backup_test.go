@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,10 +31,10 @@ func TestAFailedBackupCanBeRepeatedAndNotRestored(t *testing.T) {
 	memory, failing := vfs.NewCrashableMem(), true
 	var killed *vfs.MemFS
 	s := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/backup/db/") && failing {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/backup/unfinished/db/") && failing {
 			return syscall.ENOSPC
 		}
-		if op.Kind == errorfs.OpMkdirAll && op.Path == "/backup/db" {
+		if op.Kind == errorfs.OpMkdirAll && op.Path == "/backup/unfinished/db" {
 			killed = memory.CrashClone(vfs.CrashCloneCfg{})
 		}
 		return nil
@@ -61,5 +63,48 @@ func TestABackupAtTheWrongDepthIsNotTakenForAnEmptyFolder(t *testing.T) {
 			t.Errorf("%s: %v", dir, err)
 		}
 		ok(folder.Close())
+	}
+}
+
+func TestOfTwoBackupsToOneFolderTheLoserLeavesTheWinnersCopy(t *testing.T) {
+	memory, looked := vfs.NewMem(), make(chan struct{}, 8)
+	s := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && op.Path == "/backup" {
+			looked <- struct{}{}
+		}
+		return nil
+	})), "/data")
+	id, results := s.save("club", "a", nil), make(chan error)
+	// Both find the folder empty before either copies.
+	s.store.copying.Lock()
+	for range 2 {
+		go func() { results <- s.store.Backup("/backup") }()
+		<-looked
+	}
+	s.store.copying.Unlock()
+	if first, second := <-results, <-results; (first == nil) == (second == nil) {
+		t.Fatalf("the backups ended with %v and %v", first, second)
+	}
+	if head := must(open(t, memory, "/backup").Head("club")); head.ID != id {
+		t.Errorf("the backup that succeeded ends at seq %d", head.ID.Seq())
+	}
+}
+
+func TestABackupHasNoDatabaseUntilAllElseIsThere(t *testing.T) {
+	files := vfs.NewMem()
+	s, refusal := open(t, files, "/data"), errors.New("the revocations cannot be read")
+	addFile := func(draft string) error {
+		if _, err := files.Stat("/backup/db"); err == nil {
+			t.Error("the backup could be restored already")
+		}
+		return must(files.Create(draft+"/extra", vfs.WriteCategoryUnspecified)).Close()
+	}
+	err := s.store.Backup("/backup", addFile, func(string) error { return refusal })
+	if left := must(files.List("/backup")); !errors.Is(err, refusal) || len(left) > 0 {
+		t.Fatalf("a refused backup ended with %v, and left %q", err, left)
+	}
+	ok(s.store.Backup("/backup", addFile))
+	if names := slices.Sorted(slices.Values(must(files.List("/backup")))); !slices.Equal(names, []string{backupMark, databaseName, "extra"}) {
+		t.Errorf("the backup has %q", names)
 	}
 }
