@@ -42,6 +42,8 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 	}
 	if b.config.SaveMap != nil {
 		if err := b.config.SaveMap(m); err != nil {
+			// By the old map it would expire messages that are to be kept, and trust keys that have been dropped.
+			b.fail(fmt.Errorf("%s cannot store map version %d, and must not go on without it: %w", b.name, m.Version, err))
 			// The fault is this bridge's, and must not make a peer give up on the network.
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot store the map: %v", b.name, err)
 		}
