@@ -1060,6 +1060,8 @@ type Problem struct {
 	RetryMs uint32                 `protobuf:"varint,3,opt,name=retry_ms,json=retryMs,proto3" json:"retry_ms,omitempty"`
 	// In the span of a home that gave no answer: for how much longer it may only be electing. Zero once it is stalled.
 	ElectingMs uint32 `protobuf:"varint,4,opt,name=electing_ms,json=electingMs,proto3" json:"electing_ms,omitempty"`
+	// With CODE_KEY_REUSED: the key's message has been deleted, and this is its ID. Nothing shows whether it had this payload.
+	Deleted []byte `protobuf:"bytes,40,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// In the same span: the home's committed group time when the bridge last heard from it, or 0 if it never has.
 	// Whatever is committed later has a later stamp.
 	Committed     uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
@@ -1123,6 +1125,13 @@ func (x *Problem) GetElectingMs() uint32 {
 		return x.ElectingMs
 	}
 	return 0
+}
+
+func (x *Problem) GetDeleted() []byte {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
 }
 
 func (x *Problem) GetCommitted() uint64 {
@@ -2867,7 +2876,7 @@ type Send struct {
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// 16 random bytes, the same in every attempt of one send.
+	// 16 bytes that only the sender can guess: the same in every attempt of one send, and in no other send.
 	Salt    []byte `protobuf:"bytes,4,opt,name=salt,proto3" json:"salt,omitempty"`
 	Payload []byte `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Only over a WebSocket.
@@ -2883,6 +2892,12 @@ type Send struct {
 	InDoubt bool `protobuf:"varint,15,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The payload is the ID of a message of the channel, which this deletes.
 	Deletes bool `protobuf:"varint,80,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	// A random number for one run of the sender's program, and the time since that run's first attempt.
+	Boot  uint64 `protobuf:"fixed64,40,opt,name=boot,proto3" json:"boot,omitempty"`
+	AgeMs uint64 `protobuf:"varint,41,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The sender's estimate of group time. Once the channel has a send from another boot of the user's that
+	// began later than this, the attempt is answered CODE_EXPIRED.
+	MadeMs int64 `protobuf:"varint,42,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
 	// Set by the bridge that took the send, when it passes it to the leader.
 	User   string `protobuf:"bytes,9,opt,name=user,proto3" json:"user,omitempty"`
 	Sender []byte `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -3009,6 +3024,27 @@ func (x *Send) GetDeletes() bool {
 		return x.Deletes
 	}
 	return false
+}
+
+func (x *Send) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Send) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Send) GetMadeMs() int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
 }
 
 func (x *Send) GetUser() string {
@@ -5340,13 +5376,14 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
 	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
 	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
-	"\x04kind\"\xa3\x01\n" +
+	"\x04kind\"\xbd\x01\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
 	"\bretry_ms\x18\x03 \x01(\rR\aretryMs\x12\x1f\n" +
 	"\velecting_ms\x18\x04 \x01(\rR\n" +
-	"electingMs\x12\x1c\n" +
+	"electingMs\x12\x18\n" +
+	"\adeleted\x18( \x01(\fR\adeleted\x12\x1c\n" +
 	"\tcommitted\x18\n" +
 	" \x01(\x06R\tcommitted\"9\n" +
 	"\tChallenge\x12\x14\n" +
@@ -5471,7 +5508,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05Prune\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\"0\n" +
 	"\x04Have\x12(\n" +
-	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xe7\x03\n" +
+	"\x05heads\x18\x01 \x03(\v2\x12.shardline.v1.HeadR\x05heads\"\xab\x04\n" +
 	"\x04Send\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x10\n" +
@@ -5486,6 +5523,9 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x19\n" +
 	"\bin_doubt\x18\x0f \x01(\bR\ainDoubt\x12\x18\n" +
 	"\adeletes\x18P \x01(\bR\adeletes\x12\x12\n" +
+	"\x04boot\x18( \x01(\x06R\x04boot\x12\x15\n" +
+	"\x06age_ms\x18) \x01(\x04R\x05ageMs\x12\x17\n" +
+	"\amade_ms\x18* \x01(\x03R\x06madeMs\x12\x12\n" +
 	"\x04user\x18\t \x01(\tR\x04user\x12\x16\n" +
 	"\x06sender\x18\n" +
 	" \x01(\fR\x06sender\x12\x14\n" +
