@@ -28,12 +28,14 @@ type SendOption func(*Pending)
 func WithKey(key string) SendOption { return func(p *Pending) { p.key = key } }
 
 // Behind makes the send fail if an earlier one to the same channel has been refused or ended
-// unknown. Without it, a send made after that failure could overtake the earlier one's retry.
+// unknown: that one, or any that it is behind. Without it, a send made after that failure
+// could overtake the earlier one's retry.
 func Behind(earlier *Pending) SendOption { return func(p *Pending) { p.earlier = earlier } }
 
 // Pending is a send whose outcome may still be open.
 type Pending struct {
-	key     string
+	key string
+	// earlier outlasts the outcome for as long as the sends behind this one depend on it.
 	earlier *Pending
 	deletes bool
 	done    chan struct{}
@@ -70,34 +72,50 @@ func (p *Pending) settled() bool {
 	}
 }
 
-func (p *Pending) fail(err error) {
-	p.err = err
+func (p *Pending) end(err error) {
+	if p.err, p.earlier = err, p.earlier.unfinished(); p.due() {
+		p.earlier = nil
+	}
 	close(p.done)
+}
+
+// unfinished returns the nearest send of a chain that is open or is to be repeated, or nil. A repeated key
+// or a bad request ends by itself, whatever becomes of the sends before it.
+func (p *Pending) unfinished() *Pending {
+	for p != nil && p.settled() && !p.due() {
+		p = p.earlier
+	}
+	return p
+}
+
+// due reports whether the send has ended in a way that asks for a repeat.
+func (p *Pending) due() bool {
+	return errors.As(p.err, new(*UnknownError)) || errors.As(p.err, new(*RefusedError))
 }
 
 func (p *Pending) settle(ack *wire.Ack) {
 	switch problem := ack.Problem; {
 	case problem.GetCode() == wire.Code_CODE_UNKNOWN:
-		p.fail(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
+		p.end(&UnknownError{Key: p.key, RetryAfter: problem.Retry()})
 	case problem != nil:
-		p.fail(publicError(problem))
+		p.end(publicError(problem))
 	default:
 		p.ack.ID, p.ack.SavedBy = chain.IDFromBytes(ack.Id), ack.SavedBy
 		p.ack.Seq = p.ack.ID.Seq()
-		close(p.done)
+		p.end(nil)
 	}
 }
 
 // admit fails the send if the one that it is behind has failed.
 func (p *Pending) admit() bool {
-	earlier := p.earlier
-	if p.earlier = nil; earlier == nil || !earlier.settled() {
+	earlier := p.earlier.unfinished()
+	if earlier == nil || !earlier.settled() {
 		return true
 	}
 	if unknown, ok := errors.AsType[*UnknownError](earlier.err); ok {
-		p.fail(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
+		p.end(&UnknownError{Key: p.key, RetryAfter: unknown.RetryAfter})
 	} else if refused, ok := errors.AsType[*RefusedError](earlier.err); ok {
-		p.fail(refused)
+		p.end(refused)
 	}
 	return p.err == nil
 }
@@ -125,17 +143,17 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		option(pending)
 	}
 	if err := errors.Join(chain.CheckChannel(channel), chain.CheckName("send key", pending.key)); err != nil {
-		pending.fail(invalid(err))
+		pending.end(invalid(err))
 		return pending
 	}
 	if len(payload) > MaxPayloadBytes {
-		pending.fail(ErrTooLarge)
+		pending.end(ErrTooLarge)
 		return pending
 	}
 	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload), Deletes: pending.deletes}
 	rand.Read(frame.Salt)
 	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
-		pending.fail(err)
+		pending.end(err)
 	}
 	return pending
 }

@@ -103,3 +103,23 @@ func TestBadInputNamesItsCause(t *testing.T) {
 		t.Errorf("a failed Subscribe left %+v joined", joined)
 	}
 }
+
+func TestASendThatEndsByItselfBreaksNoChain(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		peer := network.Peer(t)
+		must(peer.Send(t.Context(), "club", nil))(t)
+		network.Cables.Cut(func(from, to string) bool { return from == testnet.Peers || to == testnet.Peers })
+		lost := peer.SendAsync("club", nil)
+		whileOpen := peer.SendAsync("club", make([]byte, shardline.MaxPayloadBytes+1), shardline.Behind(lost))
+		<-lost.Done()
+		afterwards := peer.SendAsync("club", nil, shardline.WithKey(""), shardline.Behind(whileOpen))
+		network.Cables.Heal()
+		for _, between := range []*shardline.Pending{whileOpen, afterwards} {
+			ack, err := peer.Send(t.Context(), "club", nil, shardline.Behind(between))
+			if _, unknown := errors.AsType[*shardline.UnknownError](err); !unknown {
+				t.Errorf("behind a send that ended unknown, one came to %+v, %v", ack, err)
+			}
+		}
+	})
+}
