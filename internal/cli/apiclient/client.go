@@ -20,7 +20,10 @@ import (
 	"github.com/shardline/shardline/internal/cli/httpapi"
 )
 
-const addressFile = "api.json"
+const (
+	addressFile = "api.json"
+	keyHeader   = "Idempotency-Key"
+)
 
 // Client is the way to one peer. The peer's refusals come back as *httpapi.Problem.
 type Client struct {
@@ -55,6 +58,10 @@ func (c Client) open(ctx context.Context, method, target string, body []byte, he
 	if err != nil {
 		return nil, err
 	}
+	if header == keyHeader {
+		// The transport would repeat it unasked on a broken connection, and report only how the repeat went.
+		request.Body, request.GetBody = io.NopCloser(bytes.NewReader(body)), nil
+	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	if value != "" {
 		request.Header.Set(header, value)
@@ -84,7 +91,7 @@ func decode(body io.ReadCloser, into any) error {
 
 // Send posts once. The key may be empty.
 func (c Client) Send(ctx context.Context, channel, key string, payload []byte) (ack httpapi.Ack, err error) {
-	body, err := c.open(ctx, http.MethodPost, "/v1/messages?channel="+url.QueryEscape(channel), payload, "Idempotency-Key", key)
+	body, err := c.open(ctx, http.MethodPost, "/v1/messages?channel="+url.QueryEscape(channel), payload, keyHeader, key)
 	if err == nil {
 		err = decode(body, &ack)
 	}

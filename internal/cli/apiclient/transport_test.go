@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,36 @@ func TestAStreamOutlastsQuietAndASlowReaderButNotAFrozenPeer(t *testing.T) {
 		}
 		if _, err := events.Next(); !errors.Is(err, ErrCutShort) {
 			t.Error(err)
+		}
+	})
+}
+
+func TestASendMayBeSavedOnceAnyConnectionHasCarriedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		usual, alive := direct, true
+		defer func() { direct = usual }()
+		// The peer refuses one send, and dies with the next.
+		direct = newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
+			if !alive {
+				return nil, syscall.ECONNREFUSED
+			}
+			alive = false
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				requests := bufio.NewReader(far)
+				first, _ := http.ReadRequest(requests)
+				_, _ = io.Copy(io.Discard, first.Body)
+				fmt.Fprint(far, "HTTP/1.1 429 \r\nContent-Length: 2\r\n\r\n{}")
+				_, _ = http.ReadRequest(requests)
+			}()
+			return near, nil
+		})
+		for i, want := range []bool{false, true, false} {
+			if _, err := (Client{API: "http://localhost"}).Send(t.Context(), "a", "key", nil); err == nil || MayHaveSaved(err) != want {
+				t.Errorf("send %d may have been saved: %v (%v)", i, !want, err)
+			}
+			synctest.Wait()
 		}
 	})
 }
