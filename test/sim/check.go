@@ -17,10 +17,6 @@ const (
 
 	maxCalmCopies     = 1.1
 	maxCalmFeedCopies = 1.01
-	// maxIdleFrames is a peer's frames a second in a quiet network: a beat, and now and then a ping.
-	maxIdleFrames = 1.5
-	// maxIdleOthers is a peer's other frames between two pings, so that an average hides no burst.
-	maxIdleOthers = 1.5
 	// shareKept is how much of its peer share a mesh must have won back by the end.
 	shareKept = 0.9
 )
@@ -108,12 +104,6 @@ func (w *world) checkWaits(r *Report) {
 
 func (w *world) checkCosts(r *Report) {
 	end := w.Warmup + w.Duration
-	idle := r.Between(w.now-wire.PingEvery, w.now)
-	payloads := idle.Copies + idle.FeedIntake + idle.FromHistory
-	frames, others := float64(idle.Frames)/float64(w.Peers), float64(idle.Frames-idle.Beats)/float64(w.Peers)
-	if payloads > 0 || frames > maxIdleFrames*wire.PingEvery.Seconds() || others > maxIdleOthers {
-		r.violate("traffic does not die away: %d payloads and %d frames, %d of them beats, in the last %v", payloads, idle.Frames, idle.Beats, wire.PingEvery)
-	}
 	before, after := r.Between(w.Warmup, w.Warmup+w.Duration/10), r.Between(end-w.Duration/10, end)
 	if was, is := before.PerDelivery(before.FromPeers), after.PerDelivery(after.FromPeers); w.scenario.fault != nil && is < shareKept*was {
 		r.violate("peers carried %.0f%% before the fault, and only %.0f%% at the end", 100*was, 100*is)

@@ -126,15 +126,22 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	scenario.script(w)
 	w.every(time.Second, w.inspect)
 	w.every(time.Second, w.noteQueues)
-	for end := w.Warmup + w.Duration + quietTime; w.now < end; w.advance() {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
+	if err := w.runUntil(ctx, w.quietAt()); err != nil {
+		return nil, err
 	}
 	report := w.report()
 	report.Name = traffic.Network.Name
-	return report, nil
+	return report, w.checkQuiet(ctx, report)
 }
+
+func (w *world) runUntil(ctx context.Context, end time.Duration) error {
+	for ctx.Err() == nil && w.now < end {
+		w.advance()
+	}
+	return ctx.Err()
+}
+
+func (w *world) quietAt() time.Duration { return w.Warmup + w.Duration + quietTime }
 
 func (w *world) build() error {
 	count := cmp.Or(w.Regions, 1)

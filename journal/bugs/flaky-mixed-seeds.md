@@ -1,0 +1,15 @@
+# The simulator's check for leftover traffic failed on seats that were evening out
+
+**State:** fixed
+
+**Found** by a model-run reviewer: `TestScenarios/mixed` failed that check on 4 of seeds 2 to 12, so any change of protocol could fail seed 1.
+
+**Cause.** The check looked at the 9 s that end 20 s after the last post. A seat that came back late in a run is handed members for longer than that, by design, at about 6 frames each.
+
+**Fix.** The check was wrong, and is replaced. The same 9 s keep their limits, less 12 frames for each handover. A run with any handover then goes on until they have ended, which must be within two minutes of the last post, and is judged again with no allowance.
+
+Of seeds 1 to 40 at both round trips, two still fail it, and rightly: with few relays, peers keep asking parents that prune them (2 ms, seed 40; 300 ms, seed 25). That costs a few frames and delays nothing, and is not mended. Twelve of the 80 runs are late, which is [K29](K29.md).
+
+**Cost.** Up to 11 more simulated seconds in those runs.
+
+**Test.** `go test ./test/sim -run TestScenarios/mixed -seeds 12`.
