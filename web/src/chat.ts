@@ -15,6 +15,10 @@ function parseChannels(text: string): [string, number][] {
   return channels.filter(([name, readSeq]) => typeof name === "string" && Number.isInteger(readSeq));
 }
 
+/** Nothing tells how many of the earlier records are deletions. */
+const summary = ({ rows, hasEarlier }: Room) =>
+  hasEarlier ? `${rows.length.toLocaleString("en")}+ messages` : count(rows.length, "message");
+
 /** The channel list and the open room. */
 export class Chat {
   private readonly rooms = new Map<string, Room>();
@@ -34,8 +38,8 @@ export class Chat {
     /** The key in localStorage for the joined channels and how far each has been read. */
     private readonly memoryKey: string,
   ) {
-    this.timeline = new Timeline(user, client.identity);
-    this.composer = new Composer(client);
+    this.timeline = new Timeline(user, client.identity, () => this.changed());
+    this.composer = new Composer(client, user);
   }
 
   async start(): Promise<void> {
@@ -94,7 +98,10 @@ export class Chat {
     const { client } = this;
     const channel = find<HTMLInputElement>("#join input");
     const scroller = find("#scroller");
-    const earlier = () => this.open?.loadEarlier();
+    const earlier = () => {
+      if (this.open?.hasEarlier) this.open.browsing = true;
+      return this.open?.loadEarlier();
+    };
     onSubmit("#join", () => {
       // The list shows each name after a #, so people type one.
       this.enter(channel.value.replace(/^[\s#]+/, "").trim()).catch(notify);
@@ -129,7 +136,11 @@ export class Chat {
     const pages = await this.client
       .history([...this.rooms.keys()], { limit: SCREENFUL })
       .catch((error) => (error instanceof PartialHistoryError ? error.pages : []));
-    for (const { channel, messages } of pages) this.rooms.get(channel)?.merge(messages);
+    for (const { channel, messages } of pages) {
+      const room = this.rooms.get(channel);
+      // They would take the place of what the reader has scrolled up to.
+      if (!room?.browsing) room?.merge(messages);
+    }
   }
 
   private showProgress({ done, total }: Progress): void {
@@ -162,9 +173,10 @@ export class Chat {
       rooms.map((room) => this.tab(room)),
     );
     find("#title").textContent = open.name;
-    find("#summary").textContent = open.loaded ? count(open.countSince(0), "message") : "not loaded";
+    find("#summary").textContent = open.loaded ? summary(open) : "not loaded";
     find("#leave").hidden = rooms.length < 2;
     this.timeline.render(open);
+    if (open.wantsEarlier) void open.loadEarlier();
   }
 
   private tab(room: Room): HTMLElement {
@@ -174,9 +186,9 @@ export class Chat {
       tab.addEventListener("click", () => void this.enter(room.name));
       this.tabs.set(room, tab);
     }
-    const unread = room.countSince(room.readSeq);
+    const { unread } = room;
     tab.ariaCurrent = String(room === this.open);
-    if (unread > 0) tab.dataset.unread = unread > 999 ? "999+" : String(unread);
+    if (unread > 0) tab.dataset.unread = `${unread}${room.lacksAfter(room.readSeq) ? "+" : ""}`;
     else delete tab.dataset.unread;
     return tab;
   }

@@ -3,17 +3,17 @@ import { find, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 
-const draftOf = (channel: string) => recall(`draft ${channel}`, String, "sessionStorage") ?? "";
-const keepDraft = (channel: string, text: string) => remember(`draft ${channel}`, text, "sessionStorage");
-
-/** The text box. Each channel has its own draft, which lasts as long as the tab. */
+/** The text box. Each user and channel has its own draft, which lasts as long as the tab. */
 export class Composer {
   private readonly input = find<HTMLTextAreaElement>("#composer textarea");
   private channel?: string;
 
-  constructor(private readonly client: Client) {
+  constructor(
+    private readonly client: Client,
+    private readonly user: string,
+  ) {
     onSubmit("#composer", () => this.send());
-    this.input.addEventListener("input", () => this.channel && keepDraft(this.channel, this.input.value));
+    this.input.addEventListener("input", () => this.channel && this.keepDraft(this.channel, this.input.value));
     this.input.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
@@ -22,7 +22,7 @@ export class Composer {
   }
 
   open(channel: string): void {
-    if (channel !== this.channel) this.input.value = draftOf(channel);
+    if (channel !== this.channel) this.input.value = this.draftOf(channel);
     this.channel = channel;
     this.input.placeholder = `Message #${channel}`;
     this.input.focus();
@@ -36,14 +36,26 @@ export class Composer {
     notify(undefined);
     find("#scroller").scrollTop = 0;
     this.client.send(channel, text).catch((error) => {
-      const since = channel === this.channel ? input.value : draftOf(channel);
+      const since = channel === this.channel ? input.value : this.draftOf(channel);
       this.setDraft(channel, since === "" ? text : `${text}\n${since}`);
       notify(error);
     });
   }
 
   private setDraft(channel: string, text: string): void {
-    keepDraft(channel, text);
+    this.keepDraft(channel, text);
     if (channel === this.channel) this.input.value = text;
+  }
+
+  private draftOf(channel: string): string {
+    return recall(this.draftKey(channel), String, "sessionStorage") ?? "";
+  }
+
+  private keepDraft(channel: string, text: string): void {
+    remember(this.draftKey(channel), text, "sessionStorage");
+  }
+
+  private draftKey(channel: string): string {
+    return `draft ${JSON.stringify([this.user, channel])}`;
   }
 }

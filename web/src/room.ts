@@ -39,9 +39,20 @@ export class Room {
     return this.messages.at(-1)?.seq ?? 0;
   }
 
-  /** A deletion has a seq too, but is nothing to read. */
-  countSince(seq: number): number {
-    return this.head - seq - this.messages.filter((message) => message.deletes && message.seq > seq).length;
+  /** A deletion has a seq too, but is nothing to show. */
+  get rows(): Message[] {
+    return this.messages.filter(({ deletes }) => !deletes);
+  }
+
+  /** What others have posted since the reader last looked, of the messages that are loaded. */
+  get unread(): number {
+    const { identity } = this.client;
+    return this.rows.filter(({ seq, deleted, sender }) => seq > this.readSeq && !deleted && sender !== identity).length;
+  }
+
+  /** Whether any record after this seq is not loaded, so that a count from there is only a lower bound. */
+  lacksAfter(seq: number): boolean {
+    return (this.messages[0]?.seq ?? 0) > Math.max(seq, this.expiredThrough) + 1;
   }
 
   /** Until then, having no messages does not mean that the channel has none. */
@@ -50,7 +61,12 @@ export class Room {
   }
 
   get hasEarlier(): boolean {
-    return (this.messages[0]?.seq ?? 0) > this.expiredThrough + 1;
+    return this.lacksAfter(0);
+  }
+
+  /** Its newest records are mostly deletions, so there is little to see and nothing to scroll. */
+  get wantsEarlier(): boolean {
+    return this.caughtUp && !this.earlierProblem && this.rows.length < SCREENFUL;
   }
 
   follow(): void {
@@ -103,7 +119,8 @@ export class Room {
       const newer = batch.filter(({ seq }) => seq > this.head);
       this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
     }
-    if (!this.browsing) this.messages = this.messages.slice(-USUAL_LENGTH);
+    const oldest = this.browsing ? undefined : this.rows.at(-USUAL_LENGTH);
+    if (oldest) this.messages = this.messages.filter(({ seq }) => seq >= oldest.seq);
     this.dropDeleted(batch);
     this.changed();
   }
@@ -125,7 +142,7 @@ export class Room {
 
   async loadEarlier(): Promise<void> {
     if (this.loadingEarlier || !this.hasEarlier) return;
-    this.loadingEarlier = this.browsing = true;
+    this.loadingEarlier = true;
     this.earlierProblem = undefined;
     this.changed();
     try {

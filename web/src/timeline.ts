@@ -11,7 +11,7 @@ const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeS
 const marks: Record<Post["state"], string> = {
   queued: "◌ in the outbox",
   sending: "◌ sending",
-  waiting: "◌ the channel is busy: trying again",
+  waiting: "◌ trying again",
   saved: "✓ saved",
   failed: "✕ not sent",
 };
@@ -48,7 +48,8 @@ function mark(item: HTMLElement, state: Post["state"], detail = ""): HTMLElement
 function showDeletion(item: HTMLElement, deletion: Post | undefined): void {
   const button = item.querySelector<HTMLButtonElement>(".delete");
   const failed = deletion?.state === "failed";
-  const label = failed ? `Not deleted: ${deletion.error?.message}. Try again` : deletion ? "Deleting…" : "Delete";
+  const state = failed ? `Not deleted: ${deletion.error?.message}. Try again` : deletion ? "Deleting…" : "Delete";
+  const label = button?.ariaPressed === "true" ? "Delete for everyone?" : state;
   if (button && button.textContent !== label)
     Object.assign(button, { textContent: label, disabled: !!deletion && !failed });
 }
@@ -68,26 +69,25 @@ export class Timeline {
   constructor(
     private readonly user: string,
     private readonly identity: string,
+    private readonly changed: () => void,
   ) {}
 
   render(room: Room): void {
     const posts = [...room.posts.values()];
     const deletions = new Map(posts.map((post) => [post.deletes, post]));
-    const saved = room.messages
-      .filter(({ deletes }) => !deletes)
-      .map((message) => {
-        const item = this.rowOf(message, () => this.savedRow(room, message));
-        if (message.deleted) return item;
-        showDeletion(item, deletions.get(message.id));
-        const bridges = room.savedBy.get(message.key)?.join(", ");
-        return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
-      });
+    const saved = room.rows.map((message) => {
+      const item = this.rowOf(message, () => this.savedRow(room, message));
+      if (message.deleted) return item;
+      showDeletion(item, deletions.get(message.id));
+      const bridges = room.savedBy.get(message.key)?.join(", ");
+      return message.sender === this.identity ? mark(item, "saved", bridges && ` by ${bridges}`) : item;
+    });
     const pending = posts
       .filter(({ deletes }) => !deletes)
       .map((post) => {
         const item = this.rowOf(post, () => row(this.user, body(post.payload)));
         const doubt = post.maybeSaved ? ", unless an earlier try got through" : "";
-        return mark(item, post.state, post.state === "failed" ? `${doubt}: ${post.error?.message}` : "");
+        return mark(item, post.state, post.error ? `${doubt}: ${post.error.message}` : "");
       });
     arrange(find("#messages"), [...saved, ...pending]);
     const earlier = room.loadingEarlier ? "Loading…" : "Earlier messages";
@@ -103,7 +103,18 @@ export class Timeline {
     const item = row(user, content, stamp(time));
     if (deleted || user !== this.user) return item;
     const button = html("button", { type: "button", class: "delete" });
-    button.addEventListener("click", () => void room.delete(id).catch(notify));
+    const arm = (armed: boolean) => {
+      button.ariaPressed = String(armed);
+      this.changed();
+    };
+    // Rows move under the pointer as messages come and go, so one click may be meant for another.
+    button.addEventListener("click", () => {
+      const armed = button.ariaPressed === "true";
+      if (armed) room.delete(id).catch(notify);
+      else button.focus();
+      arm(!armed);
+    });
+    button.addEventListener("blur", () => arm(false));
     item.querySelector("header")?.append(button);
     return item;
   }

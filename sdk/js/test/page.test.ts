@@ -270,7 +270,7 @@ test("a channel that has not loaded says so, and so do earlier messages", async 
   const neighbour = await network.client("neighbour");
   await Promise.all([say(neighbour, "general", numbered("old", 60)), say(neighbour, "club", ["hello"])]);
   const page = await visit("latecomer");
-  await shown(page, "#summary").toEqual(["60 messages"]);
+  await shown(page, "#summary").toEqual(["50+ messages"]);
   await page.click("#toggle");
   await page.locator("#earlier").dispatchEvent("click");
   await shown(page, "#beginning:visible").toEqual([expect.stringContaining("not connected")]);
@@ -305,9 +305,13 @@ test("the name that is shown is the one that posts, and no change of it strands 
   await page.fill("#composer textarea", "half a thought");
   await page.fill("#rename input", "after");
   await Promise.all([page.waitForURL(/user=after/), page.keyboard.press("Tab")]);
-  await expect.poll(() => page.inputValue("#composer textarea")).toBe("half a thought");
-  await page.keyboard.press("Enter");
+  await shown(page, "#title").toEqual(["general"]);
+  expect(await page.inputValue("#composer textarea")).toBe("");
+  await type(page, "my own");
+  await shown(page, '[data-state="saved"] bdi').toContain("after");
   await shown(page, "#messages bdi").toEqual(["before", "after"]);
+  await page.goto(`${network.page}/?user=before`);
+  await expect.poll(() => page.inputValue("#composer textarea")).toBe("half a thought");
 });
 
 test("a draft stays with its channel, a typed # is no part of a name, and a channel can be left", async () => {
@@ -343,11 +347,55 @@ test("a second tab takes no input until the first is closed, and then takes over
   await shown(second, '#notice:visible, [data-state="saved"] .text').toEqual(["mine now"]);
 });
 
+test("clicks that land on a row which has moved under the pointer delete nothing", async () => {
+  const page = await visit("hasty");
+  await type(page, "keep me", "regretted");
+  await expect.poll(() => page.locator(".delete").count()).toBe(2);
+  await page.locator(".delete").last().dblclick();
+  await shown(page).toEqual(["keep me", "This message was deleted."]);
+  await page.locator(".delete").click();
+  await type(page, "later");
+  await shown(page, '[data-state="saved"] .text').toContain("later");
+  await shown(page).toEqual(["keep me", "This message was deleted.", "later"]);
+  await shown(page, ".delete").toEqual(["Delete", "Delete"]);
+});
+
+test("deletions fill no screen and count as no messages", async () => {
+  const neighbour = await network.client("neighbour");
+  const page = await visit("regular");
+  await say(neighbour, "book-swap", ["regretted"]);
+  await say(neighbour, "general", [...numbered("kept", 5), ...numbered("gone", 50)]);
+  for (const channel of ["book-swap", "general"]) {
+    const { messages } = await neighbour.history(channel, { limit: 50 });
+    await Promise.all(messages.map(async ({ id }) => (await neighbour.delete(channel, id)).saved));
+  }
+  await say(neighbour, "garden-club", ["news"]);
+  await shown(page, "#channels [data-unread]").toEqual(["garden-club"]);
+  const latecomer = await visit("latecomer");
+  await expect.poll(() => latecomer.locator("#messages .deleted").count()).toBe(50);
+  await shown(page, "#summary").toEqual(["55 messages"]);
+  await shown(latecomer, "#summary").toEqual([expect.stringMatching(/^(50\+|55) messages$/)]);
+});
+
+test("a reader who has scrolled up keeps what is in view through a catch-up", async () => {
+  const [page, neighbour] = [await visit("browser"), await network.client("neighbour")];
+  await say(neighbour, "general", numbered("old", 40));
+  await shown(page).toEqual(numbered("old", 40));
+  await page.locator("#scroller").evaluate((scroller) => {
+    scroller.scrollTo(0, -500);
+    return new Promise((resolve) => scroller.addEventListener("scroll", resolve));
+  });
+  await page.click("#toggle");
+  await say(neighbour, "general", numbered("missed", 200));
+  await page.click("#toggle");
+  await shown(page).toEqual([...numbered("old", 40), ...numbered("missed", 200)]);
+});
+
 test("on a phone's screen the composer is in sight", async () => {
   await say(await network.client("neighbour"), "general", numbered("line", 60));
   const page = await visit("thumbs");
   await page.setViewportSize({ width: 390, height: 720 });
-  await shown(page, "#summary").toEqual(["60 messages"]);
+  await shown(page, "#summary").toEqual(["50+ messages"]);
   const edges = await page.evaluate(() => {
     const { bottom, right } = (document.querySelector("#composer") as Element).getBoundingClientRect();
     return [bottom + scrollY, Math.max(right, document.documentElement.scrollWidth)];
