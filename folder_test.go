@@ -32,6 +32,23 @@ func harms(sound []byte) (harmed [][]byte) {
 	return harmed
 }
 
+func TestAPeersFolderStaysWhereItWasOpened(t *testing.T) {
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		options := network.Options()
+		options.Dir, options.NoWait = "device", true
+		second := t.TempDir()
+		t.Chdir(t.TempDir())
+		must(0, os.Mkdir(filepath.Join(second, "device"), 0o700))(t)
+		peer := must(shardline.Open(t.Context(), options))(t)
+		must(0, os.Chdir(second))(t)
+		post(t, peer, "club", 1, 1)
+		must(0, peer.Close())(t)
+		if strays := must(os.ReadDir("device"))(t); len(strays) > 0 {
+			t.Errorf("the peer wrote %v into another's folder", strays)
+		}
+	})
+}
+
 func TestDamageToAPeersFolderIsReportedOrHarmless(t *testing.T) {
 	testnet.OnVirtualTime(t, testnet.Config{Shards: 2, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
 		var log bytes.Buffer

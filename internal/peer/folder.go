@@ -41,6 +41,11 @@ type remembered struct {
 
 // OpenFolder creates the folder if need be, and locks it.
 func OpenFolder(dir string) (*Folder, error) {
+	// The program may change its working directory later.
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

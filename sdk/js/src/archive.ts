@@ -4,7 +4,7 @@ import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
 import { damagedError, ifSound, isDamage } from "./errors.js";
 import type { Cursor } from "./id.js";
 import { Purger } from "./purger.js";
-import { type Change, type Entry, type KeyRange, sortable, under } from "./storage.js";
+import { type Change, type Entry, getSpare, type KeyRange, sortable, under } from "./storage.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
@@ -67,7 +67,7 @@ export class Archive {
 
   /** The time's entry is optional in format 1. A cursor that is left with none goes on by its seq, epoch and hash. */
   private async timeOf(channel: string, seq: number, cursor: Uint8Array): Promise<number | undefined> {
-    const stored = await this.writer.storage.get(timeKey(channel));
+    const stored = await getSpare(this.writer.storage, timeKey(channel));
     const sound = stored?.length === CURSOR_BYTES + TIME_BYTES;
     if (sound && equal(stored.subarray(0, CURSOR_BYTES), cursor))
       return Number(view(stored).getBigUint64(CURSOR_BYTES));

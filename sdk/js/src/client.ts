@@ -98,7 +98,6 @@ export class Client {
     const progress = (value: Progress) => this.emit("progress", value);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
     const changed = (post: Post) => {
-      owner.unclaimed.notePost(post.key);
       this.emit("post", post);
       wake();
     };
@@ -351,15 +350,6 @@ export class Client {
     return this.lasting && !this.owner.confirmed;
   }
 
-  /** If the network cannot tell, the posts stay unclaimed. */
-  private askForAuthor(user: string): void {
-    const newest = async (channel: string) => (await this.history(channel, { limit: 1000 })).messages;
-    this.owner.unclaimed
-      .inquire(this.identity, user, newest)
-      .then((proven) => (proven ? this.claim() : undefined))
-      .catch(() => {});
-  }
-
   private checkOpen(): void {
     if (this.closing) throw this.refusal ?? closedError();
   }
@@ -415,7 +405,6 @@ export class Client {
     const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });
     if (summary(status) === summary(this.reported)) return;
     this.reported = status;
-    if (status.unclaimed && status.user) this.askForAuthor(status.user);
     this.emit("status", status);
   }
 

@@ -64,3 +64,9 @@ export function ifSound<T>(decode: () => T): T | undefined {
 }
 
 export const closedError = () => new ShardlineError("closed", "the client is closed");
+
+/** For a post that the storage has turned down, and may hold all the same. The next client would then send it. */
+export function maybeSavedError(cause: Error & { code?: string }, key: string): Error {
+  const error = new Error(`${cause.message}; the post may yet be sent, so repeat it only with its key`, { cause });
+  return Object.assign(error, { code: cause.code, maybeSaved: true, key });
+}

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { constants, existsSync } from "node:fs";
-import { open, readdir, rm } from "node:fs/promises";
+import { open, readdir, readFile, rm } from "node:fs/promises";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { ShardlineError } from "./errors.js";
@@ -29,6 +29,33 @@ async function listens(path: string): Promise<boolean> {
   }
 }
 
+/** Release 0.1.0's lock is a plain file with its process's ID in the name. It holds that process's start, on Linux. */
+async function heldByFirstRelease(dir: string, name: string): Promise<boolean> {
+  const [, pid, origin] = name.split("_").map(Number);
+  if (!pid) return false;
+  if (pid === process.pid) return origin === performance.timeOrigin;
+  const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
+  const [recorded, stat] = await Promise.all([textOf(join(dir, name)), textOf(`/proc/${pid}/stat`)]);
+  const started = stat.slice(stat.lastIndexOf(")")).split(" ")[20];
+  if (recorded && started) return recorded === started;
+  try {
+    return process.kill(pid, 0);
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code === "EPERM";
+  }
+}
+
+/** Removes the locks of the dead, and returns whether that was all but its own. */
+async function clearRivals(dir: string, own?: string): Promise<boolean> {
+  for (const entry of await readdir(dir, { withFileTypes: true })) {
+    if (!entry.name.startsWith(PREFIX) || entry.name === own) continue;
+    const path = join(dir, entry.name);
+    if (await (entry.isFile() ? heldByFirstRelease(dir, entry.name) : listens(path))) return false;
+    await rm(path, { force: true });
+  }
+  return true;
+}
+
 /**
  * Each taker listens on a socket of its own in the folder, and then looks for another's.
  * With one shared name, two could each replace a dead holder.
@@ -36,22 +63,19 @@ async function listens(path: string): Promise<boolean> {
 async function lockBySocket(dir: string): Promise<Unlock> {
   const folder = await open(dir);
   // A socket's path may have only 107 bytes.
-  const pathOf = (name: string) => `/proc/self/fd/${folder.fd}/${name}`;
-  const own = PREFIX + randomUUID();
+  const shortDir = `/proc/self/fd/${folder.fd}`;
+  // Release 0.1.0 removes a lock that names no running process.
+  const own = `${PREFIX}${process.pid}_${randomUUID()}`;
+  const path = join(shortDir, own);
   const server = createServer((probe) => probe.destroy()).unref();
   const unlock = async () => {
     await new Promise((resolve) => server.close(resolve));
     await folder.close();
   };
   try {
-    await once(server.listen({ path: pathOf(own), exclusive: true, writableAll: true }), "listening");
-    for (const name of await readdir(dir)) {
-      if (!name.startsWith(PREFIX) || name === own) continue;
-      if (await listens(pathOf(name))) throw lockedError(dir);
-      await rm(pathOf(name), { force: true });
-    }
+    await once(server.listen({ path, exclusive: true, writableAll: true }), "listening");
     // A rival that came before this socket listened has taken it for a dead holder's.
-    if (!existsSync(pathOf(own))) throw lockedError(dir);
+    if (!(await clearRivals(shortDir, own)) || !existsSync(path)) throw lockedError(dir);
     return unlock;
   } catch (error) {
     await unlock();
@@ -63,7 +87,13 @@ async function lockByFlag(dir: string): Promise<Unlock> {
   const file = await open(join(dir, "lock"), constants.O_CREAT | constants.O_RDWR | EXCLUSIVE).catch((error) => {
     throw ["EAGAIN", "EBUSY"].includes(error.code) ? lockedError(dir) : error;
   });
-  return () => file.close();
+  try {
+    if (!(await clearRivals(dir))) throw lockedError(dir);
+    return () => file.close();
+  } catch (error) {
+    await file.close();
+    throw error;
+  }
 }
 
 /** Returns the function that unlocks. */

@@ -10,18 +10,26 @@ const STORE = "entries";
 const LOCK_WAIT_MS = 2000;
 
 const bounds = ({ from, to }: KeyRange) => IDBKeyRange.bound(from, to, false, true);
+/** IndexedDB throws at such a range. */
+const isEmpty = ({ from, to }: KeyRange) => from >= to;
 
 /** Resolves to the function that releases the lock. */
-function lock(name: string): Promise<() => void> {
-  return new Promise((resolve, reject) => {
-    const released = new Deferred<void>();
-    navigator.locks
-      .request(`shardline ${name}`, { signal: AbortSignal.timeout(LOCK_WAIT_MS) }, () => {
-        resolve(released.resolve);
-        return released.promise;
-      })
-      .catch(() => reject(new ShardlineError("locked", `the database ${JSON.stringify(name)} is open in another tab`)));
-  });
+async function lock(database: string): Promise<() => void> {
+  const [name, waiting] = [`shardline ${database}`, new AbortController()];
+  const [granted, released] = [new Deferred<() => void>(), new Deferred<void>()];
+  navigator.locks
+    .request(name, { signal: waiting.signal }, () => {
+      granted.resolve(released.resolve);
+      return released.promise;
+    })
+    .catch(granted.reject);
+  // The wait also runs out while this page is too busy to take a free lock, so only the browser's queue shows a rival.
+  const timer = setTimeout(async () => {
+    const { pending } = await navigator.locks.query();
+    if (!pending?.some((request) => request.name === name)) return;
+    waiting.abort(new ShardlineError("locked", `the database ${JSON.stringify(database)} is open in another tab`));
+  }, LOCK_WAIT_MS);
+  return granted.promise.finally(() => clearTimeout(timer));
 }
 
 interface Connection {
@@ -111,6 +119,7 @@ export class IndexedDbStorage implements Storage {
   last(range: KeyRange, limit: number): Promise<Entry[]> {
     return this.use(async ({ db }) => {
       const entries: Entry[] = [];
+      if (isEmpty(range)) return entries;
       let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
       for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
         entries.push([cursor.key as string, cursor.value]);
@@ -123,7 +132,8 @@ export class IndexedDbStorage implements Storage {
     return this.use(async (connection) => {
       const { db, witness, lostWrites } = connection;
       const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
-      const requests = changes.map((change) =>
+      const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
+      const requests = effective.map((change) =>
         "put" in change
           ? store.put(change.value, change.put)
           : store.delete("clear" in change ? bounds(change.clear) : change.remove),

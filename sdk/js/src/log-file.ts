@@ -1,4 +1,5 @@
 import { type FileHandle, open } from "node:fs/promises";
+import { asError } from "./errors.js";
 import { type Batch, type End, encodeBatch, encodeMark, MARK_AT, type Source } from "./log-format.js";
 import type { Change } from "./storage.js";
 
@@ -8,6 +9,8 @@ export async function withFile<T>(path: string, flags: string, use: (file: FileH
   const file = await open(path, flags, 0o600);
   return use(file).finally(() => file.close());
 }
+
+export const syncFolder = (dir: string) => withFile(dir, "r", (folder) => folder.sync());
 
 export async function writeAt(file: FileHandle, at: number, bytes: Uint8Array): Promise<void> {
   for (let done = 0; done < bytes.length; ) {
@@ -41,6 +44,9 @@ export async function sourceOf(file: FileHandle, path: string): Promise<Source> 
 export class LogFile {
   /** What it has appended since the last sync, which a disk that fails may drop without another word. */
   private unsynced: { at: number; bytes: Uint8Array }[] = [];
+  /** The last mark that is known to be on the disk, and whether another may be there in part. */
+  private mark?: Uint8Array;
+  private marking = false;
 
   constructor(
     readonly file: FileHandle,
@@ -52,9 +58,13 @@ export class LogFile {
   async append(changes: readonly Change[], sync: boolean): Promise<Batch> {
     const { bytes, body, at, end } = encodeBatch(this.end, changes);
     this.spent = true;
-    await writeAt(this.file, this.end.bytes, bytes);
-    if (sync) await this.sync(end);
-    else this.unsynced.push({ at: this.end.bytes, bytes });
+    try {
+      await writeAt(this.file, this.end.bytes, bytes);
+      if (sync) await this.sync(end);
+      else this.unsynced.push({ at: this.end.bytes, bytes });
+    } catch (error) {
+      throw await this.takeBack(asError(error));
+    }
     this.spent = false;
     this.end = end;
     return { changes, body, at };
@@ -76,11 +86,32 @@ export class LogFile {
     }
   }
 
+  /** A batch whose write or sync has failed may be whole all the same, and the next opener would take it. */
+  private async takeBack(error: Error): Promise<Error> {
+    try {
+      // A mark beyond the log's end would pass for damage.
+      if (this.marking && this.mark) await this.putMark(this.mark);
+      await this.file.truncate(this.end.bytes);
+      await this.seal();
+      return error;
+    } catch {
+      return Object.assign(error, { inDoubt: true });
+    }
+  }
+
   /** With one sync for both, the mark could reach the disk first, and a power cut would pass for damage. */
   private async sync(end: End): Promise<void> {
     await this.file.datasync();
     this.unsynced = [];
-    await writeAt(this.file, MARK_AT, encodeMark(end.bytes));
+    const mark = encodeMark(end.bytes);
+    this.mark ??= await readAt(this.file, MARK_AT, mark.length);
+    await this.putMark(mark);
+  }
+
+  private async putMark(mark: Uint8Array): Promise<void> {
+    this.marking = true;
+    await writeAt(this.file, MARK_AT, mark);
     await this.file.datasync();
+    [this.mark, this.marking] = [mark, false];
   }
 }

@@ -3,7 +3,7 @@ import { join } from "node:path";
 import { damagedError, isDamage } from "./errors.js";
 import { KeyTree, type Page } from "./key-tree.js";
 import { LogDraft } from "./log-draft.js";
-import { LogFile, sourceOf, withFile } from "./log-file.js";
+import { LogFile, sourceOf, syncFolder, withFile } from "./log-file.js";
 import { type Batch, LogDecoder, type Sealed } from "./log-format.js";
 import { type Item, LogIndex, oldestOf, weightOf } from "./log-index.js";
 import { LogReader } from "./log-reader.js";
@@ -224,7 +224,7 @@ export class LogFolder {
   }
 
   private syncNames(): Promise<void> {
-    return withFile(this.dir, "r", (folder) => folder.sync());
+    return syncFolder(this.dir);
   }
 
   private path(name: string): string {

@@ -1,8 +1,18 @@
-import { mkdir } from "node:fs/promises";
+import { mkdir, realpath } from "node:fs/promises";
+import { dirname, resolve } from "node:path";
 import { ShardlineError } from "./errors.js";
 import { lockFolder } from "./folder-lock.js";
+import { syncFolder } from "./log-file.js";
 import { LogFolder } from "./log-folder.js";
 import type { Change, Entry, KeyRange, Storage } from "./storage.js";
+
+/** Returns a path that neither the working directory nor a link can turn into another folder's. */
+async function makeFolder(path: string): Promise<string> {
+  const dir = resolve(path);
+  const outermost = await mkdir(dir, { recursive: true, mode: 0o700 });
+  for (let made = dir; outermost && made.startsWith(outermost); made = dirname(made)) await syncFolder(dirname(made));
+  return realpath(dir);
+}
 
 /** Storage for Node: logs in a directory. */
 export class FileStorage implements Storage {
@@ -15,8 +25,8 @@ export class FileStorage implements Storage {
   ) {}
 
   /** `logBytes` is the size at which a log is full. A write needs about that much memory and free disk. */
-  static async open(dir: string, { logBytes = 16 << 20 } = {}): Promise<FileStorage> {
-    await mkdir(dir, { recursive: true, mode: 0o700 });
+  static async open(path: string, { logBytes = 16 << 20 } = {}): Promise<FileStorage> {
+    const dir = await makeFolder(path);
     const storage = new FileStorage(new LogFolder(dir, logBytes), await lockFolder(dir));
     try {
       await storage.logs.load();

@@ -3,7 +3,7 @@ import { Appeal, type Review } from "./appeal.js";
 import { equal, randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
-import { closedError, ShardlineError } from "./errors.js";
+import { closedError, maybeSavedError, ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
@@ -118,11 +118,12 @@ export class Outbox implements Decisions<Entry, Link> {
       this.restored.add(entry);
       // The app may have used the key again while this post was unclaimed.
       const twin = this.entries.get(nameOf(entry));
-      if (!twin) this.admit(entry, undefined);
+      const takeUp = () => this.entries.has(nameOf(entry)) || this.admit(entry, undefined);
+      if (!twin) takeUp();
       else
-        void Promise.allSettled([twin.saved]).then(
-          () => this.entries.has(nameOf(entry)) || this.admit(entry, undefined),
-        );
+        twin.saved
+          .then(() => (equal(twin.payload, entry.payload) ? this.erase([storedAs], false) : takeUp()), takeUp)
+          .catch(() => {});
     }
     await this.admitting;
   }
@@ -160,7 +161,9 @@ export class Outbox implements Decisions<Entry, Link> {
       const write = () => this.writer.write([change], true);
       this.admit(entry, this.leave?.()?.then(write) ?? write());
     }
-    await entry.admitted;
+    await entry.admitted.catch((error) => {
+      throw error.inDoubt ? maybeSavedError(error, key) : error;
+    });
     return entry;
   }
 

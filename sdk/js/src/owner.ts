@@ -9,7 +9,8 @@ const KEY = "user";
 
 /**
  * The one user to whom a storage belongs: the one in whose name its device has posted, or else the first to open it.
- * That opener does not get what it held before, which stays `unclaimed`.
+ * That opener does not get what it held before, which stays `unclaimed`. Nor does either get its unsent posts,
+ * which name no author: another user may have queued them on the same device.
  */
 export class Owner {
   /** This client's user is known, and is the storage's. */
@@ -26,8 +27,9 @@ export class Owner {
     const stored = await writer.storage.get(KEY);
     if (stored) return new Owner(writer, await Unclaimed.load(writer), fromUtf8(stored), true);
     const [user, ...others] = await archive.usersOf(device);
-    if (user !== undefined && others.length === 0) return new Owner(writer, new Unclaimed(writer), user, false);
-    return new Owner(writer, await Unclaimed.everything(writer, archive, others.length > 0), undefined, false);
+    const proven = others.length === 0 ? user : undefined;
+    const hidden = proven === undefined ? await archive.channels() : [];
+    return new Owner(writer, await Unclaimed.allPosts(writer, hidden), proven, false);
   }
 
   /** Returns the refusal, if this is another user. It does not name the owner, who may not want that known. */

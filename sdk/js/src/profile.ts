@@ -4,7 +4,7 @@ import { damagedError, ifSound, ShardlineError } from "./errors.js";
 import { type Ticket, TicketSchema } from "./gen/wire_pb.js";
 import { Identity, KEY_BYTES, type PublicKey } from "./identity.js";
 import { NetworkMap } from "./netmap.js";
-import { under } from "./storage.js";
+import { getSpare, under } from "./storage.js";
 import type { Writer } from "./writer.js";
 
 /** What a device remembers of itself: its key, the map, and its shard with the pass back into it. */
@@ -19,11 +19,15 @@ export class Profile {
   ) {}
 
   static async load(writer: Writer, network: PublicKey): Promise<Profile> {
-    const keys = ["seed", "network", "map", "pass"];
-    const [stored, owner, map, pass] = await Promise.all(keys.map((key) => writer.storage.get(key)));
+    const { storage } = writer;
+    // A bridge gives the map and the pass again, and the map shows the network, so their damage must not cost the outbox.
+    const spares = ["network", "map", "pass"].map((key) => getSpare(storage, key));
+    const [stored, owner, signedMap, pass] = await Promise.all([storage.get("seed"), ...spares]);
+    const map = signedMap && (await NetworkMap.parse(fromUtf8(signedMap), network).catch(() => undefined));
     const known = owner && equal(owner, network.bytes);
     // A mistyped key does not claim a storage that has neither met its network nor holds a post for it.
-    if (owner && !known && (map || (await writer.storage.last(under("outbox/"), 1)).length > 0)) {
+    if (owner && !known && !map && (signedMap || (await storage.last(under("outbox/"), 1)).length > 0)) {
+      if (owner.length !== KEY_BYTES) throw damagedError("the network's key");
       throw new ShardlineError("incompatible", `the storage belongs to another network than ${network.text}`);
     }
     const seed = stored ?? randomBytes(KEY_BYTES);
@@ -34,10 +38,9 @@ export class Profile {
     ];
     if (!stored || !known) await writer.write(fresh, true);
     const profile = new Profile(writer, await Identity.fromSeed(seed));
-    // A bridge gives these again, so damage to them must not cost the outbox.
-    profile.map = map && (await NetworkMap.parse(fromUtf8(map), network).catch(() => undefined));
+    profile.map = map;
     profile.shard = pass && ifSound(() => view(pass).getUint32(0));
-    profile.pass = pass && ifSound(() => fromBinary(TicketSchema, pass.subarray(4)));
+    if (pass && profile.shard !== undefined) profile.pass = ifSound(() => fromBinary(TicketSchema, pass.subarray(4)));
     return profile;
   }
 

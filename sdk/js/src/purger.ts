@@ -1,4 +1,4 @@
-import type { Change } from "./storage.js";
+import { type Change, getSpare } from "./storage.js";
 import type { Writer } from "./writer.js";
 
 const MARK = "purge";
@@ -16,7 +16,7 @@ export class Purger {
 
   async restore(): Promise<void> {
     const { storage } = this.writer;
-    this.owed = storage.purge !== undefined && (await storage.get(MARK)) !== undefined;
+    this.owed = storage.purge !== undefined && (await getSpare(storage, MARK)) !== undefined;
   }
 
   /** What to write, at once, along with the changes that drop a payload. */

@@ -1,3 +1,4 @@
+import { isDamage } from "./errors.js";
 import { SortedMap } from "./sorted-map.js";
 
 /** Keys from `from` up to but not including `to`. Keys are ASCII. */
@@ -18,11 +19,19 @@ export interface Storage {
   get(key: string): Promise<Uint8Array | undefined>;
   /** The last `limit` entries of a range, in ascending order. */
   last(range: KeyRange, limit: number): Promise<Entry[]>;
-  /** Applies all the changes in order, or none. With `sync` they must outlast a power cut. */
+  /**
+   * Applies all the changes in order, or none. With `sync` they must outlast a power cut.
+   * If it fails and cannot rule out that a later opening finds them, its error has `inDoubt: true`.
+   */
   write(changes: readonly Change[], sync: boolean): Promise<void>;
   /** Leaves no trace of the values that have been replaced or removed so far. Other calls may overlap it. */
   purge?(): Promise<void>;
   close(): Promise<void>;
+}
+
+/** For a value that the client can do without. One that the storage knows to be damaged comes as no bytes. */
+export function getSpare(storage: Storage, key: string): Promise<Uint8Array | undefined> {
+  return storage.get(key).catch((error) => (isDamage(error) ? new Uint8Array() : Promise.reject(error)));
 }
 
 /** Every key that begins with the prefix. */

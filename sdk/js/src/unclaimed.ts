@@ -1,14 +1,10 @@
-import type { Archive } from "./archive.js";
 import { fromUtf8, utf8 } from "./bytes.js";
-import type { Message } from "./chain.js";
-import { decodeDraft, draftNumber, draftsIn } from "./drafts.js";
+import { draftNumber, draftsIn } from "./drafts.js";
 import { damagedError, ifSound } from "./errors.js";
 import type { Change } from "./storage.js";
 import type { Writer } from "./writer.js";
 
 const KEY = "unclaimed";
-/** How many of the posts' channels are searched for their author. */
-const INQUIRY_CHANNELS = 20;
 
 /** A grant's `read` claim. */
 interface Scope {
@@ -34,8 +30,6 @@ export class Unclaimed {
   through = 0;
   posts = 0;
   private channels = new Set<string>();
-  /** Only the storage's first user can ask the network, since after that the device has posted in that user's name. */
-  private inquiry?: { channels: string[]; newKeys: Set<string>; begun: boolean };
 
   constructor(private readonly writer: Writer) {}
 
@@ -48,16 +42,11 @@ export class Unclaimed {
     return Object.assign(unclaimed, { through, posts: posts.length, channels: new Set(channels) });
   }
 
-  /** `shared`: the device is known to have posted in several names. */
-  static async everything(writer: Writer, archive: Archive, shared: boolean): Promise<Unclaimed> {
-    const unclaimed = new Unclaimed(writer);
-    unclaimed.channels = new Set(await archive.channels());
+  static async allPosts(writer: Writer, channels: string[]): Promise<Unclaimed> {
     const posts = await writer.storage.last(draftsIn(0), Infinity);
     const [lastKey] = posts.at(-1) ?? [];
-    if (!lastKey) return unclaimed;
-    const channels = [...new Set(posts.map(([, stored]) => decodeDraft(stored).channel))].slice(-INQUIRY_CHANNELS);
-    const inquiry = shared ? undefined : { channels, newKeys: new Set(), begun: false };
-    return Object.assign(unclaimed, { through: draftNumber(lastKey), posts: posts.length, inquiry });
+    const through = lastKey ? draftNumber(lastKey) : 0;
+    return Object.assign(new Unclaimed(writer), { through, posts: posts.length, channels: new Set(channels) });
   }
 
   hides(channel: string): boolean {
@@ -77,29 +66,6 @@ export class Unclaimed {
     const covered = [...this.channels].filter((channel) => ifSound(() => covers(read, user, channel)));
     for (const channel of covered) this.channels.delete(channel);
     if (covered.length > 0) void this.writer.write([this.record()]);
-  }
-
-  /** The app has queued a post. It says nothing about who used the device before. */
-  notePost(key: string): void {
-    this.inquiry?.newKeys.add(key);
-  }
-
-  /** Whether the device's messages in the posts' channels are all the user's, and there are some. It asks once. */
-  async inquire(device: string, user: string, newest: (channel: string) => Promise<readonly Message[]>) {
-    const { inquiry } = this;
-    if (!inquiry || inquiry.begun) return false;
-    inquiry.begun = true;
-    const users = new Set<string>();
-    try {
-      for (const channel of inquiry.channels) {
-        for (const message of await newest(channel)) {
-          if (message.sender === device && !inquiry.newKeys.has(message.key)) users.add(message.user);
-        }
-      }
-    } finally {
-      this.inquiry = undefined;
-    }
-    return users.size === 1 && users.has(user);
   }
 
   /** All of it is the user's. Returns the number of the last post, which the outbox can now take. */

@@ -2,7 +2,7 @@
 import { spawn, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, open, readdir, rm, stat } from "node:fs/promises";
+import { mkdir, mkdtemp, open, readdir, readFile, rm, stat, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -59,6 +59,50 @@ test.runIf(hasContainers)(
     expect((await openElsewhere(CONTAINER, dir)).answer).toBe("opened");
   },
 );
+
+/** What release 0.1.0 leaves while it holds a folder: its process's ID in the name, and its start in the content. */
+async function lockAsFirstRelease(pid: number, start?: string): Promise<void> {
+  const fields = (await readFile(`/proc/${pid}/stat`, "utf8")).split(") ")[1]?.split(" ");
+  await writeFile(join(dir, `lock_${pid}_1_old`), start ?? fields?.[19] ?? "");
+}
+
+test.runIf(process.platform === "linux")("a client of release 0.1.0 holds its folder until it ends", async () => {
+  const { child, crash } = await openElsewhere([], join(dir, "elsewhere"));
+  await lockAsFirstRelease(child.pid as number, "1");
+  await (await FileStorage.open(dir)).close();
+  await lockAsFirstRelease(child.pid as number);
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
+  await crash();
+  await (await FileStorage.open(dir)).close();
+});
+
+test.runIf(process.platform === "linux")("a lock names its process, which is all that release 0.1.0 sees", async () => {
+  const { child } = await openElsewhere([], dir);
+  const locks = (await readdir(dir)).filter((name) => name.startsWith("lock_"));
+  expect(locks.map((name) => Number(name.split("_")[1]))).toEqual([child.pid]);
+});
+
+test.each(["directory", "link"])("a storage stays where it was opened when the %s changes", async (changed) => {
+  const [before, value] = [process.cwd(), new Uint8Array(300)];
+  onTestFinished(() => process.chdir(before));
+  for (const user of ["ada", "bob"]) await mkdir(join(dir, user, "device"), { recursive: true });
+  const enter = async (user: string) => {
+    await rm(join(dir, "current"), { force: true });
+    await symlink(user, join(dir, "current"));
+    process.chdir(join(dir, user));
+  };
+  await enter("ada");
+  const storage = await FileStorage.open(changed === "link" ? join(dir, "current", "device") : "device", {
+    logBytes: 1000,
+  });
+  await enter("bob");
+  for (let n = 0; n < 20; n++) await storage.write([{ put: sortable(n), value }], true);
+  await storage.close();
+  expect(await readdir(join(dir, "bob", "device"))).toEqual([]);
+  const again = await FileStorage.open(join(dir, "ada", "device"));
+  expect(await again.last(under(""), Infinity)).toHaveLength(20);
+  await again.close();
+});
 
 test("opening a large storage and writing to it needs little memory, and copies little", async () => {
   const [storedMiB, value] = [256, new Uint8Array(1 << 20).fill(7)];

@@ -18,6 +18,7 @@ let disk: ForgetfulDisk;
 vi.mock("../src/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
 vi.mock("node:fs/promises", () => ({
   mkdir: async () => {},
+  realpath: async () => DIR,
   open: (path: string, flags: string) => disk.open(path, flags),
   readdir: () => disk.readdir(),
   rm: (path: string) => disk.rm(path),
@@ -157,6 +158,32 @@ test.each(CASES)("damage is reported, or costs nothing that was synced: %o", asy
     else expect(allowed).toContain(outcome);
   }
   expect(reported).toBeGreaterThan(0);
+});
+
+test.each(SEEDS.slice(0, 20))("a write that rejects is not there at the next opening: %i", async (seed) => {
+  const [trial, value] = [new Trial(seed, 16 << 20), new Uint8Array(1)];
+  for (let failing = 1; ; failing++) {
+    const storage = await trial.open({});
+    await storage.write([{ put: "a", value }], true);
+    let steps = 0;
+    disk.afterStep = () => {
+      if (++steps === failing) throw new Error("the disk failed");
+    };
+    const error = await storage.write([{ put: "b", value }], true).catch((thrown) => thrown);
+    if (!error) return expect(failing).toBeGreaterThan(4);
+    expect(error.inDoubt).toBeUndefined();
+    for (const files of [disk.content(), disk.afterPowerCut()]) {
+      expect(await contentOf(await trial.open(files))).toBe("a=00");
+    }
+  }
+});
+
+test("a write that no sync can take back is in doubt, and only a power cut can bring it back", async () => {
+  const trial = new Trial(1, 16 << 20);
+  const storage = await trial.open({});
+  disk.syncsFail = true;
+  await expect(storage.write([{ put: "b", value: new Uint8Array(1) }], true)).rejects.toMatchObject({ inDoubt: true });
+  expect(await contentOf(await trial.open(disk.content()))).toBe("");
 });
 
 /** The folders were written with logs of 1,500 bytes. */

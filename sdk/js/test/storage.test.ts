@@ -32,6 +32,13 @@ test("IndexedDB keeps the contract", async () => {
   expect(await sandbox.call("exerciseIndexedDb")).toBe(200);
 });
 
+test("a page that is busy while it opens IndexedDB is not told of another tab", async () => {
+  const sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");
+  onTestFinished(() => sandbox.close());
+  await sandbox.load(1);
+  expect(await sandbox.call("tryIndexedDbWhileBusy")).toBe("opened");
+});
+
 /** Chromium, started again after a sector of its database "contract" was zeroed. */
 async function withCorruptDatabase(): Promise<Sandbox<typeof contract>> {
   let sandbox = await Sandbox.open<typeof contract>("test/support/storage-contract.ts");

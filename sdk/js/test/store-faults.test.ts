@@ -76,6 +76,31 @@ test.each(["map", "pass"])("a damaged %s is fetched again", (key) =>
   }),
 );
 
+test.each(["map", "pass", "network", "time/"])("a storage that itself reports damage to %s loses nothing", (prefix) =>
+  Model.play({}, async (model) => {
+    const storage = await used(model);
+    const [damaged, get] = [await keyAt(storage, prefix), storage.get.bind(storage)];
+    storage.get = (key) => (key === damaged ? Promise.reject(damagedError(key)) : get(key));
+    const client = await model.client("owner", { storage });
+    const heard = listen(client, "club");
+    await heard.ready;
+    await until(() => heard.texts.length === 2);
+    expect(heard.texts).toEqual(numbered("unsent", 2));
+  }),
+);
+
+test("a send that the storage could neither take nor rule out says so, with its key", () =>
+  Model.play({}, async (model) => {
+    const storage = new MemoryStorage();
+    const client = await model.client("phone", { storage });
+    const failure = Object.assign(new Error("no space"), { code: "ENOSPC" });
+    storage.write = () => Promise.reject(failure);
+    await expect(client.send("club", "never")).rejects.not.toHaveProperty("maybeSaved");
+    Object.assign(failure, { inDoubt: true });
+    const doubt = { code: "ENOSPC", maybeSaved: true, key: "k" };
+    await expect(client.send("club", "perhaps", { key: "k" })).rejects.toMatchObject(doubt);
+  }));
+
 test.each(["seed", "outbox/"])("damage to %s is named as such", (prefix) =>
   Model.play({}, async (model) => {
     const storage = await used(model);

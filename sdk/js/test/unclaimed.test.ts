@@ -36,14 +36,25 @@ test("its own stored messages name its owner, also offline", async () => {
   const offline = network.client("bob", { storage, user: "bob", grant: down });
   await expect(offline).rejects.toMatchObject({ code: "incompatible" });
   const alice = await network.client("alice", { storage });
-  expect([alice.status.unclaimed, (await alice.stored("own")).length]).toEqual([undefined, 1]);
+  expect([alice.status.unclaimed, (await alice.stored("own")).length]).toEqual([1, 1]);
+  await alice.claim();
   await expect.poll(() => authors("own")).toEqual(["alice: private", "alice: unsent"]);
 });
 
-test("its own messages on the network release its posts to their author", async () => {
-  await network.client("alice", { storage: await ownerless("asked", "posted") });
-  await expect.poll(() => network.texts("asked")).toEqual(["private", "unsent"]);
-});
+test.each(["posted", "posted and read"] as const)(
+  "a post may be another user's although only one has %s on the device",
+  async (past) => {
+    const storage = await ownerless(past, past);
+    for (const text of ["first", "second"]) {
+      const alice = await network.client("alice", { storage });
+      await say(alice, past, [text]);
+      await sleep(300);
+      expect([alice.outbox, alice.status.unclaimed]).toEqual([[], 1]);
+      await alice.close();
+    }
+    expect(await network.texts(past)).toEqual(["private", "first", "second"]);
+  },
+);
 
 test.each(["read", "posted"] as const)("another user never sends the posts of one who has %s", async (past) => {
   const channel = `held ${past}`;

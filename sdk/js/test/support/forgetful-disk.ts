@@ -14,6 +14,7 @@ const failure = (code: string) => Object.assign(new Error(code), { code });
 export class ForgetfulDisk {
   /** Called after each step that changes the disk. It may throw, as a failing disk does. */
   afterStep = () => {};
+  syncsFail = false;
   private readonly names = new Map<string, File>();
   /** The folder at its last sync, and after each change since. */
   private listings: Map<string, File>[];
@@ -67,6 +68,7 @@ export class ForgetfulDisk {
     const file = this.names.get(basename(path));
     if (!file) throw failure("ENOENT");
     const sync = async () => {
+      if (this.syncsFail) throw failure("ENOSPC");
       file.synced = file.now;
       this.afterStep();
     };
@@ -80,12 +82,17 @@ export class ForgetfulDisk {
     const read = async (into: Buffer, offset: number, length: number, position: number) => ({
       bytesRead: file.now.subarray(position, position + length).copy(into, offset),
     });
-    return { close, sync, datasync: sync, write, read, stat: async () => ({ size: file.now.length }) };
+    const truncate = async (length: number) => {
+      file.now = file.now.subarray(0, length);
+      this.afterStep();
+    };
+    return { close, sync, datasync: sync, write, read, truncate, stat: async () => ({ size: file.now.length }) };
   }
 
   /** New bytes that were lost are zeros or rubbish. */
   private remainsOf({ now, synced }: File): Buffer {
     if (now === synced) return now;
+    if (now.length < synced.length) return this.random() < 0.5 ? now : synced;
     const left = Buffer.alloc(
       this.random() < 0.5 ? now.length : synced.length + this.below(now.length - synced.length + 1),
     );

@@ -11,6 +11,13 @@ export const tryIndexedDb = (name = "contract") =>
     (error) => error.code,
   );
 
+/** The page's own work keeps the browser from granting the lock for longer than `open` waits for one. */
+export function tryIndexedDbWhileBusy(): Promise<string> {
+  const outcome = tryIndexedDb();
+  for (const until = performance.now() + 2200; performance.now() < until; );
+  return outcome;
+}
+
 /** Runs random writes, reads and reopenings against a plain Map, and returns how many reads agreed. */
 export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Promise<number> {
   const random = seeded(7);
@@ -32,6 +39,9 @@ export async function exercise(open: () => Promise<Storage>, valueBytes = 4): Pr
     await storage.write(changes, step % 10 === 0);
     if (step % 90 === 89) storage = await storage.close().then(open);
     const asked = range();
+    const empty = { from: asked.to, to: step % 2 ? asked.to : asked.from };
+    await storage.write([{ clear: empty }], false);
+    if ((await storage.last(empty, 5)).length > 0) continue;
     const got = (await storage.last(asked, 5)).map(([k, value]) => [k, value[0]]);
     const want = within(asked)
       .slice(-5)
