@@ -35,7 +35,8 @@ func (a *asker) Send(message wire.Message) {
 	}
 }
 
-func (b *Bridge) serveAsker(l *link.Link) {
+// serveAsker needs the digests of the other bridge's bans, which one of release 0.3.0 does not give.
+func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
 	l.SetQueueLimit(trunkQueueBytes)
@@ -48,6 +49,9 @@ func (b *Bridge) serveAsker(l *link.Link) {
 		l.Close()
 	} else if m != b.config.Map {
 		b.hub.Send(id, wire.SignedMap(m.Signed))
+	}
+	for _, news := range banNews(b.roster.Bans.Lacking(has.GetBuckets())) {
+		b.hub.Send(id, news)
 	}
 	b.hub.Unlock()
 	b.hub.Serve(id, l, a.receive)
@@ -111,7 +115,7 @@ func (a *asker) take(from wire.LinkID, send *wire.Send) {
 
 func (a *asker) save(shard uint32, send *wire.Send) {
 	attempt, route, via, channel := send.Attempt, send.Route, send.Via, strings.Clone(send.Channel)
-	a.host.Save(shard, send, func(ack *wire.Ack) {
+	done := func(ack *wire.Ack) {
 		answer := &wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,
 			Problem: ack.Problem, Id: ack.Id, SavedBy: ack.SavedBy, TimeMs: ack.TimeMs, Term: ack.Term, Leader: ack.Leader,
@@ -121,7 +125,13 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 			answer.Channel = channel
 		}
 		a.Send(answer)
-	})
+	}
+	if problem := a.checkWarrant(send, a.netmap.Load()); problem != nil {
+		done(&wire.Ack{Problem: problem})
+		return
+	}
+	send.Warrant = nil
+	a.host.Save(shard, send, done)
 }
 
 // follow lets go of the source now and then, since it reads the disk for each channel.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/files"
 	"github.com/shardline/shardline/internal/base/memory"
+	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/bridge/history"
 	"github.com/shardline/shardline/internal/bridge/roster"
@@ -46,6 +47,8 @@ type Config struct {
 	Dir string
 	// WitnessFile, if set, is where the bridge notes how far its seats have come. It lies outside Dir.
 	WitnessFile string
+	// BansFile, if set, is a second copy of the revocations, which outlasts Dir and so a restore.
+	BansFile banfile.File
 	// ForksFile, if set, keeps the maps that have forked from Map until an operator joins them.
 	ForksFile string
 	// Listener is closed with the bridge.
@@ -134,20 +137,21 @@ func Start(config Config) (*Bridge, error) {
 	}, config.Map)
 	b.sources = newSources(b, len(config.Map.Shards))
 	b.sources.setLimits(config.Map.Limits)
+	unstoredBans := b.recallBans()
 	b.host, err = group.Open(group.Config{
 		Key: config.Key, Map: config.Map, Dir: config.Dir, FS: config.FS, Clock: config.Clock, Endpoint: endpoint,
 		Logger: config.Logger, Registry: b.metrics.registry, Applied: b.applied, Rebuilt: b.rebuilt, Fatal: b.fail,
-		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience, Memory: config.Memory,
+		WitnessFile: config.WitnessFile, Served: b.served, Audience: b.audience, Memory: config.Memory, Ahead: groupBans{b},
 		Pressure: func() float64 { return math.Float64frombits(b.pressure.Load()) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	b.closeOnce = sync.OnceValue(b.close)
-	now := b.hub.Lock()
+	b.hub.Lock()
 	defer b.hub.Unlock()
 	b.hub.PutTimerFirst()
-	b.startGatekeeping(now)
+	b.startGatekeeping(unstoredBans)
 	b.hub.AcceptAt(config.Listener, endpoint, b.door, b.greet)
 	return b, nil
 }
@@ -183,7 +187,7 @@ func (b *Bridge) Drain(ctx context.Context) error {
 
 // Backup writes a consistent copy of the store to a new folder, which can serve as a bridge's Dir.
 func (b *Bridge) Backup(ctx context.Context, dir string) error {
-	return b.host.Backup(ctx, dir, b.bans.file.copyTo)
+	return b.host.Backup(ctx, dir, b.backUpBans)
 }
 
 // Close stops the bridge at once.

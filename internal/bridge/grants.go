@@ -30,10 +30,10 @@ type gatekeeping struct {
 }
 
 // startGatekeeping needs the lock.
-func (b *Bridge) startGatekeeping(now time.Duration) {
+func (b *Bridge) startGatekeeping(unstoredBans [][]*wire.Ban) {
 	b.strangers, b.incidents = link.NewAllowance(strangerBytes), newIncidents(b.config.Logger)
 	b.roster.OnIncident = b.incidents.note
-	b.startRevocations(now)
+	b.hub.Go(func() { b.keepBans(unstoredBans) })
 }
 
 // strangeGrants are a link's grants that no issuer in a map has signed. The bridge may have missed

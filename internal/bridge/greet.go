@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -47,7 +48,7 @@ func (b *Bridge) greet(l *link.Link) {
 	case role == wire.Role_ROLE_PRIMARY || role == wire.Role_ROLE_STANDBY:
 		b.servePeer(l, hello, m)
 	case isBridge && (role == wire.Role_ROLE_FEED || role == wire.Role_ROLE_PAGES):
-		b.serveAsker(l)
+		b.serveAsker(l, hello.Bans)
 	default:
 		// That includes a bridge that only a newer map names. It passes the map on, and dials again.
 		b.serveGuest(l, hello)
@@ -62,12 +63,17 @@ func (b *Bridge) guestClock() time.Time {
 	return time.Now()
 }
 
+// inForce returns what is left of a guest's rights at this moment.
+func (b *Bridge) inForce(rights access.Rights) access.Rights {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	rights, _ = b.roster.InForce(rights)
+	return rights
+}
+
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
-	b.hub.LockBehind()
-	rights, _ = b.roster.UnderBans(rights)
-	b.hub.Unlock()
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	// The Hello may be large, so it is not kept.
 	onlyGuest := hello.Role == wire.Role_ROLE_GUEST
@@ -81,16 +87,20 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			}
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "dial again")
 		case *wire.Frame_Revoke:
-			l.Send(b.revoke(kind.Revoke.Token))
+			l.Send(b.revoke(kind.Revoke))
 		case *wire.Frame_Inspect:
-			if rights.OperateUntil() <= b.guestClock().UnixMilli() {
+			if b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
 			report, err := json.Marshal(b.inspect(l, kind.Inspect))
 			l.Send(wire.Report(report))
 			return err
 		case *wire.Frame_Erase:
-			if nowMs := b.guestClock().UnixMilli(); rights.OperateUntil() <= nowMs || !rights.Moderates("", nowMs) {
+			if !b.bans.inStep.Load() {
+				l.Send(&wire.Erased{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)})
+				return nil
+			}
+			if !b.inForce(rights).MayErase(b.guestClock().UnixMilli()) {
 				return wire.Problemf(wire.Code_CODE_DENIED, "erasing a user needs an operator's grant that moderates every channel")
 			}
 			l.Send(b.host.Erase(b.hub.Context(), rights.User, kind.Erase))

@@ -56,8 +56,8 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 	defer cancel()
 	s.ctx, s.budget = ctx, b.budgets.of(arrival.Rights.User)
 	now := b.hub.LockBehind()
-	rights, revoked := b.roster.UnderBans(arrival.Rights)
-	if arrival.Rights, rejected = rights, append(rejected, revoked...); rights.Until() == 0 {
+	rights, revoked := b.roster.InForce(arrival.Rights)
+	if arrival.Rights, rejected = rights, append(rejected, revoked...); len(revoked) > 0 && rights.Until() == 0 {
 		b.hub.Unlock()
 		b.noteShutOut(rights.User, arrival.Key, revoked[0].Problem)
 		refuse(l, revoked[0].Problem, rejected)

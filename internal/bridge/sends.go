@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -58,7 +59,7 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
 		}
 		if problem == nil {
-			problem = s.forward(now, id, send, rights.User)
+			problem = s.forward(now, id, send, rights)
 		}
 		if problem != nil {
 			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Channel, Problem: problem})
@@ -74,9 +75,10 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 
 // forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
 // repeats what gets lost.
-func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, user string) *wire.Problem {
-	shard := s.netmap.Load().Home(send.Channel)
-	if !s.trunks.Forward(now, s.feeds, shard, send.Hedge, feed.AttemptOf(send.Send, user, s.link.Remote[:], id)) {
+func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
+	shard, attempt := s.netmap.Load().Home(send.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
+	attempt.Warrant = rights.Warrant(send.Channel, send.Moderates, s.feeds.NetworkMs(now), s.roster.MapVersion())
+	if !s.trunks.Forward(now, s.feeds, shard, send.Hedge, attempt) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}
 	return nil

@@ -32,7 +32,7 @@ func (e effects) DialTrunk(t *feed.Trunk) wire.LinkID {
 		l.SetQueueLimit(trunkQueueBytes)
 		return l, nil
 	}, func(_ wire.LinkID, frame *wire.Frame) error { return b.hearTrunk(t, frame) })
-	e.Send(id, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version})
+	e.Send(id, &wire.Hello{Version: wire.BridgeVersion, Network: m.Network[:], Role: t.Role, MapVersion: m.Version, Bans: &wire.BanQuery{Buckets: b.roster.Bans.Buckets()}})
 	return id
 }
 
@@ -75,6 +75,8 @@ func (b *Bridge) hearTrunk(t *feed.Trunk, frame *wire.Frame) (err error) {
 			}
 		})
 		return nil
+	case *wire.Frame_BanAnswer:
+		b.enforce(kind.BanAnswer.Bans)
 	case *wire.Frame_Run:
 		if run, err = chain.ParseRun(kind.Run); err != nil {
 			return err

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -32,58 +34,165 @@ func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) 
 	return Revoke(ctx, p.endpoint, m, token)
 }
 
-// Revoke asks a map's bridges in turn, until one has had the revocation saved. One bridge may have an old
-// map, so it takes two to turn it down.
+// Revoke has a revocation saved wherever that is needed to put its user out. See access.Unreached.
 func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token string) (*wire.Revoked, error) {
 	asking, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
-	answers, last, denials := make(chan *wire.Revoked), errors.New("no bridge has answered"), 0
-	next, turn := time.NewTimer(0), rand.IntN(len(m.Bridges))
+	r := &revocation{
+		ctx: asking, endpoint: endpoint, token: token, netmap: m, answers: make(chan revokeAnswer),
+		saved: access.Bridges{}, stopped: access.Bridges{}, open: access.Bridges{},
+	}
+	err := r.handIn()
+	if err == nil {
+		err = r.complete()
+	}
+	if problem, _ := errors.AsType[*wire.Problem](err); problem.Permanent() {
+		return nil, problem
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: the revocation may not hold everywhere, so repeat it: %s", ErrUnavailable, err.Error()), ctx.Err())
+	}
+	revoked := &wire.Revoked{IssuedMs: r.issuedMs}
+	for _, bridge := range r.netmap.Bridges {
+		if r.saved[bridge.Name] {
+			revoked.SavedBy = append(revoked.SavedBy, bridge.Name)
+		} else {
+			revoked.Missed = append(revoked.Missed, bridge.Name)
+		}
+	}
+	return revoked, nil
+}
+
+// revocation is one call of Revoke.
+type revocation struct {
+	ctx      context.Context
+	endpoint *link.Endpoint
+	token    string
+	netmap   *netmap.Map
+	answers  chan revokeAnswer
+	// open are the bridges that are being asked to save it themselves.
+	saved, stopped, open access.Bridges
+	issuedMs             int64
+}
+
+type revokeAnswer struct {
+	*wire.Revoked
+	from     string
+	onlyHere bool
+	// netmap is the later of the caller's and the bridge's.
+	netmap *netmap.Map
+	// stopped is whether its host refused the connection, after half of the bridges had saved the revocation.
+	stopped bool
+}
+
+// handIn asks bridges in turn, until one has passed the revocation round. One bridge may have an old
+// map, so it takes two to turn it down.
+func (r *revocation) handIn() error {
+	last, denials := errors.New("no bridge has answered"), 0
+	next, turn := time.NewTimer(0), rand.IntN(len(r.netmap.Bridges))
 	for asked := 1; ; {
 		select {
 		case <-next.C:
-			target := m.Bridges[(turn+asked)%len(m.Bridges)]
-			go func() {
-				select {
-				case answers <- askToRevoke(asking, endpoint, m, target, token):
-				case <-asking.Done():
-				}
-			}()
+			r.ask(r.netmap.Bridges[(turn+asked)%len(r.netmap.Bridges)], false)
 			asked++
 			next.Reset(revokeHedge)
-		case answer := <-answers:
-			if answer.Problem == nil {
-				return answer, nil
+		case answer := <-r.answers:
+			if r.take(answer); len(r.saved) > 0 {
+				return nil
 			}
-			if last = answer.Problem; answer.Problem.Permanent() {
+			if answer.Problem.Permanent() {
 				if denials++; denials == 2 {
-					return nil, answer.Problem
+					return answer.Problem
 				}
 			}
-			if asked <= len(m.Bridges) {
+			if last = errors.New(answer.Problem.GetDetail()); asked <= len(r.netmap.Bridges) {
 				next.Reset(0)
 			}
-		case <-asking.Done():
-			return nil, errors.Join(fmt.Errorf("%w: the revocation may not hold everywhere, so repeat it: %s", ErrUnavailable, last.Error()), ctx.Err())
+		case <-r.ctx.Done():
+			return last
 		}
 	}
 }
 
-func askToRevoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target netmap.Bridge, token string) *wire.Revoked {
-	l, err := endpoint.Dial(ctx, target.Address, target.Key)
-	if err == nil {
-		defer l.Close()
-		defer context.AfterFunc(ctx, l.Close)()
-		l.Queue(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST, MapVersion: m.Version})
-		l.Send(&wire.Revoke{Token: token})
-	}
-	for err == nil {
-		var frame *wire.Frame
-		if frame, err = l.Read(); frame.GetRevoked() != nil {
-			return frame.GetRevoked()
-		} else if frame.GetGoodbye() != nil {
-			return &wire.Revoked{Problem: frame.GetGoodbye()}
+// complete goes to the shards that the first bridge has not reached, which may be running all the same.
+func (r *revocation) complete() error {
+	for next := time.NewTimer(0); ; {
+		unreached := access.Unreached(r.netmap, r.saved, r.stopped)
+		if len(unreached) == 0 {
+			return nil
+		}
+		select {
+		case <-next.C:
+			for _, shard := range unreached {
+				for _, bridge := range r.netmap.Seated(shard) {
+					if !r.saved[bridge.Name] && !r.open[bridge.Name] {
+						r.open[bridge.Name] = true
+						r.ask(*bridge, true)
+					}
+				}
+			}
+			next.Reset(revokeHedge)
+		case answer := <-r.answers:
+			r.take(answer)
+		case <-r.ctx.Done():
+			return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved), unreached[0])
 		}
 	}
-	return &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
+}
+
+func (r *revocation) take(answer revokeAnswer) {
+	for _, name := range answer.SavedBy {
+		r.saved[name] = true
+	}
+	if answer.onlyHere {
+		r.open[answer.from], r.stopped[answer.from] = false, answer.stopped
+	}
+	if r.issuedMs == 0 {
+		r.issuedMs = answer.IssuedMs
+	}
+	if answer.netmap.Follows(r.netmap) {
+		r.netmap = answer.netmap
+	}
+}
+
+func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
+	answer, half := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}, r.saved.Half(r.netmap)
+	go func() {
+		if err := r.call(target, &answer); err != nil {
+			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
+			answer.stopped = half && errors.Is(err, syscall.ECONNREFUSED)
+		}
+		select {
+		case r.answers <- answer:
+		case <-r.ctx.Done():
+		}
+	}()
+}
+
+func (r *revocation) call(target netmap.Bridge, answer *revokeAnswer) error {
+	l, err := r.endpoint.Dial(r.ctx, target.Address, target.Key)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	defer context.AfterFunc(r.ctx, l.Close)()
+	m := answer.netmap
+	l.Queue(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST, MapVersion: m.Version})
+	l.Send(&wire.Revoke{Token: r.token, OnlyHere: answer.onlyHere})
+	for answer.Revoked == nil {
+		frame, err := l.Read()
+		if err != nil {
+			return err
+		}
+		switch kind := frame.Kind.(type) {
+		case *wire.Frame_Revoked:
+			answer.Revoked = kind.Revoked
+		case *wire.Frame_Goodbye:
+			answer.Revoked = &wire.Revoked{Problem: kind.Goodbye}
+		case *wire.Frame_Map:
+			if theirs, err := netmap.Parse(kind.Map, m.Network); err == nil && theirs.Follows(m) {
+				answer.netmap = theirs
+			}
+		}
+	}
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -148,14 +149,77 @@ func TestABridgeThatWasCutOffGetsTheBanThatItMissed(t *testing.T) {
 	peer := c.Open(options)
 	wantText(t, c.Operate("revoke", "ada"), "back in touch: "+cut.Name)
 	c.Cut(cut, cluster.Cut{Bridges: 2})
+	_, err := peer.Send(patient(t), "club", nil)
+	if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+		t.Errorf("a post gave %v", err)
+	}
 	cluster.Eventually(t, func() error {
 		if known := strings.Count(c.Operate("status", "--user", "ada", "--json"), "issued_until"); known != 3 {
 			return fmt.Errorf("%d bridges know of the ban", known)
 		}
 		return nil
 	})
-	_, err := peer.Send(patient(t), "club", nil)
-	if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
-		t.Errorf("a post gave %v", err)
+}
+
+// withOneGrant returns the options of a peer whose backend has issued one grant, by a clock that is so far ahead.
+func withOneGrant(c *cluster.Cluster, user string, ahead time.Duration) shardline.Options {
+	options, issuer, issued := c.Options(user), cluster.Must(keyfile.Read(filepath.Join(c.Dir, "issuer.pem"))), time.Now().Add(ahead)
+	options.Grant = func(_ context.Context, device string) (string, error) {
+		grant := access.Grant{Identity: cluster.Must(identity.Parse(device)), Read: access.Everything(), Post: access.Everything()}
+		return access.Issue(issuer, user, grant, issued, time.Hour)
+	}
+	return options
+}
+
+func TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	peer, absent := c.Open(withOneGrant(c, "eve", 4*time.Minute)), withOneGrant(c, "mallory", 3*time.Minute)
+	c.Operate("revoke", "eve")
+	c.Operate("revoke", "mallory")
+	_, postErr := peer.Send(patient(t), "club", nil)
+	late, openErr := shardline.Open(patient(t), absent)
+	if openErr == nil {
+		defer late.Close()
+	}
+	for _, err := range []error{postErr, openErr} {
+		if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+			t.Errorf("a revoked user got %v", err)
+		}
+	}
+}
+
+func TestARestoreKeepsTheRevocationsSinceItsBackup(t *testing.T) {
+	t.Parallel()
+	const beside = ".map.revocations.1"
+	for name, newHosts := range map[string]bool{"on the same hosts": false, "on new hosts": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, backup := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), filepath.Join(t.TempDir(), "backup")
+			survivor, eve := c.Bridges[0], withOneGrant(c, "eve", 0)
+			cluster.NewLedger(t).Post(c.Peers[0], "talk")
+			cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+			c.Operate("revoke", "eve")
+			for _, bridge := range c.Bridges {
+				bridge.Kill()
+				if bridge.Wipe(); newHosts {
+					cluster.WriteFile(filepath.Join(c.Dir, "config", bridge.Name+beside), string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, "network"+beside)))))
+				}
+			}
+			must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+			for _, bridge := range c.Bridges {
+				c.CopyMapTo(bridge)
+				bridge.Launch()
+			}
+			c.AwaitHealthy()
+			peer, err := shardline.Open(patient(t), eve)
+			if err == nil {
+				defer peer.Close()
+			}
+			if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+				t.Errorf("the revoked user got %v", err)
+			}
+		})
 	}
 }

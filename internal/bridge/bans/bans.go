@@ -5,6 +5,7 @@ package bans
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,15 +15,16 @@ import (
 
 const (
 	buckets = 256
-	// answerBans ends an answer, with the bucket that passes it.
-	answerBans = 1000
+	// FrameBans is about as many as one frame takes. It ends an answer, with the bucket that passes it.
+	FrameBans = 1000
 )
 
 // Set is a bridge's bans. The zero value is empty.
 type Set struct {
 	buckets [buckets]ordered.Map[uint64, *wire.Ban]
 	digests [buckets]uint64
-	byUser  map[string][]*wire.Ban
+	// byUser has a []*wire.Ban for each name.
+	byUser sync.Map
 	// swept is the bucket that Sweep last looked at.
 	swept int
 }
@@ -37,21 +39,23 @@ func ended(ban *wire.Ban, networkMs int64) bool { return ban.UntilMs != 0 && ban
 
 // Add keeps the bans that are new and have not ended, and returns them.
 func (s *Set) Add(bans []*wire.Ban, networkMs int64) (added []*wire.Ban) {
-	if s.byUser == nil {
-		s.byUser = map[string][]*wire.Ban{}
-	}
 	for _, ban := range bans {
 		if id := id(ban); s.buckets[id%buckets].Get(id) == nil && !ended(ban, networkMs) {
 			s.buckets[id%buckets].Put(id, ban)
 			s.digests[id%buckets] ^= id
-			s.byUser[ban.User], added = append(slices.Clip(s.byUser[ban.User]), ban), append(added, ban)
+			s.byUser.Store(ban.User, append(slices.Clip(s.Of(ban.User)), ban))
+			added = append(added, ban)
 		}
 	}
 	return added
 }
 
-// Of returns a user's bans, in a list that never changes.
-func (s *Set) Of(user string) []*wire.Ban { return s.byUser[user] }
+// Of returns a user's bans, in a list that never changes. It alone may be called beside the other methods.
+func (s *Set) Of(user string) []*wire.Ban {
+	stored, _ := s.byUser.Load(user)
+	bans, _ := stored.([]*wire.Ban)
+	return bans
+}
 
 // Sweep drops the ended bans of the next bucket, which is the same on all bridges at one time.
 func (s *Set) Sweep(networkMs int64) {
@@ -66,36 +70,51 @@ func (s *Set) Sweep(networkMs int64) {
 		}
 		s.buckets[bucket].Delete(id(ban))
 		s.digests[bucket] ^= id(ban)
-		s.byUser[ban.User] = slices.DeleteFunc(slices.Clone(s.byUser[ban.User]), func(other *wire.Ban) bool { return other == ban })
-		if len(s.byUser[ban.User]) == 0 {
-			delete(s.byUser, ban.User)
+		if left := slices.DeleteFunc(slices.Clone(s.Of(ban.User)), func(other *wire.Ban) bool { return other == ban }); len(left) > 0 {
+			s.byUser.Store(ban.User, left)
+		} else {
+			s.byUser.Delete(ban.User)
 		}
 	}
 }
 
-func (s *Set) digest() (digest uint64) {
+// Digest is the same for equal sets, and 0 for an empty one.
+func (s *Set) Digest() (digest uint64) {
 	for _, part := range s.digests {
 		digest ^= part
 	}
 	return digest
 }
 
+// Buckets returns the digests of the set's parts.
+func (s *Set) Buckets() []uint64 { return slices.Clone(s.digests[:]) }
+
+// Lacking returns all the bans that a set with those Buckets may lack.
+func (s *Set) Lacking(theirs []uint64) (bans []*wire.Ban) {
+	for i := range min(len(theirs), buckets) {
+		if theirs[i] != s.digests[i] {
+			bans = append(bans, s.buckets[i].Values()...)
+		}
+	}
+	return bans
+}
+
 // Query asks another bridge for its bans. It takes the answer to the last query, or nil at first.
 func (s *Set) Query(last *wire.BanAnswer) *wire.BanQuery {
-	query := &wire.BanQuery{Digest: s.digest()}
+	query := &wire.BanQuery{Digest: s.Digest()}
 	if last != nil {
-		query.Buckets, query.From = slices.Clone(s.digests[:]), last.Next
+		query.Buckets, query.From = s.Buckets(), last.Next
 	}
 	return query
 }
 
 // Answer gives the bans of the buckets in which the asker differs.
 func (s *Set) Answer(query *wire.BanQuery) *wire.BanAnswer {
-	answer := &wire.BanAnswer{Id: query.Id, Whole: query.Digest == s.digest()}
+	answer := &wire.BanAnswer{Id: query.Id, Whole: query.Digest == s.Digest()}
 	if answer.Whole || len(query.Buckets) != buckets {
 		return answer
 	}
-	for answer.Next = query.From; answer.Next < buckets && len(answer.Bans) < answerBans; answer.Next++ {
+	for answer.Next = query.From; answer.Next < buckets && len(answer.Bans) < FrameBans; answer.Next++ {
 		if query.Buckets[answer.Next] != s.digests[answer.Next] {
 			answer.Bans = append(answer.Bans, s.buckets[answer.Next].Values()...)
 		}

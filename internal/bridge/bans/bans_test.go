@@ -9,6 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+func size(s *Set) int { return len(s.Lacking(new(Set).Buckets())) }
+
 func fetch(to, from *Set) (queries int) {
 	for answer := (*wire.BanAnswer)(nil); !answer.GetWhole(); queries++ {
 		answer = from.Answer(to.Query(answer))
@@ -31,8 +33,8 @@ func TestTwoSetsAgreeOnceEachHasFetchedFromTheOther(t *testing.T) {
 			total += min(len(sets[0].Of(fmt.Sprint(user)))+len(sets[1].Of(fmt.Sprint(user))), 1)
 		}
 		fetch(&sets[0], &sets[1])
-		if fetch(&sets[1], &sets[0]); len(sets[0].byUser) != total || len(sets[1].byUser) != total || fetch(&sets[0], &sets[1]) != 1 {
-			t.Fatalf("they hold %d and %d of %d", len(sets[0].byUser), len(sets[1].byUser), total)
+		if fetch(&sets[1], &sets[0]); size(&sets[0]) != total || size(&sets[1]) != total || fetch(&sets[0], &sets[1]) != 1 {
+			t.Fatalf("they hold %d and %d of %d", size(&sets[0]), size(&sets[1]), total)
 		}
 	})
 }
@@ -45,7 +47,7 @@ func TestABanEndsWithItsGrantsAndDoesNotComeBack(t *testing.T) {
 	for second := range int64(buckets + 2) {
 		set.Sweep(second * 1000)
 	}
-	if len(set.Add(bans, 2000)) != 0 || len(set.Of("ada")) != 1 || set.Of("bob") != nil || set.digest() != lasting.digest() {
-		t.Errorf("it holds %v", set.byUser)
+	if len(set.Add(bans, 2000)) != 0 || len(set.Of("ada")) != 1 || set.Of("bob") != nil || set.Digest() != lasting.Digest() {
+		t.Errorf("it holds %d", size(&set))
 	}
 }

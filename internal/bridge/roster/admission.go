@@ -51,6 +51,7 @@ func (r *Roster) checkSeat(shard uint32) *wire.Problem {
 
 // Admit welcomes a peer, or closes its link with the reason.
 func (r *Roster) Admit(now time.Duration, link wire.LinkID, arrival Arrival, primary bool) {
+	r.Clocks.Note(arrival.Rights.IssuedMs(), r.Feeds.NetworkMs(now))
 	problem := r.checkSeat(arrival.Shard)
 	if older := r.byKey[arrival.Key]; problem == nil && older != nil {
 		r.dismiss(older, wire.Problemf(wire.Code_CODE_KEY_IN_USE, "another device has connected with the same key: give each its own").WithRetry(time.Second))

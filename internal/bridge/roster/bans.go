@@ -37,11 +37,7 @@ func (r *Roster) Ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
 				peer.untold, r.untold = true, append(r.untold, peer)
 			}
 			if users[peer.Rights.User] {
-				rights, withdrawn := r.UnderBans(peer.Rights)
-				r.narrow(peer, rights, withdrawn)
-				for m := range peer.joined.All {
-					r.stillAllowed(m, networkMs)
-				}
+				r.narrow(peer, networkMs)
 			}
 		}
 	}
@@ -78,7 +74,7 @@ func (r *Roster) refusedByRelays(peer *member, networkMs int64) bool {
 	return slices.ContainsFunc(r.Bans.Of(peer.Rights.User), func(ban *wire.Ban) bool { return mattersToRelays(ban, networkMs) })
 }
 
-// tellBans also comes before each join, so before a relay can have children.
+// tellBans also comes before each join, push and beat, so that a relay has them before any later message of the bridge's.
 func (r *Roster) tellBans(peer *member) {
 	if !r.lacksBans(peer) {
 		return

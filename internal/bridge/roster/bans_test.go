@@ -114,3 +114,25 @@ func TestADeviceThatHangsIsReportedUnderItsUser(t *testing.T) {
 		t.Errorf("the incidents are %+v", reported)
 	}
 }
+
+// The driver checks a token outside the lock, so a map can come in between.
+func TestAGrantThatWasCheckedBeforeItsIssuerWasDroppedIsNotTaken(t *testing.T) {
+	r, issuer := newBanRig(), identity.Generate()
+	before := *r.netmap
+	before.Issuers = []identity.Key{{}, identity.Of(issuer)}
+	r.SetMap(&before)
+	r.admitUser(1, "ada", 0)
+	claims := access.Grant{Identity: identity.Of(issuer), Post: access.Everything()}
+	token, _ := access.Issue(issuer, "ada", claims, time.Unix(5, 0), time.Hour)
+	grant, err := access.ParseGrant(token, &before, claims.Identity, time.Unix(5, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	after := before
+	after.Issuers = before.Issuers[:1]
+	r.SetMap(&after)
+	_ = r.Grant(r.now, 1, grant)
+	if rights, _ := r.Rights(1); rights.CheckPost("club", 5000) == nil || rights.CheckRead("club", 5000) != nil {
+		t.Error("the link has the dropped issuer's rights, or has lost the other's")
+	}
+}

@@ -90,6 +90,7 @@ func (r *Roster) schedule(peer *member, turns int) {
 }
 
 func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
+	r.tellBans(peer)
 	peer.held = peer.primary && r.mustHold(peer.Shard)
 	beat := &wire.Beat{
 		TimeMs: r.Feeds.NetworkMs(now), Stale: r.stale, Everywhere: r.count(peer.Shard).everywhere,
@@ -120,6 +121,7 @@ func (r *Roster) beat(now time.Duration, peer *member, due time.Duration) {
 }
 
 func (r *Roster) echo(now time.Duration, peer *member, stamp uint64) *wire.Beat {
+	r.tellBans(peer)
 	beat := &wire.Beat{TimeMs: r.Feeds.NetworkMs(now), Echo: stamp, SlackMs: uint32(r.slack.Milliseconds())}
 	if peer.primary {
 		beat.Stale = r.Feeds.Stale(now)

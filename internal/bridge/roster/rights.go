@@ -18,6 +18,14 @@ func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
 	return access.Rights{}, false
 }
 
+// InForce returns rights less what is revoked or rests on a dropped issuer, and what to tell the peer of that.
+// A grant is checked outside the lock, so all rights pass through here when they are taken in or used.
+func (r *Roster) InForce(rights access.Rights) (access.Rights, []*wire.Rejected) {
+	rights, dropped := rights.Without(r.dropped)
+	rights, revoked := rights.Under(r.Bans.Of(rights.User))
+	return rights, append(dropped, revoked...)
+}
+
 // Grant widens a peer's rights.
 func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
 	peer := r.members[link]
@@ -25,7 +33,8 @@ func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant)
 		return nil
 	}
 	rights, err := peer.Rights.With(grant, r.Feeds.NetworkMs(now))
-	rights, rejected := r.UnderBans(rights)
+	r.Clocks.Note(rights.IssuedMs(), r.Feeds.NetworkMs(now))
+	rights, rejected := r.InForce(rights)
 	peer.Rights = rights
 	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {
 		r.Reject(link, rejected[i])
@@ -42,20 +51,22 @@ func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
 	}
 }
 
-// setIssuers ends the grants of all other issuers. The sweep and the next beats end the channels and links that rested on them.
+// setIssuers ends the grants of all other issuers. The next beats end the links that rested on them.
 func (r *Roster) setIssuers(issuers []identity.Key) {
 	if slices.Equal(issuers, r.netmap.Issuers) {
 		return
 	}
+	r.dropped = slices.DeleteFunc(slices.Concat(r.dropped, r.netmap.Issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
 	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
-			rights, withdrawn := peer.Rights.SignedBy(issuers)
-			r.narrow(peer, rights, withdrawn)
+			r.narrow(peer, r.Feeds.NetworkMs(r.tickedAt))
 		}
 	}
 }
 
-func (r *Roster) narrow(peer *member, rights access.Rights, withdrawn []*wire.Rejected) {
+// narrow takes from a peer the grants and channels that are no longer in force.
+func (r *Roster) narrow(peer *member, networkMs int64) {
+	rights, withdrawn := r.InForce(peer.Rights)
 	peer.Rights, peer.allowedMs = rights, 0
 	for _, one := range withdrawn {
 		one.Withdrawn = true
@@ -63,6 +74,7 @@ func (r *Roster) narrow(peer *member, rights access.Rights, withdrawn []*wire.Re
 	}
 	for m := range peer.joined.All {
 		m.untilMs = 0
+		r.stillAllowed(m, networkMs)
 	}
 }
 

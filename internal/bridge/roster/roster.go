@@ -72,10 +72,14 @@ type Roster struct {
 	Counters Counters
 	// Bans are added through Ban.
 	Bans bans.Set
+	// Clocks has seen the peers' grants.
+	Clocks bans.Clocks
 	// OnIncident, if set, hears of every denial and refusal.
 	OnIncident func(Incident)
 
-	netmap   *netmap.Map
+	netmap *netmap.Map
+	// dropped are the issuers that earlier maps had, and the present one lacks.
+	dropped  []identity.Key
 	members  map[wire.LinkID]*member
 	byKey    map[identity.Key]*member
 	standbys ordered.Map[*member, *member]
@@ -241,6 +245,9 @@ func (r *Roster) Tick(now time.Duration) {
 
 // Deadline returns when Tick is next due.
 func (r *Roster) Deadline() time.Duration { return min(r.sealAt, r.slotAt()) }
+
+// MapVersion returns that of the map by which rights are judged.
+func (r *Roster) MapVersion() uint64 { return r.netmap.Version }
 
 // Links returns the number of peers attached, standbys included.
 func (r *Roster) Links() int { return len(r.members) }

@@ -83,7 +83,7 @@ func (r *Roster) push(now time.Duration, t *topic, run follow.Sealed, written []
 		case !r.stillAllowed(m, networkMs):
 			continue
 		case m.placed && m.has == run.After() && run.Len() > 0:
-			if m.peer.train.Add(r.Effects, m.peer.link, frame) {
+			if r.tellBans(m.peer); m.peer.train.Add(r.Effects, m.peer.link, frame) {
 				written = append(written, m.peer)
 			}
 			m.has, m.pushed = run.Through(), m.pushed+1

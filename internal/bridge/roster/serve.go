@@ -31,7 +31,7 @@ func (r *Roster) serve(m *membership, budget *int) (payloads uint64) {
 	if !head.Known || m.placed && m.has >= head.Seq {
 		return 0
 	}
-	if m.placed && t.window.HoldsRecent(m.has, r.tickedAt-windowAge) && *budget > 0 {
+	if r.tellBans(m.peer); m.placed && t.window.HoldsRecent(m.has, r.tickedAt-windowAge) && *budget > 0 {
 		for _, run := range t.window.Since(m.has) {
 			r.Effects.Send(m.peer.link, run.Frame(t.name, run.Seal))
 			*budget -= run.Bytes()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -79,9 +78,4 @@ func (r *Roster) LinksOf(now time.Duration, user string) (links []Link) {
 	}
 	slices.SortFunc(links, func(a, b Link) int { return slices.Compare(a.Device[:], b.Device[:]) })
 	return links
-}
-
-// UnderBans returns rights less what is revoked, and what to tell the peer of that.
-func (r *Roster) UnderBans(rights access.Rights) (access.Rights, []*wire.Rejected) {
-	return rights.Under(r.Bans.Of(rights.User))
 }

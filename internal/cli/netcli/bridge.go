@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -108,7 +109,7 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 		f.listen = ":" + port
 	}
 	config.Dir, config.WitnessFile, config.Logger = f.dir, f.mapFile+witnessSuffix, logger.With("bridge", self.Name)
-	config.ForksFile = f.mapFile + forksSuffix
+	config.ForksFile, config.BansFile = f.mapFile+forksSuffix, banfile.Beside(f.mapFile)
 	config.Listener, err = cli.Listen("listen", f.listen)
 	return config, err
 }

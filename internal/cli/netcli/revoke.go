@@ -21,13 +21,16 @@ func revokeCommand() *cobra.Command {
 	channel := cmd.Flags().String("channel", "", "void them in this channel only")
 	lifetime := cmd.Flags().Duration("lifetime", 0, "the longest that any of them lasts, after which bridges forget the revocation (default: never)")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		now := time.Now()
-		revoked, err := network.Revoke(cmd.Context(), args[0], cli.IfSet(cmd, "channel", channel), now, *lifetime)
+		revoked, through, err := network.Revoke(cmd.Context(), args[0], cli.IfSet(cmd, "channel", channel), *lifetime)
 		if err != nil {
 			return err
 		}
 		// A grant's time has whole seconds, and one that is issued after this command must count.
-		time.Sleep(time.Until(now.Truncate(time.Second).Add(time.Second)))
+		if wait := time.Until(through.Add(time.Second)); wait <= 2*time.Second {
+			time.Sleep(wait)
+		} else {
+			say("a backend's clock is ahead of this machine's, so grants are void up to the iat " + through.UTC().Format(time.RFC3339))
+		}
 		if len(revoked.Missed) > 0 {
 			warn([]string{"these bridges get it when they are back in touch: " + strings.Join(revoked.Missed, " ")})
 		}

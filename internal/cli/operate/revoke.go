@@ -3,8 +3,13 @@ package operate
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
+
+	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -13,13 +18,24 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// Revoke voids a user's grants up to a time, with the folder's issuer key. See access.Revoke.
-func (n *Network) Revoke(ctx context.Context, user string, channel *string, until time.Time, lifetime time.Duration) (*wire.Revoked, error) {
+// Revoke voids the grants that a user has been issued until now, with the folder's issuer key. It returns the
+// latest iat that is void, which is later than now if the backend's clock is ahead of this machine's.
+func (n *Network) Revoke(ctx context.Context, user string, channel *string, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
+	through = time.Now()
+	revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime)
+	if issued := time.UnixMilli(revoked.GetIssuedMs()); err == nil && issued.Unix() > through.Unix() {
+		through = issued
+		revoked, err = n.revokeThrough(ctx, user, channel, through, lifetime)
+	}
+	return revoked, through.Truncate(time.Second), err
+}
+
+func (n *Network) revokeThrough(ctx context.Context, user string, channel *string, through time.Time, lifetime time.Duration) (*wire.Revoked, error) {
 	issuer, err := n.issuer()
 	if err = errors.Join(err, chain.CheckName("user name", user)); err != nil {
 		return nil, err
 	}
-	token, err := access.Revoke(issuer, user, channel, until, lifetime)
+	token, err := access.Revoke(issuer, user, channel, through, lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -27,5 +43,27 @@ func (n *Network) Revoke(ctx context.Context, user string, channel *string, unti
 	if err != nil {
 		return nil, err
 	}
-	return peer.Revoke(ctx, endpoint, n.Map, token)
+	revoked, err := peer.Revoke(ctx, endpoint, n.Map, token)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.noteRevocation(token, through); err != nil {
+		return nil, fmt.Errorf("the bridges have the revocation, but this folder cannot keep it for a restore: %w", err)
+	}
+	return revoked, nil
+}
+
+// noteRevocation keeps a copy beside the folder's map, in the form in which a bridge keeps one beside its own.
+func (n *Network) noteRevocation(token string, at time.Time) error {
+	ban, err := access.ParseRevocation(token, n.Map, at)
+	if err != nil {
+		return err
+	}
+	file := banfile.Beside(filepath.Join(n.Dir, MapFile))
+	lock := flock.New(filepath.Join(n.Dir, MapFile) + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	return file.Add([]*wire.Ban{ban})
 }

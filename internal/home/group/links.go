@@ -151,7 +151,7 @@ func (ls *links) keepAlive(p *partner, l *link.Link) error {
 			}
 		}
 	}()
-	p.out.Store(l)
+	ls.offer(p, l)
 	defer p.out.Store(nil)
 	for {
 		packet, err := readPacket(l, deadTime)
@@ -162,8 +162,35 @@ func (ls *links) keepAlive(p *partner, l *link.Link) error {
 	}
 }
 
+// offer and Announce take turns, so that each piece of news is either in a link's opening or sent behind it.
+func (ls *links) offer(p *partner, l *link.Link) {
+	defer l.Flush()
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ahead := ls.host.config.Ahead; ahead != nil {
+		l.Queue(ahead.Opening())
+	}
+	p.out.Store(l)
+}
+
+// Announce puts a frame on the link to every fellow. It does not block.
+func (h *Host) Announce(news wire.Message) {
+	h.links.mu.Lock()
+	defer h.links.mu.Unlock()
+	for _, p := range h.links.partners {
+		if l := p.out.Load(); l != nil && l.Queue(news) {
+			go l.Flush()
+		}
+	}
+}
+
 // readPacket returns the next group frame. It answers pings, and skips the rest.
 func readPacket(l *link.Link, limit time.Duration) (*savepb.Packet, error) {
+	return readBehind(l, limit, nil)
+}
+
+// readBehind is readPacket for a link that brings news ahead of its packets.
+func readBehind(l *link.Link, limit time.Duration, ahead Ahead) (*savepb.Packet, error) {
 	for {
 		frame, err := l.ReadWithin(limit)
 		if err != nil {
@@ -177,6 +204,12 @@ func readPacket(l *link.Link, limit time.Duration) (*savepb.Packet, error) {
 		case *wire.Frame_Group:
 			packet := new(savepb.Packet)
 			return packet, packet.UnmarshalVTUnsafe(kind.Group)
+		default:
+			if ahead != nil {
+				if err := ahead.Hear(l.Remote, frame); err != nil {
+					return nil, err
+				}
+			}
 		}
 	}
 }
@@ -190,7 +223,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	}
 	defer context.AfterFunc(p.ctx, l.Close)()
 	signal(p.redial)
-	packet, err := readPacket(l, 2*deadTime)
+	packet, err := readBehind(l, 2*deadTime, h.config.Ahead)
 	if offer := packet.GetOffer(); err == nil && offer != nil {
 		if s := h.seat(packet.Shard); s != nil {
 			s.receiveSnapshot(l, offer)
@@ -209,7 +242,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	if older := p.in.Swap(l); older != nil {
 		older.Close()
 	}
-	for ; err == nil; packet, err = readPacket(l, 2*deadTime) {
+	for ; err == nil; packet, err = readBehind(l, 2*deadTime, h.config.Ahead) {
 		h.deliver(p.key, packet)
 	}
 	if p.in.CompareAndSwap(l, nil) {

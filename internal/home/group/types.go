@@ -13,7 +13,9 @@ import (
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Config is what a Host needs. Only WitnessFile, FS, Clock, Lag, Logger, Registry and Served may be unset.
@@ -47,6 +49,16 @@ type Config struct {
 	Served func(shard uint32) bool
 	// Fatal reports a failure of the disk, after which the Host saves nothing.
 	Fatal func(error)
+	// Ahead may be nil.
+	Ahead Ahead
+}
+
+// Ahead is news of the bridge's own, which a fellow must have before anything that the seats send later. See Host.Announce.
+type Ahead interface {
+	// Opening is the first frame on a link. It covers all that has been announced, and must not block.
+	Opening() wire.Message
+	// Hear takes a fellow's frame, and holds up its link meanwhile. An error ends the link.
+	Hear(from identity.Key, frame *wire.Frame) error
 }
 
 // ChannelRun is the new records of one channel.

@@ -37,10 +37,10 @@ func (r Rights) Rejecting(rejected *wire.Rejected) Rights {
 	return r
 }
 
-// SignedBy returns the rights less the grants of other issuers, and what to tell the peer of those.
-func (r Rights) SignedBy(issuers []identity.Key) (_ Rights, withdrawn []*wire.Rejected) {
+// Without returns the rights less the grants of some issuers, and what to tell the peer of those.
+func (r Rights) Without(issuers []identity.Key) (_ Rights, withdrawn []*wire.Rejected) {
 	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
-		dropped := !slices.Contains(issuers, g.signer)
+		dropped := slices.Contains(issuers, g.signer)
 		if dropped {
 			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant's issuer has been dropped from the map")
 			withdrawn = append(withdrawn, &wire.Rejected{Grant: g.tag, Problem: problem})
@@ -57,7 +57,7 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 	}
 	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
 		touches := func(ban *wire.Ban) bool {
-			return (g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel)) && r.voids(g, ban.Channel)
+			return (g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)) && r.voids(g, ban.Channel)
 		}
 		whole := r.voids(g, "")
 		if whole {
@@ -72,9 +72,40 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 }
 
 func (r Rights) voids(g *Grant, channel string) bool {
-	return slices.ContainsFunc(r.bans, func(ban *wire.Ban) bool {
-		return (ban.Channel == "" || ban.Channel == channel) && g.IssuedAt.UnixMilli() <= ban.ThroughMs
+	return len(r.bans) > 0 && Voids(r.bans, channel, g.IssuedAt.UnixMilli())
+}
+
+// voidsAnywhere is for rights that reach every channel at once.
+func (r Rights) voidsAnywhere(g *Grant) bool {
+	return slices.ContainsFunc(r.bans, func(ban *wire.Ban) bool { return r.voids(g, ban.Channel) })
+}
+
+// Voids reports whether a user's bans void a grant with that iat in a channel.
+func Voids(bans []*wire.Ban, channel string, issuedMs int64) bool {
+	return slices.ContainsFunc(bans, func(ban *wire.Ban) bool {
+		return (ban.Channel == "" || ban.Channel == channel) && issuedMs <= ban.ThroughMs
 	})
+}
+
+// IssuedMs returns the latest iat among the grants.
+func (r Rights) IssuedMs() (issuedMs int64) {
+	for _, g := range r.grants {
+		if g.IssuedAt != nil {
+			issuedMs = max(issuedMs, g.IssuedAt.UnixMilli())
+		}
+	}
+	return issuedMs
+}
+
+// Warrant names the latest current grant that allows a post, or a moderator's deletion. It is nil without one.
+func (r Rights) Warrant(channel string, moderates bool, nowMs int64, mapVersion uint64) (warrant *wire.Warrant) {
+	for _, g := range r.grants {
+		allows := moderates && g.MayModerate(channel) || !moderates && g.MayPost(channel)
+		if issuedMs := g.IssuedAt.UnixMilli(); allows && g.ExpiresAt.UnixMilli() > nowMs && issuedMs >= warrant.GetIssuedMs() {
+			warrant = &wire.Warrant{IssuedMs: issuedMs, Issuer: g.signer.Signer(), MapVersion: mapVersion}
+		}
+	}
+	return warrant
 }
 
 // untilIn is until for a right in a channel, where a grant may be void.
@@ -109,8 +140,7 @@ func (r Rights) CheckPost(channel string, nowMs int64) *wire.Problem {
 	return r.check("posting to", channel, r.untilIn(channel, (*Grant).MayPost), nowMs)
 }
 
-// Moderates reports whether anyone's messages in the channel may be deleted at the given time. Only the
-// scope of all channels covers "".
+// Moderates reports whether anyone's messages in the channel may be deleted at the given time.
 func (r Rights) Moderates(channel string, nowMs int64) bool {
 	return r.untilIn(channel, (*Grant).MayModerate) > nowMs
 }
@@ -128,6 +158,11 @@ func (r Rights) check(action, channel string, untilMs, nowMs int64) *wire.Proble
 // Ended returns the denial of a link that has no current grant left.
 func (r Rights) Ended() *wire.Problem {
 	return wire.Problemf(wire.Code_CODE_DENIED, "%s", cmp.Or(r.rejection, "the grant has expired"))
+}
+
+// MayErase reports whether users may be erased at the given time. Only the scope of all channels covers "".
+func (r Rights) MayErase(nowMs int64) bool {
+	return r.OperateUntil() > nowMs && r.until(func(g *Grant) bool { return g.MayModerate("") && !r.voidsAnywhere(g) }) > nowMs
 }
 
 // OperateUntil returns when the right to inspect bridges ends.

@@ -1,17 +1,11 @@
 package access
 
-import (
-	"slices"
-
-	"github.com/shardline/shardline/internal/proto/wire"
-)
+import "github.com/shardline/shardline/internal/proto/wire"
 
 // CheckTail returns nil if the network may be tailed at the given time. A tail reads every channel, so a
 // revocation in any one voids the right.
 func (r Rights) CheckTail(nowMs int64) *wire.Problem {
-	untilMs := r.until(func(g *Grant) bool {
-		return g.Tail && !slices.ContainsFunc(r.bans, func(ban *wire.Ban) bool { return r.voids(g, ban.Channel) })
-	})
+	untilMs := r.until(func(g *Grant) bool { return g.Tail && !r.voidsAnywhere(g) })
 	if untilMs > nowMs {
 		return nil
 	}

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// issuerSkew is how far an issuer's clock may run ahead of network time.
-	issuerSkew = 5 * time.Minute
+	// IssuerSkew is how far an issuer's clock may run ahead of network time.
+	IssuerSkew = 5 * time.Minute
 	tagBytes   = 16
 )
 
@@ -76,7 +76,7 @@ func decode(token string, header, claims any, registered *jwt.RegisteredClaims) 
 // checkClaims checks all that an issuer's tokens share, apart from their end.
 func checkClaims(claims *jwt.RegisteredClaims, m *netmap.Map, now time.Time) error {
 	namesNetwork := func(audience string) bool { return audience == m.Network.String() || audience == m.Name }
-	switch latest := now.Add(issuerSkew); {
+	switch latest := now.Add(IssuerSkew); {
 	case claims.IssuedAt == nil:
 		return errors.New("it has no iat claim")
 	case claims.IssuedAt.After(latest):

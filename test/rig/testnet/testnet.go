@@ -135,8 +135,8 @@ func (n *Network) start(t T, i int) {
 	t.Cleanup(func() { _ = started.Close() })
 }
 
-// Restart closes a bridge, unless the test has, and starts it on the same socket address and disk.
-func (n *Network) Restart(t T, i int) {
+// Restart closes a bridge, unless the test has, and starts it on the same socket address and disk, after any changes.
+func (n *Network) Restart(t T, i int, changes ...func(*bridge.Config)) {
 	t.Helper()
 	check(t, n.Bridges[i].Close())
 	Eventually(t, "the bridge's port is free", func() bool {
@@ -144,6 +144,9 @@ func (n *Network) Restart(t T, i int) {
 		n.configs[i].Listener = listener
 		return err == nil
 	})
+	for _, change := range changes {
+		change(&n.configs[i])
+	}
 	n.start(t, i)
 }
 

@@ -1,8 +1,7 @@
-package bridge
+package banfile
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -20,14 +19,14 @@ func TestStoredBansOutlastATornLineAndDamage(t *testing.T) {
 		"ada/ cat/ ":          format1[:len(format1)-4],
 		"bob/club cat/ ":      strings.Replace(format1, "616461", "616462", 1),
 	} {
-		file, backup := &banFile{fs: vfs.Default, dir: t.TempDir()}, t.TempDir()
-		if err := os.WriteFile(filepath.Join(file.dir, banFileName), []byte(text), 0o600); err != nil {
+		file := In(vfs.Default, t.TempDir())
+		if err := os.WriteFile(file.Path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if file.add([]*wire.Ban{{User: "cat"}}) != nil || file.copyTo(backup) != nil {
+		if file.Add([]*wire.Ban{{User: "cat"}}) != nil {
 			t.Fatal("the file cannot be written")
 		}
-		bans, err := (&banFile{fs: vfs.Default, dir: backup}).read()
+		bans, err := file.Read()
 		got := ""
 		for _, ban := range bans {
 			got += ban.User + "/" + ban.Channel + " "
