@@ -60,7 +60,7 @@ func (e effects) Deliver(now time.Duration, channel string, run chain.Run, held 
 }
 
 func (e effects) Undo(channel string) {
-	e.bridge.rollbacks.byFeed(e.bridge.netmap.Load().Home(channel), channel)
+	e.bridge.rollbacks.byFeed(e.bridge.netmap.Load(), channel)
 	e.bridge.roster.Undo(channel)
 }
 

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const maxRivals = 4
@@ -30,33 +28,14 @@ type succession struct {
 	rivals []*netmap.Map
 }
 
-// Inspection is the answer to an operator's Inspect.
-type Inspection struct {
-	Status
-	// Taken is set if the bridge could not be reserved, since another command has.
-	Taken bool        `json:"taken,omitempty"`
-	User  *UserStatus `json:"user,omitempty"`
-	// Rivals are signed maps.
-	Rivals []string `json:"rivals,omitempty"`
-}
-
-// inspect reserves first, so that the status is of a map that no other command is replacing.
-func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
-	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
-	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
-	if request.User != "" {
-		answer.User = b.userStatus(request.User)
-	}
-	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
-	defer cancel()
-	answer.Busiest = b.host.Busiest(ctx)
+func (b *Bridge) signedRivals() (signed []string) {
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
 	b.rivals = slices.DeleteFunc(b.rivals, b.netmap.Load().Includes)
 	for _, rival := range b.rivals {
-		answer.Rivals = append(answer.Rivals, rival.Signed)
+		signed = append(signed, rival.Signed)
 	}
-	return answer
+	return signed
 }
 
 // noteRival needs adopting to be locked.

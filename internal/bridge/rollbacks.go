@@ -2,11 +2,14 @@ package bridge
 
 import (
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // rollbackLogEvery keeps a crowd, or one peer that makes cursors up, from filling the log.
@@ -20,6 +23,8 @@ type rollbackSigns struct {
 
 	mu       sync.Mutex
 	loggedAt map[rollbackSign]time.Time
+	// proven has the last epoch in which a feed has shown each shard to have lost messages.
+	proven map[uint32]uint32
 }
 
 type rollbackSign struct {
@@ -37,13 +42,30 @@ func newRollbackSigns(logger *slog.Logger, registry prometheus.Registerer, shard
 		count.WithLabelValues(strconv.Itoa(shard), "feed")
 		count.WithLabelValues(strconv.Itoa(shard), "peer")
 	}
-	return &rollbackSigns{logger: logger, count: count, loggedAt: map[rollbackSign]time.Time{}}
+	return &rollbackSigns{logger: logger, count: count, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
 }
 
-func (s *rollbackSigns) byFeed(shard uint32, channel string) {
+func (s *rollbackSigns) byFeed(m *netmap.Map, channel string) {
+	shard := m.Home(channel)
+	s.mu.Lock()
+	s.proven[shard] = m.Shards[shard].Epoch
+	s.mu.Unlock()
 	if s.note(rollbackSign{shard, "feed"}) {
 		s.logger.Error("a shard has been rolled back, and has lost saved messages that it fed this bridge", "shard", shard, "channel", channel)
 	}
+}
+
+// provenIn lists the shards that are proven to have been rolled back, and have not been forced since.
+func (s *rollbackSigns) provenIn(m *netmap.Map) (shards []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shard, epoch := range s.proven {
+		if epoch == m.Shards[shard].Epoch {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 func (s *rollbackSigns) byPeer(shard uint32, channel string) {

@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
+	"github.com/shardline/shardline/internal/home/replica"
 )
 
 // Status is a bridge at one moment.
@@ -16,8 +17,13 @@ type Status struct {
 	// Ready is whether it is cleared, and in touch with a quorum, in all its shards.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
-	// Unlinked names the bridges that share a shard with it and do not answer it.
+	// Unlinked names the bridges that share a shard with it and do not answer it. An operator's Inspect tests all the others too.
 	Unlinked []string `json:"unlinked,omitempty"`
+	DiskLow  bool     `json:"disk_low,omitempty"`
+	// RolledBack lists the shards that, in their present epoch, have lost messages which they had fed it.
+	RolledBack []uint32 `json:"rolled_back,omitempty"`
+	// Copies says how far its log of each shard goes. Only an operator's Inspect has it.
+	Copies map[uint32]replica.Copy `json:"copies,omitempty"`
 	// Kept lists the shards whose seat it has lost, and whose data it still has.
 	Kept []uint32 `json:"kept,omitempty"`
 	// Feeds has an entry for every shard of the network.
@@ -88,6 +94,7 @@ type Counters struct {
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
 	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
+	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

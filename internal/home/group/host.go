@@ -20,12 +20,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-const (
-	// spaceInterval is how often free disk is measured.
-	spaceInterval = 250 * time.Millisecond
-	// witnessInterval is how often the witness is saved.
-	witnessInterval = 5 * time.Second
-)
+// spaceInterval is how often free disk is measured.
+const spaceInterval = 250 * time.Millisecond
 
 // Host runs all of one bridge's seats on one store.
 type Host struct {
@@ -147,17 +143,6 @@ func (h *Host) supervise() {
 	}
 }
 
-// keepWitness saves the witness now and then, and at the end.
-func (h *Host) keepWitness() {
-	for h.ctx.Err() == nil {
-		select {
-		case <-h.ctx.Done():
-		case <-time.After(witnessInterval):
-		}
-		h.witness.Save()
-	}
-}
-
 // fail passes the supervisor an error that a seat cannot go on from.
 func (h *Host) fail(err error) {
 	select {
@@ -229,6 +214,7 @@ func (h *Host) shutDown() error {
 	h.cancel()
 	h.links.close()
 	h.witnessing.Wait()
+	defer h.witness.Close()
 	return errors.Join(h.closeStore(), h.folder.Close())
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -50,3 +51,22 @@ func (h *Host) discardLeftover() error {
 
 // Kept returns the shards whose seat this bridge has lost and could be given back, with its data.
 func (h *Host) Kept() []uint32 { return *h.kept.Load() }
+
+// Copies says how far the bridge's log of each shard goes, with or without a seat there.
+func (h *Host) Copies() map[uint32]replica.Copy {
+	// A store that is being closed has none to offer.
+	if !h.storeMu.TryRLock() {
+		return nil
+	}
+	defer h.storeMu.RUnlock()
+	copies := map[uint32]replica.Copy{}
+	for shard := uint32(0); h.store != nil && int(shard) < len(h.netmap.Load().Shards); shard++ {
+		if held, err := h.store.Copy(shard); err == nil && held.Index > 0 {
+			copies[shard] = held
+		}
+	}
+	return copies
+}
+
+// DiskLow reports whether free disk is below its first mark.
+func (h *Host) DiskLow() bool { return h.folder.Space() != savepb.Space_SPACE_AMPLE }

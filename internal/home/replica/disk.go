@@ -93,7 +93,7 @@ func (r *Replica) drain() {
 				r.store(m)
 			case raft.LocalApplyThread:
 				r.handed = m.Entries[len(m.Entries)-1].GetIndex()
-				r.out.Applies = append(r.out.Applies, Apply{Epoch: r.hard.Epoch, Entries: m.Entries})
+				r.out.Applies = append(r.out.Applies, Apply{Epoch: r.hard.Epoch, Entries: m.Entries, Scarce: r.scarce()})
 				r.applying = append(r.applying, r.responder(m.Responses))
 			default:
 				r.sendRaft(m)

@@ -17,23 +17,38 @@ const everywhereTicks = 5
 type Witnessed struct {
 	Epoch uint32 `json:"epoch"`
 	Index uint64 `json:"index"`
+	// Term is 0 in the first format of the witness.
+	Term uint64 `json:"term,omitempty"`
 }
 
 // Witness returns the last of the job's entries.
-func (a Apply) Witness() Witnessed { return Witnessed{a.Epoch, a.Entries[len(a.Entries)-1].GetIndex()} }
+func (a Apply) Witness() Witnessed {
+	last := a.Entries[len(a.Entries)-1]
+	return Witnessed{Epoch: a.Epoch, Index: last.GetIndex(), Term: last.GetTerm()}
+}
 
 // After reports whether w is further on than other.
-func (w Witnessed) After(other Witnessed) bool { return w.in(other.Epoch) > other.Index }
+func (w Witnessed) After(other Witnessed) bool { return w.in(other.Epoch).Index > other.Index }
 
 // in returns how far the seat is known to have come in an epoch.
-func (w Witnessed) in(epoch uint32) uint64 {
+func (w Witnessed) in(epoch uint32) Position {
 	switch {
 	case w.Epoch < epoch:
-		return 0
+		return Position{}
 	case w.Epoch > epoch:
-		return math.MaxUint64
+		return Position{Index: math.MaxUint64}
 	}
-	return w.Index
+	return Position{w.Term, w.Index}
+}
+
+// scarce reports whether this seat leads, and one of the others does not keep up.
+func (r *Replica) scarce() (lags bool) {
+	if r.Leads() {
+		r.eachFollower(func(seat int, progress tracker.Progress) {
+			lags = lags || !r.inTouch(seat) || progress.Match < r.vote.committed
+		})
+	}
+	return lags
 }
 
 func (r *Replica) tickEverywhere() {

@@ -17,8 +17,10 @@ type Layout struct {
 	Version uint64
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
-	// Since, Forced, Begun and Empty are as in netmap.Shard.
+	Names   [netmap.Seats]string
+	// Since, Before, Forced, Begun and Empty are as in netmap.Shard.
 	Since  [netmap.Seats]uint64
+	Before [netmap.Seats]uint64
 	Forced uint64
 	Begun  bool
 	Empty  bool
@@ -33,7 +35,9 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 	layout := Layout{
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,
+		Names:     m.Shards[shard].Seats,
 		Since:     m.Shards[shard].Since,
+		Before:    m.Shards[shard].Before,
 		Forced:    m.Shards[shard].Forced,
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
@@ -87,7 +91,9 @@ func (r *Replica) noteHolders() {
 	}
 	self := r.layout.Keys[r.config.Seat]
 	wasSeated := slices.ContainsFunc(r.hard.Seats, func(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Holder, self[:]) })
-	if wasSeated && r.hard.Version < r.layout.Since[r.config.Seat] {
+	// Whoever opens it, a copy from before the last holder got the seat lacks what that one saved.
+	missedHolder := r.hard.Version > 0 && r.hard.Version < r.layout.Before[r.config.Seat]
+	if missedHolder || wasSeated && r.hard.Version < r.layout.Since[r.config.Seat] {
 		r.hard.Leftover = true
 	}
 	for seat, key := range r.layout.Keys {

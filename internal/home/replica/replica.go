@@ -64,6 +64,9 @@ type Message struct {
 type Apply struct {
 	Epoch   uint32
 	Entries []*raftpb.Entry
+	// Scarce is set on a leader whose third seat does not keep up. Nothing but the witness could then show
+	// that the other two disks have gone back, so it must have the entries durably before they are applied.
+	Scarce bool
 }
 
 // Status is a Replica as seen from outside.

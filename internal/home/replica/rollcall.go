@@ -18,6 +18,8 @@ const (
 
 	// WaitingForAnswers is Status.Waiting from a seat's start until both others have answered.
 	WaitingForAnswers = "an answer from both other seats"
+	// WaitingForLog follows that.
+	WaitingForLog = "its log to catch up with the other seats'"
 	// WaitingForOperator begins Status.Waiting where only an operator can end the wait.
 	WaitingForOperator = "an operator: "
 
@@ -93,10 +95,11 @@ func (r *Replica) call(seat int) {
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (r *Replica) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Witnessed: r.witnessed.in(r.layout.Epoch)}
-	answer.Damaged = r.setAside
+	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Damaged: r.setAside}
+	witnessed := r.witnessed.in(r.layout.Epoch)
+	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if r.hard.Epoch != r.layout.Epoch {
-		answer.Outdated = r.tail.Index > 0
+		answer.Outdated, answer.Copy = r.tail.Index > 0, CopyOf(r.hard, r.tail).encode()
 		return answer
 	}
 	answer.Term, answer.LastTerm, answer.LastIndex = r.hard.Term, r.tail.Term, r.tail.Index
@@ -172,7 +175,7 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 		}
 	}
 	r.roll.calling, r.roll.version, r.roll.floor = false, tally.version, tally.floor
-	r.roll.waiting = "its log to catch up with the other seats'"
+	r.roll.waiting = WaitingForLog
 	r.roll.laterTerm = tally.term > r.hard.Term
 	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
 	rebuild := r.enterEpoch(tally)

@@ -33,11 +33,15 @@ type tally struct {
 func (r *Replica) tally() tally {
 	t := tally{version: math.MaxUint64, onRecord: true}
 	var rivals [netmap.Seats]uint64
-	var everywhere, witnessed, longest uint64
+	var everywhere uint64
+	var best Position
 	for seat, answer := range r.roll.answers {
 		t.term, t.founding = max(t.term, answer.Term), t.founding || answer.Founding
-		everywhere, witnessed, longest = max(everywhere, answer.Everywhere), max(witnessed, answer.Witnessed), max(longest, answer.LastIndex)
-		t.damaged = t.damaged || answer.Damaged
+		everywhere, t.damaged = max(everywhere, answer.Everywhere), t.damaged || answer.Damaged
+		last := Position{answer.LastTerm, answer.LastIndex}
+		if last.compare(best) > 0 {
+			best = last
+		}
 		for i, tenure := range answer.Seats {
 			rivals[i] = max(rivals[i], lastRival(tenure))
 		}
@@ -46,12 +50,14 @@ func (r *Replica) tally() tally {
 		}
 		t.onRecord = t.onRecord && isActive(answer.Seats[r.config.Seat])
 		t.version, t.outdated = min(t.version, answer.Version), t.outdated || answer.Outdated
-		if last := (Position{answer.LastTerm, answer.LastIndex}); last.compare(t.floor) > 0 {
+		if last.compare(t.floor) > 0 {
 			t.floor = last
 		}
 	}
-	t.blank, t.lost = longest == 0, longest < witnessed
+	t.blank = best.Index == 0
 	for seat, answer := range r.roll.answers {
+		// A deposed leader's log can be long enough, and have other entries.
+		t.lost = t.lost || best.Index < answer.Witnessed || best.Term < answer.WitnessedTerm
 		if t.established[seat] = answer.ClearedAt > rivals[seat]; !t.established[seat] {
 			t.newcomers++
 		}
@@ -94,6 +100,8 @@ func (r *Replica) obstacle(t tally) string {
 	case unfounded && r.hard.Leftover && r.layout.Since[r.config.Seat] < r.layout.Forced && !r.layout.Empty:
 		// A force that itself gives the seat back has chosen this copy.
 		return WaitingForOperator + "the survivor's copy is from before another bridge held its seat, so force the shard from that bridge with --move, or accept this copy with --empty"
+	case unfounded && !r.layout.Empty && r.betterSeat() != Nobody:
+		return WaitingForOperator + r.layout.Names[r.betterSeat()] + " holds a later copy than the survivor, so force this shard again with it as --survivor, or give that copy up with --empty"
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:

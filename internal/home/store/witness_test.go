@@ -3,6 +3,7 @@ package store
 import (
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,15 +22,15 @@ func openWitness(path string) *Witness {
 	return OpenWitness(path, witnessNetwork, witnessBridge, slog.New(slog.DiscardHandler))
 }
 
-func TestTheWitnessHasAnEpochsFirstEntryAtOnceAndNeverGoesBack(t *testing.T) {
+func TestTheWitnessHasEachEntryAtOnceAndNeverGoesBack(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "witness")
 	w := openWitness(path)
 	for _, step := range []struct{ noted, stored replica.Witnessed }{
 		{replica.Witnessed{Index: 7}, replica.Witnessed{Index: 7}},
-		{replica.Witnessed{Index: 8}, replica.Witnessed{Index: 7}},
+		{replica.Witnessed{Index: 8}, replica.Witnessed{Index: 8}},
 		{replica.Witnessed{Epoch: 1, Index: 3}, replica.Witnessed{Epoch: 1, Index: 3}},
-		{replica.Witnessed{Epoch: 1, Index: 5}, replica.Witnessed{Epoch: 1, Index: 3}},
-		{replica.Witnessed{Epoch: 1, Index: 4}, replica.Witnessed{Epoch: 1, Index: 3}},
+		{replica.Witnessed{Epoch: 1, Index: 5}, replica.Witnessed{Epoch: 1, Index: 5}},
+		{replica.Witnessed{Epoch: 1, Index: 4}, replica.Witnessed{Epoch: 1, Index: 5}},
 	} {
 		w.Note(2, step.noted)
 		if got := openWitness(path).Of(2); got != step.stored {
@@ -45,6 +46,21 @@ func TestTheWitnessHasAnEpochsFirstEntryAtOnceAndNeverGoesBack(t *testing.T) {
 func TestTheFirstReleasesWitnessIsStillRead(t *testing.T) {
 	want := reached{0: {Index: 7}, 2: {Epoch: 1, Index: 345}, 10: {Epoch: 4095, Index: 1<<53 + 1}}
 	if got := openWitness("testdata/format-1.witness").noted; !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAWitnessWithALineForEachShardIsStillRead(t *testing.T) {
+	want := reached{0: {Index: 7, Term: 2}, 1023: {Epoch: 4095, Index: math.MaxUint64, Term: math.MaxUint64}}
+	path := filepath.Join(t.TempDir(), "witness")
+	w := openWitness(path)
+	w.Note(1023, want[1023])
+	w.Note(0, replica.Witnessed{Index: 1, Term: 1})
+	w.Note(0, want[0])
+	if written := must(os.ReadFile(path)); len(written) != 2*witnessLine || !slices.Equal(written, must(os.ReadFile("testdata/format-2.witness"))) {
+		t.Errorf("the format has changed to %q", written)
+	}
+	if got := openWitness("testdata/format-2.witness").noted; !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -61,11 +61,13 @@ type Shard struct {
 	Survivor string `json:"survivor,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
-	// Empty lets this epoch start from a survivor that holds nothing, or only a copy from before it last got its seat.
+	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
 	Empty bool `json:"empty,omitempty"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`
+	// Before is the Since of each seat's previous holder. A reader may ignore it, and 0 proves nothing.
+	Before [Seats]uint64 `json:"before,omitzero"`
 	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
 	Seen uint64 `json:"seen,omitempty"`
 }

@@ -101,6 +101,26 @@ func TestOneWitnessNoticesThatNoSeatHasWhatItApplied(t *testing.T) {
 	})
 }
 
+// The deposed leader's log reaches the witnessed index, with entries that were never saved.
+func TestALongLogOfAnEarlierTermDoesNotHideWhatTheWitnessesKnow(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.isolate(a)
+		bBack, cBack := b.keepFolder(), c.keepMachine()
+		for range 20 {
+			w.attempt(a, w.newSend(0, nil))
+			w.run(10 * ms)
+		}
+		w.must(time.Minute, "another to lead", func() bool { return b.status().Open || c.status().Open })
+		w.save()
+		w.confirm(b)
+		bBack()
+		cBack()
+		a.crash()
+		w.carryOver(a)
+		w.wantOperator("gone back", 0)
+	})
+}
+
 // The third seat has all that the witnesses know of, but they may be behind.
 func TestTwoWitnessesNoticeTheirOwnOldFolders(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// Copy says how far one disk's log of a shard goes. The zero value holds nothing.
+type Copy struct {
+	Epoch uint32 `json:"epoch"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+	// Restored is set until a roll call has cleared it on this bridge, as is so of a backup.
+	Restored bool `json:"restored,omitempty"`
+}
+
+// CopyOf describes a log that ends at last.
+func CopyOf(hard *savepb.Hard, last Position) Copy {
+	return Copy{Epoch: hard.Epoch, Term: last.Term, Index: last.Index, Restored: hard.ClearedAt == 0}
+}
+
+// Later reports whether c holds something, and goes further than other.
+func (c Copy) Later(other Copy) bool {
+	return c.Index > 0 && (other.Index == 0 || cmp.Or(cmp.Compare(c.Epoch, other.Epoch), cmp.Compare(c.Term, other.Term), cmp.Compare(c.Index, other.Index)) > 0)
+}
+
+// Outranks reports whether an epoch must not begin from the survivor's copy while c is at hand, unless
+// the operator says so. Between two disks that have taken part all along, the force itself is that word.
+func (c Copy) Outranks(survivor Copy) bool {
+	return c.Later(survivor) && (c.Restored || survivor.Restored)
+}
+
+func (c Copy) encode() *savepb.Copy {
+	return &savepb.Copy{Epoch: c.Epoch, Term: c.Term, Index: c.Index, Restored: c.Restored}
+}
+
+func decodeCopy(c *savepb.Copy) Copy {
+	return Copy{Epoch: c.GetEpoch(), Term: c.GetTerm(), Index: c.GetIndex(), Restored: c.GetRestored()}
+}
+
+// betterSeat returns the seat whose copy from an earlier epoch most outranks this one's, or Nobody.
+func (r *Replica) betterSeat() int {
+	own := CopyOf(r.hard, r.tail)
+	seat, best := Nobody, own
+	for _, other := range r.others() {
+		if theirs := decodeCopy(r.roll.answers[other].Copy); theirs.Outranks(own) && theirs.Later(best) {
+			seat, best = other, theirs
+		}
+	}
+	return seat
+}
