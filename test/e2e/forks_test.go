@@ -119,7 +119,11 @@ func TestFailedCommandsInOneCopyOfTheFolderDoNotUndoAReplacement(t *testing.T) {
 	}
 	wantFailure(t, networkIn(t, older, "publish"), "network reconcile")
 	wantFailure(t, networkIn(t, older, "set", "--user-message-rate", "500"), "network reconcile")
-	wantText(t, networkIn(t, older, "reconcile").Stdout, "repeat your change")
+	forked := cluster.Must(operate.Open(older)).Map.Signed
+	if wantFailure(t, networkIn(t, older, "reconcile"), "repeat this with --yes"); cluster.Must(operate.Open(older)).Map.Signed != forked {
+		t.Error("reconcile has dropped the folder's map unasked")
+	}
+	wantText(t, networkIn(t, older, "reconcile", "--yes").Stdout, "repeat your change")
 	must(networkIn(t, older, "set", "--user-message-rate", "500").Err)
 	c.AwaitHealthy()
 	wantStillRetired()

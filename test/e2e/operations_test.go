@@ -53,7 +53,7 @@ func TestReplacingADeadBridgeEndsTheStallOfASecondRestart(t *testing.T) {
 	restarted.Kill()
 	restarted.Launch()
 	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
-	c.Operate("network", "replace", dead.Name, c.AddBridge("spare").Name)
+	c.Operate("network", "replace", dead.Name, c.AddBridge("spare").Name, "--yes")
 	ledger.AwaitPosts(20)
 	stop()
 	ledger.Check(c.Peers...)

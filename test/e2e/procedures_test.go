@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/audit/fault"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -183,8 +186,12 @@ func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *tes
 	former, dead, walled, spare := c.Bridges[0], c.Bridges[1], c.AddBridge("walled"), c.AddBridge("spare")
 	c.AllowCuts(cluster.Build(t, cluster.AuditProgram))
 	c.Cut(walled, cluster.Cut{Mute: true, Deaf: true, Bridges: 3})
-	// `network move` would wait for the newcomer.
+	// `network move` would refuse, as it cannot if the cut comes a moment later. So the newcomer starts with the map, and cut off.
 	must(c.Network().Sign(operate.Move{From: former.Name, To: walled.Name}.Apply))
+	far := []string{former.Address, dead.Address, c.Bridges[2].Address}
+	walled.Argv[len(walled.Argv)-1] = "--conditions=" + string(cluster.Must(json.Marshal(fault.Conditions{Mute: far, Deaf: far})))
+	restartWith(c, map[*cluster.Node]*netmap.Map{walled: c.Map()})
+	awaitAnswers(t, walled)
 	c.Operate("network", "publish")
 	ledger.Post(c.Peers[0], "talk")
 	dead.Kill()
@@ -200,7 +207,7 @@ func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *tes
 	})
 	wantText(t, c.Operate("network", "move", "0", walled.Name, former.Name), "now start or replace "+dead.Name)
 	cluster.Eventually(t, func() error {
-		return cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--dir", c.Dir).Err
+		return cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--yes", "--dir", c.Dir).Err
 	})
 	c.AwaitHealthy()
 	if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != 0 {

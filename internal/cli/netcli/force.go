@@ -30,10 +30,10 @@ func forceCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	var f forceFlags
-	flags.StringSliceVar(&f.survivors, "survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the first seated in it")
+	flags.StringSliceVar(&f.survivors, "survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the one seated in it that is seen to hold most, or else the first")
 	flags.StringToStringVar(&f.replacements, "replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	flags.StringArrayVar(&f.moves, "move", nil, "also move one seat, such as back to the bridge that has its backup, as `SHARD:FROM=TO`")
-	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, or only a copy from before another bridge had its seat")
+	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, or not the latest copy")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
@@ -41,11 +41,11 @@ func forceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		shards, err := parseShards(network.Map, args)
+		shards, err := parseShards(network.Map, survey, args)
 		if err != nil {
 			return err
 		}
-		edit := f.edit(shards)
+		edit := f.edit(survey, shards)
 		draft, err := network.Preview(edit)
 		if err == nil {
 			err = survey.CheckSurvivors(draft, shards)
@@ -67,8 +67,12 @@ func forceCommand() *cobra.Command {
 	})
 }
 
-func parseShards(m *netmap.Map, args []string) (shards []uint32, err error) {
+func parseShards(m *netmap.Map, survey operate.Survey, args []string) (shards []uint32, err error) {
 	if slices.Equal(args, []string{"all"}) {
+		if stalled := survey.Stalled(m); len(stalled) > 0 && len(stalled) < len(m.Shards) {
+			return nil, fmt.Errorf("nothing was changed: some shards are running, and could lose messages, so force only the stalled ones: %s",
+				strings.Trim(fmt.Sprint(stalled), "[]"))
+		}
 		for shard := range uint32(len(m.Shards)) {
 			shards = append(shards, shard)
 		}
@@ -85,7 +89,7 @@ func parseShards(m *netmap.Map, args []string) (shards []uint32, err error) {
 }
 
 // edit moves seats first, so that a survivor can be given back the seat that its backup is from.
-func (f forceFlags) edit(shards []uint32) operate.Edit {
+func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 	return func(m *netmap.Map) error {
 		moves, err := f.seatMoves(m, shards)
 		if err != nil {
@@ -96,7 +100,7 @@ func (f forceFlags) edit(shards []uint32) operate.Edit {
 				return err
 			}
 		}
-		if err := operate.Force(shards, f.survivors)(m); err != nil {
+		if err := survey.ForceFromBest(shards, f.survivors)(m); err != nil {
 			return err
 		}
 		for _, shard := range shards {
@@ -140,6 +144,9 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 		} else {
 			say(fmt.Sprintf("  %s does not answer, so what it holds is not known.", name))
 		}
+	}
+	for _, name := range survey.LaterCopies(shard, next.Survivor) {
+		say(fmt.Sprintf("  %s holds a later copy than %s.", name, next.Survivor))
 	}
 	if leader := survey.Leader(m, shard); leader != "" {
 		say(fmt.Sprintf("  This shard is not stalled: %s leads it.", leader))

@@ -145,11 +145,12 @@ func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Check the map and every bridge in it; fail unless all is well",
-		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map and is cleared in its shards.\n" +
+		Long: "Check the map's signature and layout, and that every bridge answers with its key, holds this map, is ready,\n" +
+			"has room on its disk and reaches every other bridge.\n" +
 			"The first check that passes in a new network or epoch records that in a new map, if the folder has the network's key.",
 		Args: cli.Arguments(0, 0),
 	}
-	wait := cmd.Flags().Duration("wait", 0, "keep checking for this long, while bridges start")
+	wait := cmd.Flags().Duration("wait", operate.GraceTime, "keep checking for this long, while bridges start")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		deadline := time.Now().Add(*wait)
 		survey, err := network.Survey(cmd.Context(), "")
@@ -172,8 +173,8 @@ func checkCommand() *cobra.Command {
 
 func publishCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "publish", Short: "Hand the folder's map to every bridge", Args: cli.Arguments(0, 0)}
-	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
-		survey, err := network.Publish(cmd.Context())
+	return withSeats(cmd, func(network *operate.Network, _ []string) error {
+		survey, err := network.Publish(cmd.Context(), say)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,25 @@ import (
 
 // editCommand is a command that makes one change to the map.
 func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) *cobra.Command {
+	return withNetwork(cmd, changeBy(cmd, edit))
+}
+
+// moveSeatsCommand is editCommand for a change that moves seats.
+func moveSeatsCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) *cobra.Command {
+	return withSeats(cmd, changeBy(cmd, edit))
+}
+
+// withSeats is withNetwork for a command that may move seats.
+func withSeats(cmd *cobra.Command, run func(network *operate.Network, args []string) error) *cobra.Command {
+	yes := cmd.Flags().Bool("yes", false, "vouch that a bridge which has restarted beside a dead one has not gone back to a snapshot or copy")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		network.TrustDisks = *yes
+		return run(network, args)
+	})
+}
+
+func changeBy(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) func(*operate.Network, []string) error {
+	return func(network *operate.Network, args []string) error {
 		change, err := edit(args)
 		if err == nil {
 			err = network.Change(cmd.Context(), change, say)
@@ -25,7 +43,7 @@ func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, err
 		}
 		warn(operate.Weaknesses(network.Map))
 		return settleMoves(cmd.Context(), network)
-	})
+	}
 }
 
 // settleMoves lets the bridges that have lost seats delete their copies.
@@ -67,7 +85,7 @@ func removeCommand() *cobra.Command {
 }
 
 func replaceCommand() *cobra.Command {
-	return editCommand(&cobra.Command{
+	return moveSeatsCommand(&cobra.Command{
 		Use:   "replace OLD NEW",
 		Short: "Give a bridge's seats to an added one, and retire its key",
 		Long:  "Give all of OLD's seats to NEW, retire OLD's key, and wait until NEW has recovered each shard. OLD may be dead.",
@@ -76,7 +94,7 @@ func replaceCommand() *cobra.Command {
 }
 
 func moveCommand() *cobra.Command {
-	return editCommand(&cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)},
+	return moveSeatsCommand(&cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)},
 		func(args []string) (operate.Edit, error) {
 			shard, err := parseShard(args[0])
 			return operate.Move{Shard: shard, From: args[1], To: args[2]}.Apply, err
@@ -93,8 +111,8 @@ func parseShard(text string) (uint32, error) {
 
 func rebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rebalance", Short: "Move seats, one at a time, until the bridges' loads are even", Args: cli.Arguments(0, 0)}
-	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
-		if _, err := network.Survey(cmd.Context(), ""); err != nil {
+	return withSeats(cmd, func(network *operate.Network, _ []string) error {
+		if err := network.FinishMoves(cmd.Context(), say); err != nil {
 			return err
 		}
 		for move, found := operate.NextMove(network.Map); found; move, found = operate.NextMove(network.Map) {

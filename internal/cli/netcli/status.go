@@ -57,7 +57,7 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 	if err != nil {
 		return err
 	}
-	m, t := network.Map, cli.NewTable(os.Stdout)
+	m, t := survey.InForce(network.Map), cli.NewTable(os.Stdout)
 	switch {
 	case asJSON:
 		err = cli.PrintJSON(os.Stdout, map[string]any{"network": m.Network, "map_version": m.Version, "bridges": survey})
@@ -69,7 +69,7 @@ func showSurvey(ctx context.Context, dir, channel, user string, asJSON bool) err
 		showNetwork(t, m, survey)
 		showBusiest(t, survey)
 	}
-	if faults := survey.Faults(m); len(faults) > 0 && !asJSON {
+	if faults := survey.Faults(network.Map); len(faults) > 0 && !asJSON {
 		t.Row()
 		for _, fault := range faults {
 			t.Row(fault)
@@ -99,18 +99,18 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 			status.Links, status.CatchUps, fmt.Sprint(lagMs, " ms"), status.Counters.Saved, status.Counters.Refused)
 	}
 	t.Row()
-	t.Row("SHARD", "EPOCH", "LEADER", "CLEARED", "PEERS", "SEATS")
+	t.Row("SHARD", "EPOCH", "LEADER", "SOUND", "PEERS", "SEATS")
 	for i, shard := range m.Shards {
-		cleared, peers := 0, 0
+		sound, peers := 0, 0
 		for _, name := range shard.Seats {
-			if survey.Uncleared(m, name, uint32(i)) == "" {
-				cleared++
+			if survey.Unsound(m, name, uint32(i)) == "" {
+				sound++
 			}
 			if seat := survey.Of(name).Seat(uint32(i)); seat != nil {
 				peers += seat.Members
 			}
 		}
-		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(cleared, " of ", netmap.Seats), peers, strings.Join(shard.Seats[:], " "))
+		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(sound, " of ", netmap.Seats), peers, strings.Join(shard.Seats[:], " "))
 	}
 }
 

@@ -21,7 +21,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	opened := n.Map
 	plan := func(survey Survey) (uint64, Edit, error) {
 		draft, err := n.Preview(edit)
-		if err == nil {
+		if err = cmp.Or(survey.refusePending(n.Map), err); err == nil {
 			before, moves = survey, movesBetween(n.Map, draft)
 			err = n.checkChange(ctx, survey, draft, moves)
 		}
@@ -31,7 +31,7 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 		return survey.versionAfter(n.Map), seen(survey.newlyWhole(n.Map), n.Map.Version, edit), err
 	}
 	holders, err := n.amend(ctx, say, plan)
-	for deadline := time.Now().Add(rollCallTime); err != nil && n.Map == opened && before.callsRoll(n.Map, moves) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(GraceTime); errors.Is(err, errUnsound) && n.Map == opened && time.Now().Before(deadline); {
 		time.Sleep(pollTime)
 		holders, err = n.amend(ctx, say, plan)
 	}
@@ -47,12 +47,16 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 // Impose signs and publishes the map that follows the folder's, however few bridges answer.
 func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error {
 	previewed := n.Map
-	_, err := n.amend(ctx, say, func(Survey) (uint64, Edit, error) {
+	_, err := n.amend(ctx, say, func(survey Survey) (uint64, Edit, error) {
 		if n.Map != previewed {
 			return 0, nil, errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
 		}
+		draft, err := n.Preview(edit)
+		if err == nil {
+			_, err = n.checkPending(survey, draft)
+		}
 		// Even a majority proves nothing here, since a restore may have given them all an old map.
-		return versionAboveAll(n.Map), edit, nil
+		return versionAboveAll(n.Map), edit, err
 	})
 	return err
 }
@@ -97,18 +101,23 @@ func (n *Network) announce(ctx context.Context, say func(string)) (holders int, 
 	return holders, nil
 }
 
-// Publish hands the folder's map to every bridge in it, unless it has forked from one's, and
-// reports on them once they hold it.
-func (n *Network) Publish(ctx context.Context) (Survey, error) {
-	survey, release, err := n.reserve(ctx)
+// Publish hands the folder's map to every bridge in it, unless it has forked from one's, and reports
+// on them once they hold it. A pending move is checked and awaited as in Change.
+func (n *Network) Publish(ctx context.Context, say func(string)) (Survey, error) {
+	before, release, err := n.reserve(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if err := survey.refuseForks(n.Map); err != nil {
+	moves, err := n.checkPending(before, n.Map)
+	if err = cmp.Or(before.refuseForks(n.Map), err); err != nil {
 		return nil, err
 	}
-	return n.handOut(ctx)
+	survey, err := n.handOut(ctx)
+	if release(); err != nil {
+		return nil, err
+	}
+	return survey, n.awaitMoves(ctx, before, moves, say)
 }
 
 func (n *Network) handOut(ctx context.Context) (Survey, error) {
@@ -120,7 +129,7 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
 		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
 	}
-	if err := checkMoves(n.Map, survey, moves); err != nil {
+	if err := checkMoves(n.Map, survey, moves, n.TrustDisks); err != nil {
 		return err
 	}
 	if !survey.majority(n.Map) && !onlyListsHosts(*n.Map, *draft) {

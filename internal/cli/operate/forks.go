@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -132,7 +133,7 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 	case slices.ContainsFunc(sides, func(s side) bool { return len(s.Shards) != len(sides[0].Shards) }):
 		return errors.New("the bridges' maps have different numbers of shards, and cannot be joined: give each bridge the map that its data is from")
 	case len(sides) == 1:
-		return n.rejoin(sides[0].Map, say)
+		return n.rejoin(survey, sides[0].Map, confirmed, say)
 	}
 	if keep != "" {
 		kept := slices.IndexFunc(sides, func(s side) bool { return slices.Contains(s.holders(), keep) })
@@ -158,12 +159,22 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 	return err
 }
 
-// rejoin gives up a map that only this folder has, if the bridges have gone another way.
-func (n *Network) rejoin(theirs *netmap.Map, say func(string)) error {
-	if n.Map.Signed == theirs.Signed || n.Map.Replaces(theirs) {
+// rejoin gives up a map that only this folder has, if it is pending or the bridges have gone another way.
+func (n *Network) rejoin(survey Survey, theirs *netmap.Map, confirmed bool, say func(string)) error {
+	if n.Map.Signed == theirs.Signed || n.Map.Replaces(theirs) && survey.pending(n.Map) == "" {
 		say("the map has not forked")
 		return nil
 	}
-	say(fmt.Sprintf("no bridge has taken this folder's map %s, so it now has their version %d: repeat your change", n.Map.ID(), theirs.Version))
-	return n.store(theirs)
+	say(fmt.Sprintf("no bridge that answers has taken this folder's map %s, and they hold version %d", n.Map.ID(), theirs.Version))
+	if !confirmed {
+		return errors.New("nothing was changed: to drop this folder's map and take theirs, repeat this with --yes")
+	}
+	if err := WriteMap(filepath.Join(n.Dir, droppedMapFile), n.Map); err != nil {
+		return err
+	}
+	if err := n.store(theirs); err != nil {
+		return err
+	}
+	say(fmt.Sprintf("the folder has their map, and its own is in %s: repeat your change", droppedMapFile))
+	return nil
 }

@@ -1,9 +1,11 @@
 package operate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -42,6 +44,19 @@ func (s Survey) Unready(m *netmap.Map, name string, shard uint32) string {
 	return reason
 }
 
+// Unsound is Unready, and also says if the bridge is short of disk. It is what "sound" means in every command.
+func (s Survey) Unsound(m *netmap.Map, name string, shard uint32) string {
+	return cmp.Or(s.Unready(m, name, shard), s.shortOfDisk(name))
+}
+
+func (s Survey) shortOfDisk(name string) string {
+	status := s.Of(name).Status
+	if status != nil && (status.DiskLow || slices.ContainsFunc(status.Shards, func(seat bridge.ShardStatus) bool { return seat.DiskLow })) {
+		return name + " is short of disk"
+	}
+	return ""
+}
+
 // unlinked says that one running bridge does not reach another, or returns "".
 func (s Survey) unlinked(from, to string) string {
 	if status := s.Of(from).Status; status != nil && s.Of(to).Status != nil && slices.Contains(status.Unlinked, to) {
@@ -66,30 +81,48 @@ func (s Survey) Leader(m *netmap.Map, shard uint32) (leader string) {
 	return leader
 }
 
-// Faults lists what keeps the network from full strength.
+// runs reports whether a shard has a leader that a quorum follows.
+func (s Survey) runs(m *netmap.Map, shard uint32) bool {
+	leader := s.Leader(m, shard)
+	return leader != "" && !s.Of(leader).Seat(shard).OutOfTouch
+}
+
+// bridgeFaults lists what is wrong with one bridge.
+func (s Survey) bridgeFaults(m *netmap.Map, name string) (faults []string) {
+	if absent := s.Absent(m, name); absent != "" {
+		return []string{absent}
+	}
+	status := s.Of(name).Status
+	for _, shard := range m.ShardsOf(name) {
+		faults = append(faults, s.Unready(m, name, shard))
+	}
+	faults = append(faults, s.shortOfDisk(name))
+	// Two seats that hear only the leader stall their shard when it restarts, and any bridge may have to feed any other.
+	for _, other := range status.Unlinked {
+		faults = append(faults, s.unlinked(name, other))
+	}
+	for _, feed := range status.Feeds {
+		if feed.Stale && int(feed.Shard) < len(m.Shards) && s.runs(m, feed.Shard) {
+			faults = append(faults, fmt.Sprintf("%s does not get the messages of shard %d", name, feed.Shard))
+		}
+	}
+	for _, shard := range status.RolledBack {
+		faults = append(faults, fmt.Sprintf("%s has proof that shard %d was rolled back, and has lost saved messages: "+
+			"force the shard from its leader, so that every reader is told", name, shard))
+	}
+	if faults = slices.DeleteFunc(faults, func(fault string) bool { return fault == "" }); len(faults) == 0 && !status.Ready {
+		return []string{name + " is not ready"}
+	}
+	return faults
+}
+
+// Faults lists what keeps the network from full strength, by the map that the bridges go by.
 func (s Survey) Faults(m *netmap.Map) (faults []string) {
-	for _, bridge := range m.Bridges {
-		if absent := s.Absent(m, bridge.Name); absent != "" {
-			faults = append(faults, absent)
-			continue
-		}
-		diskLow := false
-		for _, shard := range m.ShardsOf(bridge.Name) {
-			if reason := s.Unready(m, bridge.Name, shard); reason != "" {
-				faults = append(faults, reason)
-			}
-			seat := s.Of(bridge.Name).Seat(shard)
-			diskLow = diskLow || seat != nil && seat.DiskLow
-		}
-		if diskLow {
-			faults = append(faults, bridge.Name+" is short of disk")
-		}
-		// Two seats that hear only the leader stall their shard when it restarts.
-		for _, other := range s.Of(bridge.Name).Status.Unlinked {
-			if reason := s.unlinked(bridge.Name, other); reason != "" {
-				faults = append(faults, reason)
-			}
-		}
+	if pending := s.pending(m); pending != "" {
+		faults, m = []string{pending}, s.InForce(m)
+	}
+	for _, listed := range m.Bridges {
+		faults = append(faults, s.bridgeFaults(m, listed.Name)...)
 	}
 	for shard := range uint32(len(m.Shards)) {
 		if s.Leader(m, shard) == "" {

@@ -14,9 +14,13 @@ import (
 
 const (
 	pollTime = 200 * time.Millisecond
-	// rollCallTime is what a seat that has just started gets to hear from the others. Until then it looks like a newcomer.
-	rollCallTime = 3 * time.Second
+	// GraceTime is what a bridge that has just started gets to hear from the others. Until then it looks unsound.
+	GraceTime = 3 * time.Second
+	// stuckTime is how long a command waits for a move that is getting nowhere.
+	stuckTime = time.Minute
 )
+
+var errUnsound = errors.New("nothing was changed: a seat moves only to a running bridge with room, and while its shard's other two are sound")
 
 func movesBetween(old, next *netmap.Map) (moves []Move) {
 	for shard := range uint32(len(old.Shards)) {
@@ -36,7 +40,7 @@ func (move Move) staying(m *netmap.Map) []string {
 
 // checkMoves needs both of the seats that stay, since the newcomer recovers from them and they are
 // the quorum until it has.
-func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
+func checkMoves(m *netmap.Map, survey Survey, moves []Move, trustDisks bool) error {
 	var reasons []error
 	note := func(reason string) {
 		if reason != "" && !slices.ContainsFunc(reasons, func(err error) bool { return err.Error() == reason }) {
@@ -50,34 +54,28 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 		if note(survey.Absent(m, move.To)); survey.givesBack(m, move) {
 			continue
 		}
+		note(survey.shortOfDisk(move.To))
 		staying := move.staying(m)
 		for i, name := range staying {
-			note(survey.unfitToStay(m, name, move))
+			note(survey.unfitToStay(m, name, move, trustDisks))
 			note(survey.unlinked(name, staying[1-i]))
+			note(cmp.Or(survey.unlinked(name, move.To), survey.unlinked(move.To, name)))
 		}
 	}
 	if len(reasons) > 0 {
-		return fmt.Errorf("nothing was changed: a seat moves only to a running bridge, and while its shard's other two are cleared:\n%w",
-			errors.Join(reasons...))
+		return fmt.Errorf("%w:\n%w", errUnsound, errors.Join(reasons...))
 	}
 	return nil
 }
 
-// callsRoll reports whether a seat that stays through the moves still waits for answers.
-func (s Survey) callsRoll(m *netmap.Map, moves []Move) bool {
-	return slices.ContainsFunc(moves, func(move Move) bool {
-		return slices.ContainsFunc(move.staying(m), func(name string) bool {
-			seat := s.Of(name).Seat(move.Shard)
-			return seat != nil && seat.Waiting == replica.WaitingForAnswers
-		})
-	})
-}
-
-// unfitToStay excuses a seat that has its data, and only waits for the answer of the dead bridge
-// whose seat moves. It gets the new holder's.
-func (s Survey) unfitToStay(m *netmap.Map, name string, move Move) string {
+// unfitToStay asks less of a seat where the move takes less from the shard, since it may be the cure.
+func (s Survey) unfitToStay(m *netmap.Map, name string, move Move, trustDisks bool) string {
 	reason, seat := s.Uncleared(m, name, move.Shard), s.Of(name).Seat(move.Shard)
 	switch {
+	case reason == "" && s.Unsound(m, move.From, move.Shard) == "":
+		return s.Unsound(m, name, move.Shard)
+	case reason == "" && s.runs(m, move.Shard):
+		return s.Unready(m, name, move.Shard)
 	case reason == "" || s.Absent(m, name) != "" || seat == nil:
 		return reason
 	case seat.Newcomer:
@@ -88,10 +86,15 @@ func (s Survey) unfitToStay(m *netmap.Map, name string, move Move) string {
 			}
 		}
 		return fmt.Sprintf("%s has yet to recover shard %d: wait, or start the seat's last holder and give it back, or force the shard", name, move.Shard)
-	case s.Of(move.From).Status == nil && seat.Waiting == replica.WaitingForAnswers:
+	case s.Of(move.From).Status != nil || seat.Waiting != replica.WaitingForAnswers:
+		return reason
+	case trustDisks:
+		// It only waits for the dead bridge's answer, and gets the new holder's.
 		return ""
 	}
-	return reason
+	// The two may have been the only ones with a message, and an old disk looks sound to itself.
+	return fmt.Sprintf("nothing vouches for the disk of %s, which has restarted without an answer from %s: start %[2]s if you can. "+
+		"If not, add --yes if that disk cannot have gone back to a snapshot or copy, or else force the shard", name, move.From)
 }
 
 // givesBack reports whether a move returns a seat of a stalled shard, from a bridge that never
@@ -113,30 +116,54 @@ func (n *Network) awaitMoves(ctx context.Context, before Survey, moves []Move, s
 			continue
 		}
 		if err := n.awaitMove(ctx, move, say); err != nil {
-			return fmt.Errorf("the seats go on moving, and `shardline status` shows how far they are: %w", err)
+			return err
 		}
 		say(fmt.Sprintf("shard %d: %s has taken over from %s", move.Shard, move.To, move.From))
 	}
 	return nil
 }
 
+// FinishMoves waits for the seats that an interrupted command has left moving.
+func (n *Network) FinishMoves(ctx context.Context, say func(string)) error {
+	survey, err := n.Survey(ctx, "")
+	if err = cmp.Or(err, survey.refusePending(n.Map)); err != nil {
+		return err
+	}
+	for number, shard := range n.Map.Shards {
+		for seat, name := range shard.Seats {
+			if err == nil && shard.Since[seat] > shard.Seen {
+				err = n.awaitMove(ctx, Move{Shard: uint32(number), To: name}, say)
+			}
+		}
+	}
+	return err
+}
+
 func (n *Network) awaitMove(ctx context.Context, move Move, say func(string)) error {
-	for said := ""; ; time.Sleep(pollTime) {
+	unfinished := func(cause error) error {
+		return fmt.Errorf("the seats go on moving, and `shardline status` shows how far they are: %w", cause)
+	}
+	for said, hopeful := "", time.Now(); ; time.Sleep(pollTime) {
 		seated := n.Map.Seated(move.Shard)
 		survey, err := n.visitAll(ctx, []netmap.Bridge{*seated[0], *seated[1], *seated[2]}, visit{publish: true})
 		// A `network check` may sign a newer map meanwhile, which moves nothing.
 		if err = cmp.Or(err, n.learnFrom(survey)); err != nil {
-			return err
+			return unfinished(err)
 		}
 		if !n.Map.HasSeat(move.To, move.Shard) {
-			return errors.New("another command has changed the map")
+			return unfinished(errors.New("another command has changed the map"))
 		}
 		var reason string
 		for _, bridge := range seated {
 			reason = cmp.Or(reason, survey.Unready(n.Map, bridge.Name, move.Shard))
 		}
-		if reason == "" {
+		switch {
+		case reason == "":
 			return nil
+		case survey.refills(n.Map, move):
+			hopeful = time.Now()
+		case time.Since(hopeful) > stuckTime:
+			return unfinished(errors.New(cmp.Or(survey.shortOfDisk(move.To), reason)))
 		}
 		if reason != said {
 			said = reason
@@ -145,17 +172,8 @@ func (n *Network) awaitMove(ctx context.Context, move Move, say func(string)) er
 	}
 }
 
-// CheckSurvivors refuses a force that would stall, since a running survivor is seen to hold nothing.
-func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) {
-	for _, number := range shards {
-		shard := forced.Shards[number]
-		if seat := s.Of(shard.Survivor).Seat(number); seat != nil && seat.Applied == 0 && !shard.Empty {
-			err = errors.Join(err, fmt.Errorf("%s holds nothing of shard %d", shard.Survivor, number))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("nothing was changed: name a survivor that has a copy, seating it with --move if need be, "+
-			"or begin with no messages with --empty:\n%w", err)
-	}
-	return nil
+// refills reports whether a seat's new holder is catching up, which may take hours.
+func (s Survey) refills(m *netmap.Map, move Move) bool {
+	seat := s.Of(move.To).Seat(move.Shard)
+	return seat != nil && (seat.Waiting == replica.WaitingForLog || seat.OutOfTouch) && s.shortOfDisk(move.To) == "" && s.runs(m, move.Shard)
 }

@@ -25,6 +25,7 @@ const (
 	MapFile        = "network.map"
 	NetworkKeyFile = "network.pem"
 	IssuerKeyFile  = "issuer.pem"
+	droppedMapFile = MapFile + ".dropped"
 )
 
 // Network is a network's folder and the newest map in it. Each key is read only when it is
@@ -32,6 +33,8 @@ const (
 type Network struct {
 	Dir string
 	Map *netmap.Map
+	// TrustDisks is the operator's word that no seat which waits for a dead bridge has gone back to an old copy.
+	TrustDisks bool
 }
 
 // Create makes a network's keys and signs the draft as its first map.
@@ -124,7 +127,8 @@ func (n *Network) draft(version uint64, edit Edit) (*netmap.Map, error) {
 	}
 	for _, move := range movesBetween(n.Map, draft) {
 		shard := &draft.Shards[move.Shard]
-		shard.Since[slices.Index(shard.Seats[:], move.To)] = draft.Version
+		seat := slices.Index(shard.Seats[:], move.To)
+		shard.Before[seat], shard.Since[seat] = shard.Since[seat], draft.Version
 	}
 	return draft, nil
 }

@@ -114,15 +114,25 @@ func TestASeatMovesOnlyWhileTheOtherTwoAreCleared(t *testing.T) {
 		"b1 does not answer":     func(s Survey) { s[1].Status = nil },
 		"b2 is not cleared":      func(s Survey) { s[2].Status.Shards[0].Cleared = false },
 		"b2 holds map version 1": func(s Survey) { s[2].Status.MapVersion = 1 },
-		"b3 does not answer":     func(s Survey) { s[3].Status = nil },
+		"b3 is short of disk":    func(s Survey) { s[3].Status.DiskLow = true },
+		"b2 is short of disk":    func(s Survey) { s[2].Status.DiskLow = true },
+		"b2 is out of touch":     func(s Survey) { s[2].Status.Shards[0].OutOfTouch = true },
+		"b1 is out of touch": func(s Survey) {
+			s[0].Status, s[1].Status.Shards[0].OutOfTouch, s[2].Status.Shards[0].Leader = nil, true, "b2"
+		},
+		"b3 has no link to b1": func(s Survey) { s[3].Status.Unlinked = []string{"b1"} },
+		"nothing vouches for the disk of b1": func(s Survey) {
+			s[0].Status, s[1].Status.Shards[0].Cleared, s[1].Status.Shards[0].Waiting = nil, false, replica.WaitingForAnswers
+		},
+		"b3 does not answer": func(s Survey) { s[3].Status = nil },
 	} {
 		survey := healthy()
 		spoil(survey)
-		if err := checkMoves(&m, survey, move); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
+		if err := checkMoves(&m, survey, move, false); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}
-	if err := checkMoves(&m, healthy(), append(move, Move{From: "b1", To: "b4"})); err == nil {
+	if err := checkMoves(&m, healthy(), append(move, Move{From: "b1", To: "b4"}), false); err == nil {
 		t.Error("two seats of one shard may move at once")
 	}
 }
@@ -209,10 +219,30 @@ func TestABridgeShortOfDiskIsNotAtFullStrength(t *testing.T) {
 	var survey Survey
 	for _, b := range m.Bridges {
 		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", Applied: 1, DiskLow: b.Name == "b1"}}
-		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Shards: []bridge.ShardStatus{seat}}})
+		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Ready: true, Shards: []bridge.ShardStatus{seat}}})
 	}
 	if faults := survey.Faults(&m); !slices.Equal(faults, []string{"b1 is short of disk"}) {
 		t.Errorf("the faults are %q", faults)
+	}
+}
+
+func TestABridgeWithoutSeatsIsCheckedLikeAnyOther(t *testing.T) {
+	m := draftOf(4, 4, 0)
+	m.Shards = []netmap.Shard{{Seats: [3]string{"b0", "b1", "b2"}}}
+	for fault, status := range map[string]bridge.Status{
+		"b3 is short of disk":                     {Ready: true, DiskLow: true},
+		"b3 is not ready":                         {},
+		"b3 has no link to b1":                    {Ready: true, Unlinked: []string{"b1"}},
+		"b3 does not get the messages of shard 0": {Ready: true, Feeds: []bridge.FeedStatus{{Stale: true}}},
+	} {
+		survey := Survey{{Name: "b3", Status: &status}}
+		for _, name := range m.Shards[0].Seats {
+			seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", Applied: 1}}
+			survey = append(survey, Report{Name: name, Status: &bridge.Status{Ready: true, Shards: []bridge.ShardStatus{seat}}})
+		}
+		if faults := survey.Faults(&m); !slices.Equal(faults, []string{fault}) {
+			t.Errorf("want %q, got %q", fault, faults)
+		}
 	}
 }
 
@@ -274,7 +304,7 @@ func TestACheckPassesOnlyOnceItCanRecordTheEpoch(t *testing.T) {
 	var survey Survey
 	for _, b := range m.Bridges {
 		seat := bridge.ShardStatus{Status: group.Status{Cleared: true, Leader: "b0", Applied: 1}}
-		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Shards: []bridge.ShardStatus{seat}}})
+		survey = append(survey, Report{Name: b.Name, Status: &bridge.Status{Ready: true, Shards: []bridge.ShardStatus{seat}}})
 	}
 	if faults, whole := survey.Faults(&m), survey.newlyWhole(&m); len(faults) > 0 || len(whole) != 1 {
 		t.Errorf("with the first entry applied, the faults are %q and the whole shards %v", faults, whole)

@@ -30,7 +30,7 @@ func (n *Network) reserve(ctx context.Context) (survey Survey, release func(), e
 		asked := n.Map
 		held, giveUp := context.WithCancelCause(ctx)
 		release = func() { giveUp(nil) }
-		survey, err = n.visitAll(held, asked.Bridges, visit{giveUp: giveUp})
+		survey, err = n.visitNetwork(held, visit{giveUp: giveUp})
 		if err = cmp.Or(err, n.learnFrom(survey)); err == nil && n.Map == asked && !slices.ContainsFunc(survey, Report.overtaken) {
 			return survey, release, nil
 		}

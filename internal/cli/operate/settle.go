@@ -18,11 +18,11 @@ func (n *Network) Settle(ctx context.Context, survey Survey, say func(string)) e
 	return n.Change(ctx, func(*netmap.Map) error { return nil }, say)
 }
 
-// newlyWhole lists the shards whose three seats are cleared and hold a log, which the map does not say yet.
+// newlyWhole lists the shards whose three seats keep up and hold a log, which the map does not say yet.
 func (s Survey) newlyWhole(m *netmap.Map) (shards []uint32) {
 	for shard := range uint32(len(m.Shards)) {
 		lacks := func(name string) bool {
-			return s.Uncleared(m, name, shard) != "" || s.unbegun(m, name, shard)
+			return s.Unready(m, name, shard) != "" || s.unbegun(m, name, shard)
 		}
 		if !m.Shards[shard].Settled() && !slices.ContainsFunc(m.Shards[shard].Seats[:], lacks) {
 			shards = append(shards, shard)

@@ -70,7 +70,7 @@ func (n *Network) SurveyUser(ctx context.Context, user string) (Survey, error) {
 func (n *Network) survey(ctx context.Context, v visit) (Survey, error) {
 	for {
 		asked := n.Map
-		survey, err := n.visitAll(ctx, asked.Bridges, v)
+		survey, err := n.visitNetwork(ctx, v)
 		if err = cmp.Or(err, n.learnFrom(survey)); err != nil || n.Map == asked {
 			return survey, err
 		}

@@ -80,8 +80,9 @@ func (r *rig) refuseInDoubt(flooders []*load.Peer, keep func(*node, record.Time)
 	goBack()
 }
 
+// backUpLeader restores the leader's copy even where the other is later.
 func (r *rig) backUpLeader(leader *node, whole record.Time) (restore func()) {
-	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func() {})
+	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func() {}, "--empty")
 }
 
 // backUpCutOff makes the backup of a bridge that was cut off between its quorum's word and the copy.

@@ -60,7 +60,7 @@ func replaceInStall(r *rig) {
 	restarted.kill()
 	restarted.launch()
 	r.rest(outage)
-	r.operate("network", "replace", dead.Name, r.add().Name)
+	r.operate("network", "replace", dead.Name, r.add().Name, "--yes")
 	r.awaitHealth()
 }
 
@@ -190,14 +190,14 @@ func (r *rig) backUpThen(beforeStart func()) (restore func()) {
 
 // backUpOf restores a shard from the first of the bridges that has a seat in it. They have all that was
 // acknowledged before a time.
-func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func()) (restore func()) {
+func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func(), flags ...string) (restore func()) {
 	forced := r.note(record.Window{Kind: record.Forced, From: whole})
 	putBack, command := r.takeBackups(kept, take)
 	r.rest(3 * time.Second)
 	return func() {
 		r.blackout(func() {
 			putBack()
-			r.operate(command...)
+			r.operate(append(command, flags...)...)
 			for _, b := range r.bridges {
 				r.copyMapTo(b)
 			}
@@ -216,7 +216,8 @@ func (r *rig) orderBackup(b *node, dir string) {
 // takeBackups returns the function that leaves the bridges nothing but the backups, and the command that forces from them.
 func (r *rig) takeBackups(kept []*node, take func(b *node, dir string)) (putBack func(), command []string) {
 	folder := need(os.MkdirTemp(r.dir, "backup-"))
-	for _, b := range kept {
+	// The first has the latest backup, which a force of stopped bridges must name first.
+	for _, b := range slices.Backward(kept) {
 		take(b, filepath.Join(folder, b.Name))
 	}
 	return func() {

@@ -181,7 +181,11 @@ func (r *rig) moveBehindAWall() {
 	former, dead := seated[0], seated[1]
 	defer r.label("%s's seat moves behind a firewall, and %s dies", former.Name, dead.Name)()
 	open := r.wall(walled)
-	moving := r.begin("network", "move", "0", former.Name, walled.Name)
+	r.refused("has no link to", "network", "move", "0", former.Name, walled.Name)
+	// The command cannot see a wall that goes up a moment after it has looked.
+	must(need(operate.Open(r.dir)).Sign(operate.Move{From: former.Name, To: walled.Name}.Apply))
+	r.down(former, "given the new map", 0, func() { r.copyMapTo(former) })
+	r.operate("network", "publish")
 	walled.awaitMapAfter(version)
 	r.rest(3 * time.Second)
 
@@ -193,11 +197,8 @@ func (r *rig) moveBehindAWall() {
 	giveBack := []string{"network", "move", "0", walled.Name, former.Name}
 	r.refused(strings.Join(giveBack, " "), "network", "replace", dead.Name, heir.Name)
 	r.operate(giveBack...)
-	if attempt(moving) == nil {
-		must(errors.New("the first move should have ended with an error"))
-	}
 	r.rest(time.Second)
-	r.operate("network", "replace", dead.Name, heir.Name)
+	r.operate("network", "replace", dead.Name, heir.Name, "--yes")
 	r.awaitHealth()
 }
 

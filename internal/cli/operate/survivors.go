@@ -1,0 +1,91 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// copyAt says how far a bridge's log of a shard goes, if the bridge has told.
+func (s Survey) copyAt(name string, shard uint32) (held replica.Copy, known bool) {
+	report := s.Of(name)
+	if report.Status == nil {
+		return held, false
+	}
+	held, known = report.Status.Copies[shard]
+	seat := report.Seat(shard)
+	return held, known || seat != nil && seat.Applied == 0
+}
+
+// LaterCopies names the bridges that are seen to hold more of a shard than one does.
+func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
+	own, known := s.copyAt(than, shard)
+	for _, report := range s {
+		if theirs, _ := s.copyAt(report.Name, shard); known && theirs.Later(own) {
+			names = append(names, report.Name)
+		}
+	}
+	return names
+}
+
+// ForceFromBest is Force, from the seated survivor that is seen to hold the most.
+func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
+	return func(m *netmap.Map) error {
+		if err := Force(shards, survivors)(m); err != nil {
+			return err
+		}
+		for _, number := range shards {
+			shard := &m.Shards[number]
+			for _, name := range survivors {
+				if m.HasSeat(name, number) && slices.Contains(s.LaterCopies(number, shard.Survivor), name) {
+					shard.Survivor = name
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.
+func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) {
+	for _, number := range shards {
+		shard := forced.Shards[number]
+		own, known := s.copyAt(shard.Survivor, number)
+		if shard.Empty || !known {
+			continue
+		}
+		if own.Index == 0 {
+			err = errors.Join(err, fmt.Errorf("%s holds nothing of shard %d", shard.Survivor, number))
+		}
+		for _, report := range s {
+			if theirs, _ := s.copyAt(report.Name, number); theirs.Outranks(own) {
+				err = errors.Join(err, fmt.Errorf("%s holds a later copy of shard %d than %s", report.Name, number, shard.Survivor))
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed: name a survivor that has the best copy, seating it with --move if need be, "+
+			"or begin from what this one has with --empty:\n%w", err)
+	}
+	return nil
+}
+
+// Stalled lists the shards in which fewer than two seats keep up.
+func (s Survey) Stalled(m *netmap.Map) (shards []uint32) {
+	m = s.InForce(m)
+	for shard := range uint32(len(m.Shards)) {
+		ready := 0
+		for _, name := range m.Shards[shard].Seats {
+			if s.Unready(m, name, shard) == "" {
+				ready++
+			}
+		}
+		if ready < 2 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}

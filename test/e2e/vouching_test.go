@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func TestTwoDataFoldersThatGoBackByOneMessageWaitToBeForced(t *testing.T) {
+	t.Parallel()
+	c, ledger, copies := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t), t.TempDir()
+	pair := c.Bridges[:2]
+	c.Bridges[2].Kill()
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(pair, (*cluster.Node).Pause)
+	for _, bridge := range pair {
+		must(os.CopyFS(filepath.Join(copies, bridge.Name), os.DirFS(bridge.Dir)))
+	}
+	eachNode(pair, (*cluster.Node).Resume)
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(pair, (*cluster.Node).Kill)
+	for _, bridge := range pair {
+		bridge.Wipe()
+		must(os.CopyFS(bridge.Dir, os.DirFS(filepath.Join(copies, bridge.Name))))
+	}
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	awaitStall(t, c, "gone back to an old copy")
+}
+
+// The seat that has restarted and the dead one may have been the only two with a message.
+func TestAReplacementDoesNotVouchForADiskThatNothingVouchesFor(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	dead, restarted, spare := c.Bridges[0], c.Bridges[1], c.AddBridge("spare")
+	dead.Kill()
+	restarted.Kill()
+	restarted.Launch()
+	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
+	before := c.Map().Signed
+	wantFailure(t, networkIn(t, c.Dir, "replace", dead.Name, spare.Name), "nothing vouches for the disk of "+restarted.Name)
+	if c.Map().Signed != before {
+		t.Error("the replacement was signed")
+	}
+}
+
+func TestTheCheckFailsFromProofOfARollbackUntilAForce(t *testing.T) {
+	t.Parallel()
+	r := newRollback(t)
+	held := newCopy("reader")
+	r.subscribe(held, r.open(1, nil))
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	cluster.Eventually(t, func() error {
+		held.mu.Lock()
+		defer held.mu.Unlock()
+		if len(held.ids[r.channels[0]]) < keptPosts+lostPosts {
+			return errors.New("the reader lacks the posts that are to be lost")
+		}
+		return nil
+	})
+	r.restore(len(r.seats))
+	awaitFault(t, r.Cluster, "has proof that shard 0 was rolled back")
+	wantText(t, r.Operate("status"), "has proof that shard 0 was rolled back")
+	r.Operate("network", "force", "0", "--survivor", r.Leader(0).Name, "--yes")
+	r.AwaitHealthy()
+}
