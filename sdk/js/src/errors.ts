@@ -1,10 +1,12 @@
 import { Code, type Problem } from "./gen/wire_pb.js";
+import { formatId } from "./id.js";
 
 export type ErrorCode =
   | "invalid"
   | "too_large"
   | "denied"
   | "key_reused"
+  | "key_deleted"
   | "incompatible"
   | "overloaded"
   | "unavailable"
@@ -23,6 +25,8 @@ export class ShardlineError extends Error {
     message: string,
     /** The bridge's hint, or 0. */
     readonly retryAfterMs = 0,
+    /** With `key_deleted`: the deleted message that the send key names. */
+    readonly id?: string,
   ) {
     super(message);
   }
@@ -43,6 +47,8 @@ const codes: Partial<Record<Code, ErrorCode>> = {
 };
 
 export function fromProblem(problem: Problem): ShardlineError {
+  if (problem.deleted.length > 0)
+    return new ShardlineError("key_deleted", problem.detail, 0, formatId(problem.deleted));
   return new ShardlineError(codes[problem.code] ?? "unavailable", problem.detail, problem.retryMs);
 }
 

@@ -1,6 +1,6 @@
 import { fromProblem, ShardlineError } from "./errors.js";
 import { type Ack, Code, type Problem } from "./gen/wire_pb.js";
-import { type Attempt, inDoubt, type Lane, oldest, type Slot } from "./lane.js";
+import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES, Pace } from "./pace.js";
 import type { Moment, Sender } from "./sender.js";
 import type { Draft } from "./statements.js";
@@ -38,6 +38,9 @@ const WARIEST_POSTS = 8;
 const leaderless = (code?: Code) => code === Code.UNAVAILABLE || code === Code.UNKNOWN || code === Code.DRAINING;
 const slowdown = ({ since }: { since: number }, now: number) =>
   1 + 5 * Math.min(Math.floor((now - since) / QUICK_MS), 2);
+/** A denial does not hold for other attempts. So a post in doubt goes on until it is first, and can bar the lane. */
+const ends = (slot: Slot<Draft>, problem: Problem) =>
+  !fromProblem(problem).transient && (problem.code !== Code.DENIED || !inDoubt(slot) || slot === slot.lane.slots[0]);
 
 /**
  * Sends to one shard in one epoch, and shares nothing with the others but the links.
@@ -92,23 +95,24 @@ export class Home<T extends Draft, L> {
     Object.assign(lane, { inTurn: false, restsUntil: 0, most: Infinity, barrier: undefined });
     for (const slot of lane.slots) {
       slot.lost ||= slot.ack !== undefined;
+      // An error stays, since later posts may have been saved past it.
       slot.ack = undefined;
       for (const made of slot.open) this.sender.close(made, true);
     }
   }
 
   /** Fails a post wherever it stands in its lane, unless it is known to be saved. */
-  withdraw(post: T, error: ShardlineError): void {
+  withdraw(post: T, error: ShardlineError, now: number): void {
     const lane = this.lanes.get(post.channel);
     const slot = lane?.slots.find((slot) => slot.post === post);
     if (!lane || !slot || slot.ack || slot.withdrawn) return;
     const at = lane.slots.indexOf(slot);
     this.rewind(lane, at);
     for (const made of slot.open) this.sender.close(made, true);
-    [slot.withdrawn, slot.held] = [true, undefined];
+    [slot.withdrawn, slot.held, slot.error] = [true, undefined, undefined];
     if (!slot.lost) lane.slots.splice(at, 1);
     this.sender.out.failed(post, error, slot.lost || slot.restored);
-    this.popSaved(lane);
+    this.popSettled(lane, now);
   }
 
   tick(moment: Moment<L>): void {
@@ -142,12 +146,12 @@ export class Home<T extends Draft, L> {
     if (!ack.held) this.sender.close(made, problem?.code === Code.UNKNOWN);
     if (!leaderless(problem?.code) && (ack.term > 0n || !problem)) this.hear(made, ack, moment);
     if (ack.held || slot.ack) return;
-    if (!problem) {
-      slot.ack = ack;
+    if (!problem || ends(slot, problem)) {
+      [slot.ack, slot.error] = problem ? [undefined, fromProblem(problem)] : [ack, undefined];
       this.land(slot);
-      this.popSaved(lane);
-    } else if (slot === lane.slots[0] && !fromProblem(problem).transient) {
-      this.popFailed(slot, fromProblem(problem));
+      this.popSettled(lane, moment.now);
+    } else if (slot.error) {
+      return;
     } else if (problem.code === Code.OVERLOADED || problem.code === Code.DISK_FULL) {
       if (awaited || !inDoubt(slot)) this.refuse(slot, problem, moment.now);
     } else if (awaited && leaderless(problem.code)) {
@@ -187,7 +191,7 @@ export class Home<T extends Draft, L> {
       lane.inTurn = false;
       const slot = lane.next;
       if (!slot) continue;
-      if (!slot.ack) this.launch(slot, moment);
+      if (!settled(slot)) this.launch(slot, moment);
       lane.sent++;
       this.takeTurn(lane);
     }
@@ -219,11 +223,17 @@ export class Home<T extends Draft, L> {
 
   private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs }: Moment<L>): Attempt<T> {
     const number = ++this.sender.lastAttempt;
-    const expiresMs = Math.round(networkMs + this.skewMs + ATTEMPT_LIFE_MS);
+    const madeMs = Math.round(networkMs + this.skewMs);
+    const expiresMs = madeMs + ATTEMPT_LIFE_MS;
+    this.sender.beganAt ??= now;
+    const run = {
+      boot: this.sender.boot,
+      ageMs: BigInt(Math.floor(now - this.sender.beganAt)),
+      madeMs: BigInt(madeMs),
+    };
     const terms = { attempt: BigInt(number), epoch: this.epoch, expiresMs: BigInt(expiresMs), inDoubt: doubted };
-    const review = this.sender.out.attempt(slot.post, { ...terms, behind: slot.lane.behind }, link);
-    const made = { number, slot, link, at: now, ahead: this.flying, review };
-    slot.expiresMs = Math.max(slot.expiresMs, expiresMs);
+    const review = this.sender.out.attempt(slot.post, { ...terms, ...run, behind: slot.lane.behind }, link);
+    const made = { number, slot, link, at: now, expiresMs, ahead: this.flying, review };
     this.sender.attempts.set(number, made);
     if (slot.open.push(made) > MAX_OPEN_ATTEMPTS) this.sender.close(slot.open[0] ?? made, true);
     return made;
@@ -314,7 +324,7 @@ export class Home<T extends Draft, L> {
   /** Tells the app that a post waits, and with it all those that can only be saved behind it. */
   private hold(lane: Lane<T>, from: number, error: ShardlineError): void {
     for (const slot of lane.slots.slice(from)) {
-      if (slot.held || slot.ack || slot.withdrawn) continue;
+      if (slot.held || settled(slot) || slot.withdrawn) continue;
       slot.held = error;
       this.sender.out.waiting(slot.post, error);
     }
@@ -324,44 +334,37 @@ export class Home<T extends Draft, L> {
   private review(lane: Lane<T>, { now, rttMs }: Moment<L>): void {
     let from = lane.sent;
     let slot = lane.slots[from];
-    while (slot && !slot.held && (slot.ack || inDoubt(slot))) slot = lane.slots[++from];
+    while (slot && !slot.held && (settled(slot) || inDoubt(slot))) slot = lane.slots[++from];
     const lateAt = slot && !slot.held ? slot.addedAt + LINE_MS + ACK_ROUND_TRIPS * rttMs : Infinity;
     if (now < lateAt) this.reviewAt = Math.min(this.reviewAt, lateAt);
     else
       this.hold(lane, from, new ShardlineError("unavailable", "the bridges have yet to answer earlier posts", LINE_MS));
     if (now < lane.restsUntil) this.reviewAt = Math.min(this.reviewAt, lane.restsUntil);
     else lane.restsUntil = 0;
-    this.takeTurn(lane);
+    if (now >= lane.barredUntil) lane.barrier = undefined;
+    this.popSettled(lane, now);
   }
 
-  private pop(lane: Lane<T>, slot: Slot<T>): void {
-    for (const made of slot.open) this.sender.close(made, true);
-    lane.slots.shift();
-    lane.sent = Math.max(lane.sent - 1, 0);
-  }
-
-  private popSaved(lane: Lane<T>): void {
-    for (let slot = lane.slots[0]; slot?.ack || slot?.withdrawn; slot = lane.slots[0]) {
-      this.pop(lane, slot);
-      if (!slot.ack) {
-        lane.bar(slot);
-        continue;
+  /** Tells the app of the outcomes that no earlier post holds back. */
+  private popSettled(lane: Lane<T>, now: number): void {
+    for (let slot = lane.slots[0]; slot && (settled(slot) || slot.withdrawn); slot = lane.slots[0]) {
+      for (const made of slot.open) this.sender.close(made, true);
+      lane.slots.shift();
+      lane.sent = Math.max(lane.sent - 1, 0);
+      const { post, ack, error } = slot;
+      if (ack) {
+        lane.most += lane.step;
+        this.sender.out.saved(post, ack);
+      } else if (error) {
+        // While its key names another message, no attempt can save this one. And a late deletion overtakes nothing.
+        const maybeSaved = !["key_reused", "key_deleted"].includes(error.code) && (slot.restored || slot.lost);
+        if (maybeSaved && !post.deletion) lane.bar(slot, now);
+        this.sender.out.failed(post, error, maybeSaved);
+      } else {
+        lane.bar(slot, now);
       }
-      [lane.barrier, lane.most] = [undefined, lane.most + lane.step];
-      this.sender.out.saved(slot.post, slot.ack);
     }
     if (lane.slots.length === 0 && !lane.barrier) this.lanes.delete(lane.channel);
     this.takeTurn(lane);
-  }
-
-  private popFailed(slot: Slot<T>, error: ShardlineError): void {
-    const { lane, post } = slot;
-    // While its key names another payload, no attempt can save this one.
-    const maybeSaved = error.code !== "key_reused" && (slot.restored || inDoubt(slot));
-    if (maybeSaved) lane.bar(slot);
-    this.land(slot);
-    this.pop(lane, slot);
-    this.sender.out.failed(post, error, maybeSaved);
-    this.popSaved(lane);
   }
 }

@@ -2,6 +2,7 @@ import { base64url } from "jose";
 import { type Bytes, concat } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
 import { chooseSignatures, type Verify } from "./primitives.js";
+import { Salts } from "./salts.js";
 
 export const KEY_BYTES = 32;
 
@@ -32,10 +33,11 @@ export class Identity {
   private constructor(
     readonly key: PublicKey,
     readonly sign: (statement: Bytes) => Promise<Bytes>,
+    readonly salts: Salts,
   ) {}
 
   static async fromSeed(seed: Uint8Array): Promise<Identity> {
     const { publicKey, sign } = await chooseSignatures().keyPair(seed);
-    return new Identity(new PublicKey(base64url.encode(publicKey)), sign);
+    return new Identity(new PublicKey(base64url.encode(publicKey)), sign, new Salts(seed));
   }
 }

@@ -1,15 +1,16 @@
 import { base64url } from "jose";
 import { Appeal, type Review } from "./appeal.js";
-import { equal, randomBytes, utf8, view } from "./bytes.js";
+import { randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { closedError, maybeSavedError, ShardlineError } from "./errors.js";
 import { type Ack, Code } from "./gen/wire_pb.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
-import { checkKind, checkName, MAX_PAYLOAD_BYTES, SALT_BYTES } from "./limits.js";
+import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "./limits.js";
 import type { Link } from "./link.js";
 import { type Decisions, type Moment, Sender, type Terms } from "./sender.js";
+import { sha256 } from "./sha256.js";
 import { type Draft, sendStatement } from "./statements.js";
 import type { Uplink } from "./uplink.js";
 import type { Writer } from "./writer.js";
@@ -55,6 +56,7 @@ export interface Post {
 class Entry implements Post, Draft {
   readonly outcome = new Deferred<Receipt>();
   readonly saved = this.outcome.promise;
+  readonly name: string;
   readonly channel: string;
   readonly key: string;
   readonly salt: Uint8Array;
@@ -74,12 +76,15 @@ class Entry implements Post, Draft {
     readonly appeal: Appeal,
   ) {
     ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
+    this.name = nameOf(draft);
     if (draft.deletion) this.deletes = formatId(draft.payload);
   }
 }
 
 const randomKey = () => base64url.encode(randomBytes(16));
-const nameOf = ({ channel, key }: Pick<Draft, "channel" | "key">) => JSON.stringify([channel, key]);
+/** Rivals for one key are both queued, since only the home knows which of them the key names. */
+const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
+  JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
 
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
@@ -91,9 +96,10 @@ export class Outbox implements Decisions<Entry, Link> {
   private lastNumber = 0;
   private readonly restored = new WeakSet<Entry>();
   private bytes = 0;
+  private closed = false;
 
   constructor(
-    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "networkMs" | "grants">,
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "grants">,
     private readonly writer: Writer,
     private readonly signer: { identity: Identity; network: PublicKey },
     private readonly changed: (post: Post) => void,
@@ -117,13 +123,10 @@ export class Outbox implements Decisions<Entry, Link> {
       const entry = new Entry(storedAs, decodeDraft(stored), new Appeal(this.uplink.grants));
       this.restored.add(entry);
       // The app may have used the key again while this post was unclaimed.
-      const twin = this.entries.get(nameOf(entry));
-      const takeUp = () => this.entries.has(nameOf(entry)) || this.admit(entry, undefined);
+      const twin = this.entries.get(entry.name);
+      const takeUp = () => this.entries.has(entry.name) || this.admit(entry, undefined);
       if (!twin) takeUp();
-      else
-        twin.saved
-          .then(() => (equal(twin.payload, entry.payload) ? this.erase([storedAs], false) : takeUp()), takeUp)
-          .catch(() => {});
+      else twin.saved.then(() => this.erase([storedAs], false), takeUp).catch(() => {});
     }
     await this.admitting;
   }
@@ -139,7 +142,8 @@ export class Outbox implements Decisions<Entry, Link> {
 
   async addDeletion(channel: string, id: string): Promise<Post> {
     checkKind("the ID", typeof id === "string", "a message's `id`");
-    return this.enter({ channel, key: randomKey(), payload: parseId(id), deletion: true });
+    const payload = parseId(id);
+    return this.enter({ channel, key: `delete ${formatId(payload)}`, payload, deletion: true });
   }
 
   private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
@@ -148,14 +152,15 @@ export class Outbox implements Decisions<Entry, Link> {
     checkName("send key", key);
     if (payload.length > MAX_PAYLOAD_BYTES)
       throw new ShardlineError("too_large", "the payload is over the limit of 128 KiB");
-    let entry = this.entries.get(nameOf({ channel, key }));
-    if (entry && !equal(entry.payload, payload))
-      throw new ShardlineError("key_reused", "the send key names another payload");
+    let entry = this.entries.get(nameOf(fields));
     if (!entry) {
       if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
         throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
       }
-      const draft = { ...fields, salt: randomBytes(SALT_BYTES) };
+      const draft = {
+        ...fields,
+        salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
+      };
       entry = new Entry(draftKey(++this.lastNumber), draft, new Appeal(this.uplink.grants));
       const change = { put: entry.storedAs, value: encodeDraft(draft) };
       const write = () => this.writer.write([change], true);
@@ -170,8 +175,10 @@ export class Outbox implements Decisions<Entry, Link> {
   async cancel(post: Post): Promise<Cancellation> {
     checkKind("the post", post instanceof Entry, "one from `send` or `outbox`");
     const entry = post as Entry;
-    await entry.admitted;
-    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"));
+    // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
+    if (!entry.signature) await entry.admitted;
+    if (this.closed) throw closedError();
+    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), performance.now());
     return entry.saved.then(
       () => "saved",
       (error) => {
@@ -194,6 +201,7 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   close(): void {
+    this.closed = true;
     for (const entry of this.entries.values()) entry.outcome.reject(closedError());
     if (this.leftovers.length > 0) void this.erase([], false);
   }
@@ -242,7 +250,7 @@ export class Outbox implements Decisions<Entry, Link> {
   /** Signing and storing run side by side, and posts still reach the sender in call order. */
   private admit(entry: Entry, written: Promise<void> | undefined): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
-    this.entries.set(nameOf(entry), entry);
+    this.entries.set(entry.name, entry);
     this.bytes += entry.payload.length;
     const earlier = this.admitting;
     entry.admitted = earlier
@@ -256,7 +264,7 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   private remove(entry: Entry, sync = false): Promise<void> {
-    this.entries.delete(nameOf(entry));
+    this.entries.delete(entry.name);
     this.bytes -= entry.payload.length;
     return this.erase([entry.storedAs], sync);
   }
@@ -289,6 +297,6 @@ export class Outbox implements Decisions<Entry, Link> {
       link?.welcomed ? link : undefined,
     );
     const uploadingUntil = Math.max(primary?.uploadingAt ?? -Infinity, standby?.uploadingAt ?? -Infinity) + UPLOAD_MS;
-    return { now, networkMs: this.uplink.networkMs(), rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil };
+    return { now, networkMs: this.uplink.steadyMs(now), rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil };
   }
 }

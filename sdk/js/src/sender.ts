@@ -1,4 +1,5 @@
 import type { Review } from "./appeal.js";
+import { randomBytes, view } from "./bytes.js";
 import type { ShardlineError } from "./errors.js";
 import type { Ack } from "./gen/wire_pb.js";
 import { Home } from "./home.js";
@@ -12,6 +13,10 @@ export interface Terms {
   expiresMs: bigint;
   inDoubt: boolean;
   behind?: Behind;
+  /** With these the home keeps the attempts of the user's earlier runs from landing behind this run's posts. */
+  boot: bigint;
+  ageMs: bigint;
+  madeMs: bigint;
 }
 
 /** What a sender needs to know of the bridges at one moment. It only compares links. */
@@ -47,6 +52,9 @@ export class Sender<T extends Draft, L> {
   /** Those that await an answer. */
   readonly attempts = new Map<number, Attempt<T>>();
   lastAttempt = 0;
+  /** Names this run of the program, whose first attempt was at `beganAt`. */
+  readonly boot = view(randomBytes(8)).getBigUint64(0);
+  beganAt?: number;
   /** The bytes in flight to all homes. */
   flying = 0;
   private readonly homes = new Map<number, Home<T, L>>();
@@ -64,8 +72,8 @@ export class Sender<T extends Draft, L> {
     home.adopt(lane);
   }
 
-  withdraw(post: T, error: ShardlineError): void {
-    this.homeFor(post.channel).withdraw(post, error);
+  withdraw(post: T, error: ShardlineError, now: number): void {
+    this.homeFor(post.channel).withdraw(post, error, now);
   }
 
   /** Follows a new map. A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
@@ -98,7 +106,7 @@ export class Sender<T extends Draft, L> {
   close(made: Attempt<T>, maybeSaved: boolean): void {
     this.attempts.delete(made.number);
     made.slot.open = made.slot.open.filter((other) => other !== made);
-    made.slot.lost ||= maybeSaved;
+    if (maybeSaved) [made.slot.lost, made.slot.expiresMs] = [true, Math.max(made.slot.expiresMs, made.expiresMs)];
   }
 
   private homeFor(channel: string): Home<T, L> {

@@ -14,7 +14,7 @@ export interface Draft {
   readonly deletion?: boolean;
 }
 
-function counted(name: string): Bytes {
+export function counted(name: string): Bytes {
   const bytes = utf8(name);
   return concat([bytes.length], bytes);
 }

@@ -55,6 +55,7 @@ export class Uplink implements LinkOwner {
   private handover?: { to: string; until: number };
   private enabled = true;
   private clockOffsetMs = 0;
+  private steadyOffsetMs = Date.now() - performance.now();
 
   constructor(
     private readonly settings: Settings,
@@ -76,6 +77,15 @@ export class Uplink implements LinkOwner {
 
   networkMs(): number {
     return Date.now() + this.clockOffsetMs;
+  }
+
+  /** Network time that a step of the device's clock cannot put ahead. It lags after a sleep, until the next beat. */
+  steadyMs(now: number): number {
+    return now + this.steadyOffsetMs;
+  }
+
+  private setClock(timeMs: bigint): void {
+    [this.clockOffsetMs, this.steadyOffsetMs] = [Number(timeMs) - Date.now(), Number(timeMs) - performance.now()];
   }
 
   state(now: number): State {
@@ -246,7 +256,7 @@ export class Uplink implements LinkOwner {
   }
 
   private takeWelcome(link: Link, welcome: Welcome): void {
-    this.clockOffsetMs = Number(welcome.timeMs) - Date.now();
+    this.setClock(welcome.timeMs);
     link.welcomed = true;
     if (!link.target.key) {
       const seatless = this.dialler.shard === undefined;
@@ -291,7 +301,7 @@ export class Uplink implements LinkOwner {
       link === primary ? this.client.awaitsHome(home) : watchdog.staleHomes.includes(home);
     const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
     if (link === primary) {
-      this.clockOffsetMs = Number(beat.timeMs) - Date.now();
+      this.setClock(beat.timeMs);
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
       if (beat.echo === 0n) this.dialler.noteHold(beat.hold);

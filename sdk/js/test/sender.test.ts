@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { ShardlineError } from "../src/errors.js";
 import { Code } from "../src/gen/wire_pb.js";
 import type { Terms } from "../src/sender.js";
 import { Sending } from "./support/sending.js";
@@ -149,4 +150,80 @@ test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued
   else s.ack({ attempt: attempts });
   s.tick();
   expect(attempts - before).toBeGreaterThanOrEqual(4n);
+});
+
+/** A sender whose attempts and outcomes are noted. */
+function noted() {
+  const made: (Terms & { key: string })[] = [];
+  const ended: string[] = [];
+  const s = new Sending({
+    attempt: ({ key }, terms) => made.push({ key, ...terms }),
+    saved: ({ key }) => ended.push(key),
+    failed: ({ key }, { code }) => ended.push(`${key}: ${code}`),
+  });
+  const last = (key: string) => made.filter((attempt) => attempt.key === key).at(-1);
+  const answer = (key: string, code?: Code) =>
+    s.ack({ attempt: last(key)?.attempt, term: 1n, problem: code ? { code } : undefined });
+  const pass = (ms: number) => {
+    for (const end = s.now + ms; s.now < end; s.now += STEP_MS) s.tick();
+  };
+  return { s, ended, last, answer, pass };
+}
+
+const cancelled = new ShardlineError("cancelled", "");
+
+test("the ack of a repeated key does not lift a cancelled post's barrier, which is forgotten in time", () => {
+  const { s, last, answer, pass } = noted();
+  const post = s.post("c", "cancelled");
+  s.tick();
+  s.sender.withdraw(post, cancelled, s.now);
+  for (const key of ["repeat", "next"]) {
+    s.post("c", key);
+    s.tick();
+    expect(last(key)?.behind).toMatchObject({ key: "cancelled", lapsesMs: last("cancelled")?.expiresMs });
+    answer(key);
+  }
+  pass(61_000);
+  s.post("c", "later");
+  s.tick();
+  expect(last("later")?.behind).toBeUndefined();
+});
+
+test("a barrier does not wait for an attempt that the home has answered", () => {
+  const { s, last, pass } = noted();
+  const post = s.post("c", "cancelled");
+  s.sender.tick({ ...s.moment, networkMs: s.moment.networkMs + 3_600_000 });
+  s.ack({ attempt: 1n, term: 1n, timeMs: BigInt(s.moment.networkMs), problem: { code: Code.EXPIRED } });
+  pass(200);
+  s.sender.withdraw(post, cancelled, s.now);
+  s.post("c", "next");
+  s.tick();
+  expect(last("next")?.behind?.lapsesMs).toBe(last("cancelled")?.expiresMs);
+});
+
+test("repeats and reused keys in one flight cost the posts among them one round in all", () => {
+  const { s, ended, last, answer, pass } = noted();
+  for (const key of ["a", "repeat", "b", "reused", "c"]) s.post("c", key, 0);
+  s.tick();
+  answer("a", Code.OUT_OF_ORDER);
+  answer("repeat");
+  answer("b", Code.OUT_OF_ORDER);
+  answer("reused", Code.KEY_REUSED);
+  answer("c", Code.OUT_OF_ORDER);
+  pass(200);
+  expect([last("b")?.behind?.key, last("c")?.behind?.key]).toEqual(["a", "b"]);
+  for (const key of ["a", "b", "c"]) answer(key);
+  expect(ended).toEqual(["a", "repeat", "b", "reused: key_reused", "c"]);
+});
+
+test("a deletion that is denied beside an unanswered attempt holds up no post", () => {
+  const { s, ended, last, answer, pass } = noted();
+  const bytes = new Uint8Array();
+  s.sender.push({ channel: "c", key: "deletion", salt: bytes, payload: bytes, deletion: true }, false, 0);
+  pass(500);
+  answer("deletion", Code.DENIED);
+  s.post("c", "next");
+  s.tick();
+  expect(ended).toEqual(["deletion: denied"]);
+  expect(last("next")).toMatchObject({ behind: undefined });
 });

@@ -1,0 +1,101 @@
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { WebSocket } from "ws";
+import { decodeFrames } from "../src/frames.js";
+import { type Client, MemoryStorage, type Options } from "../src/index.js";
+import { Outbox } from "../src/outbox.js";
+import { Network } from "./support/network.js";
+import { until } from "./support/one-fault.js";
+import { say } from "./support/talk.js";
+
+let network: Network;
+beforeAll(async () => {
+  network = await Network.start({ shards: 1 });
+});
+afterAll(() => network.stop());
+
+const keyed = async (client: Client, channel: string, text: string) =>
+  (await client.send(channel, text, { key: "k" })).saved;
+
+/** Sockets that keep what is sent on them from `hold` until `release`, also past their client's end. */
+function slowPath() {
+  let held: (() => void)[] | undefined;
+  let answered = false;
+  const sockets: WebSocket[] = [];
+  class Slow extends WebSocket {
+    override send(data: Uint8Array) {
+      if (held) held.push(() => super.send(data));
+      else super.send(data);
+    }
+    override terminate() {
+      if (held) sockets.push(this);
+      else super.terminate();
+    }
+  }
+  const hold = () => {
+    held = [];
+  };
+  /** Resolves when an attempt has its answer. */
+  const release = async () => {
+    for (const socket of sockets) {
+      socket.on("message", (data) => {
+        const frames = decodeFrames(new Uint8Array(data as ArrayBuffer));
+        answered ||= frames.some((frame) => frame.case === "ack" && !frame.value.held);
+      });
+    }
+    for (const send of held?.splice(0) ?? []) send();
+    await until(() => answered);
+    held = undefined;
+    for (const socket of sockets) socket.terminate();
+  };
+  return { options: { WebSocket: Slow } as unknown as Partial<Options>, hold, release };
+}
+
+test("under a deleted message's key only the device's own retry is saved, and a repeated deletion adds nothing", async () => {
+  const [phone, laptop] = [await network.client("ada"), await network.client("ada")];
+  const { id } = await keyed(phone, "edits", "Monday");
+  const deletion = await (await phone.delete("edits", id)).saved;
+  expect((await (await laptop.delete("edits", id)).saved).id).toBe(deletion.id);
+  expect((await keyed(phone, "edits", "Monday")).id).toBe(id);
+  await expect(keyed(phone, "edits", "Friday")).rejects.toMatchObject({ code: "key_deleted", id });
+  await expect(keyed(laptop, "edits", "Monday")).rejects.toMatchObject({ code: "key_deleted", id });
+});
+
+test("a rival in the outbox does not turn away the payload that its key names", async () => {
+  const client = await network.client("bob");
+  const { id } = await keyed(client, "rivals", "one");
+  const [rival, repeat] = await Promise.allSettled([keyed(client, "rivals", "two"), keyed(client, "rivals", "one")]);
+  expect([rival, repeat]).toMatchObject([{ reason: { code: "key_reused" } }, { value: { id } }]);
+});
+
+test("a post of a run without a storage is not saved behind the next run's", async () => {
+  const path = slowPath();
+  const first = await network.client("carol", path.options);
+  await say(first, "runs", ["1"]);
+  path.hold();
+  const late = await first.send("runs", "2");
+  await until(() => late.state === "sending");
+  await first.close();
+  const second = await network.client("carol");
+  await say(second, "runs", ["3"]);
+  await path.release();
+  expect(await network.texts("runs")).toEqual(["1", "3"]);
+});
+
+test("a step of the device's clock puts no attempt's expiry ahead", async () => {
+  const client = await network.client("dave");
+  await say(client, "steps", ["1"]);
+  const attempts = vi.spyOn(Outbox.prototype, "attempt");
+  const began = Date.now();
+  const clock = vi.spyOn(Date, "now").mockImplementation(() => performance.timeOrigin + performance.now() + 600_000);
+  await say(client, "steps", ["2"]);
+  const [, terms] = attempts.mock.calls[0] ?? [];
+  for (const spy of [attempts, clock]) spy.mockRestore();
+  expect(Number(terms?.expiresMs) - began).toBeLessThan(300_000);
+});
+
+test("a cancel has its answer although the client closes at once", async () => {
+  const client = await network.client("erin", { storage: new MemoryStorage(), user: "erin" });
+  client.disconnect();
+  const post = await client.send("cancels", "never");
+  expect((await Promise.all([client.cancel(post), client.close()]))[0]).toBe("cancelled");
+});
