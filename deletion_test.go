@@ -1,11 +1,14 @@
 package shardline_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
@@ -38,5 +41,69 @@ func TestABridgeWhoseOwnSeatIsBehindServesNoDeletedPayload(t *testing.T) {
 			t.Errorf("%d messages were read", read)
 		}
 		network.Cables.Heal()
+	})
+}
+
+func TestOnlyAProvenRetryIsSavedUnderADeletedMessagesKey(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		device := func(key []byte) *shardline.Peer {
+			return network.Peer(t, func(o *shardline.Options) {
+				o.Identity, o.Grant = key, network.Grant("ada", access.Everything(), time.Hour)
+			})
+		}
+		send := func(peer *shardline.Peer, text string) (shardline.Ack, error) {
+			return peer.Send(t.Context(), "club", []byte(text), shardline.WithKey("order"))
+		}
+		key := identity.Generate()
+		phone := device(key)
+		first := must(send(phone, "Monday"))(t)
+		must(phone.Delete(t.Context(), "club", first.ID))(t)
+		_ = phone.Close()
+		time.Sleep(2 * time.Minute)
+		phone = device(key)
+		if again := must(send(phone, "Monday"))(t); again.ID != first.ID {
+			t.Errorf("the retry got %+v", again)
+		}
+		for text, peer := range map[string]*shardline.Peer{"Friday": phone, "Monday": device(nil)} {
+			ack, err := send(peer, text)
+			if deleted, ok := errors.AsType[*shardline.KeyDeletedError](err); !ok || deleted.ID != first.ID || !errors.Is(err, shardline.ErrKeyReused) {
+				t.Errorf("%s came to %+v, %v", text, ack, err)
+			}
+		}
+	})
+}
+
+func TestARepeatedDeletionGetsTheFirstAck(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		peer := network.Peer(t)
+		id := post(t, peer, "club", 1, 1)[0].ID
+		if first, again := must(peer.Delete(t.Context(), "club", id))(t), must(peer.Delete(t.Context(), "club", id))(t); again.ID != first.ID {
+			t.Errorf("the deletion got %+v, and its repeat %+v", first, again)
+		}
+	})
+}
+
+func TestDeletionsThatFailUseUpNoLimit(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		posts, stranger := post(t, network.Peer(t), "club", 1, 150), network.Peer(t)
+		began, errs := time.Now(), make(chan error)
+		for _, ack := range posts {
+			go func() {
+				_, err := stranger.Delete(t.Context(), "club", ack.ID)
+				errs <- err
+			}()
+		}
+		denied := 0
+		for range posts {
+			if errors.As(<-errs, new(*shardline.DeniedError)) {
+				denied++
+			}
+		}
+		if took := time.Since(began); denied != len(posts) || took > time.Second {
+			t.Errorf("%d were denied, in %v", denied, took)
+		}
 	})
 }

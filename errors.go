@@ -55,6 +55,18 @@ type DeniedError struct {
 
 func (e *DeniedError) Error() string { return "denied: " + e.Reason }
 
+// KeyDeletedError says that the send key names a message that has been deleted, so the send saved nothing. That
+// message may have had this payload, which only the device that sent it can prove. It is an [ErrKeyReused].
+type KeyDeletedError struct {
+	ID ID
+}
+
+func (e *KeyDeletedError) Error() string {
+	return fmt.Sprintf("the send key names message #%d (%v), which has been deleted", e.ID.Seq(), e.ID)
+}
+
+func (e *KeyDeletedError) Unwrap() error { return ErrKeyReused }
+
 // ExpiredError says that retention overtook a [History]: the messages after the last one yielded,
 // up to seq Through, are gone. A loop that goes on gets the rest. It is an [ErrUnavailable].
 type ExpiredError struct {
@@ -94,6 +106,9 @@ func publicError(err error) error {
 	case wire.Code_CODE_DENIED:
 		return &DeniedError{Reason: problem.Detail}
 	case wire.Code_CODE_KEY_REUSED:
+		if id := chain.IDFromBytes(problem.Deleted); !id.IsZero() {
+			return &KeyDeletedError{ID: id}
+		}
 		return ErrKeyReused
 	case wire.Code_CODE_INVALID, wire.Code_CODE_INCOMPATIBLE:
 		return invalid(errors.New(problem.Detail))

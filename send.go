@@ -49,8 +49,8 @@ func (p *Pending) Key() string { return p.key }
 // Done is closed when the outcome is known, within 13 seconds of the send.
 func (p *Pending) Done() <-chan struct{} { return p.done }
 
-// Wait returns the outcome. An error is a [*RefusedError], [*UnknownError] or [*DeniedError], or
-// one of this package's variables. If ctx ends first the send goes on, and the error is both an
+// Wait returns the outcome. An error is a [*RefusedError], [*UnknownError], [*DeniedError] or [*KeyDeletedError],
+// or one of this package's variables. If ctx ends first the send goes on, and the error is both an
 // [*UnknownError] and ctx's.
 func (p *Pending) Wait(ctx context.Context) (Ack, error) {
 	select {
@@ -126,12 +126,13 @@ func (p *Peer) Send(ctx context.Context, channel string, payload []byte, options
 }
 
 // Delete deletes one of the user's messages or, with the right to moderate, anyone's. The deletion is saved
-// and delivered as a message is, and has the same outcomes. It is safe to repeat.
+// and delivered as a message is, and has the same outcomes. A repeat saves nothing, and gets the same [Ack].
+// If another user has deleted the message, the Ack may name the message itself.
 func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
 	if id.Seq() == 0 {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
-	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes = true })
+	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes, pending.key = true, "delete "+id.String() })
 }
 
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
@@ -150,8 +151,7 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		pending.end(ErrTooLarge)
 		return pending
 	}
-	frame := &wire.Send{Channel: channel, Key: pending.key, Salt: make([]byte, chain.SaltBytes), Payload: bytes.Clone(payload), Deletes: pending.deletes}
-	rand.Read(frame.Salt)
+	frame := &wire.Send{Channel: channel, Key: pending.key, Payload: bytes.Clone(payload), Deletes: pending.deletes}
 	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
 		pending.end(err)
 	}

@@ -2,6 +2,7 @@ package shardline_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -120,6 +121,38 @@ func TestASendThatEndsByItselfBreaksNoChain(t *testing.T) {
 			if _, unknown := errors.AsType[*shardline.UnknownError](err); !unknown {
 				t.Errorf("behind a send that ended unknown, one came to %+v, %v", ack, err)
 			}
+		}
+	})
+}
+
+func TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		runAt := func(bridge string) *shardline.Peer {
+			for {
+				peer := network.Peer(t, func(o *shardline.Options) { o.Grant = network.Grant("ada", access.Everything(), time.Hour) })
+				if peer.Status().Bridge == bridge {
+					return peer
+				}
+				_ = peer.Close()
+			}
+		}
+		leader := network.Leader(t, 0)
+		follower := network.Map.Bridges[slices.IndexFunc(network.Map.Bridges, func(b netmap.Bridge) bool { return b.Name != leader })].Name
+		first, other, second := runAt(follower), runAt(follower), runAt(leader)
+		post(t, first, "club", 1, 1)
+		post(t, other, "club", 2, 2)
+		network.Cables.Cut(func(from, to string) bool { return from == follower && to == leader })
+		first.SendAsync("club", []byte("of the dead run"))
+		live := other.SendAsync("club", payload("club", 4))
+		time.Sleep(100 * time.Millisecond)
+		_ = first.Close()
+		post(t, second, "club", 3, 3)
+		network.Cables.Heal()
+		must(live.Wait(t.Context()))(t)
+		time.Sleep(5 * time.Second)
+		if head := must(other.Heads(t.Context(), []string{"club"}))(t)[0]; head.Seq != 4 {
+			t.Errorf("the channel has %d messages", head.Seq)
 		}
 	})
 }

@@ -271,7 +271,7 @@ components:
       description: "`too_large`: a payload over 128 KiB, or another body over 2 MiB."
       content: *problem
     KeyReused:
-      description: "`key_reused`: the send key already names another payload."
+      description: "`key_reused`: the send key already names another payload. `key_deleted`: it names a message that has been deleted, and this peer cannot prove that it sent that one with this payload."
       content: *problem
     Refused:
       description: "`refused`: this request saved nothing and never will. Repeat it after the hint."
@@ -380,10 +380,12 @@ components:
         title: { type: string }
         code:
           type: string
-          enum: [invalid, unauthorized, denied, foreign_origin, not_found, method_not_allowed, too_large, key_reused, refused, unknown, unavailable]
+          enum: [invalid, unauthorized, denied, foreign_origin, not_found, method_not_allowed, too_large, key_reused, key_deleted, refused, unknown, unavailable]
         detail: { type: string }
         retry_after_ms: { type: integer, minimum: 1 }
         key: { type: string, description: The send key with which to repeat a send. }
+        id: { type: string, description: "With `key_deleted`: the deleted message." }
+        seq: { type: integer, minimum: 1 }
         heads: { type: array, items: { $ref: "#/components/schemas/Head" }, description: "From /v1/heads, if only some of its channels failed." }
     Status:
       type: object

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -89,7 +90,8 @@ func send(ctx context.Context, peer apiclient.Client, channel, key string, paylo
 		ack, err = peer.Send(ctx, channel, key, payload)
 		unsettled = unsettled || apiclient.MayHaveSaved(err)
 		if problem, ok := errors.AsType[*httpapi.Problem](err); ok {
-			lastAnswer = problem.Detail
+			// A key that is taken settles the earlier attempts too.
+			lastAnswer, unsettled = problem.Detail, unsettled && problem.Status != http.StatusUnprocessableEntity
 		}
 		return err
 	})

@@ -23,6 +23,7 @@ import (
 	"github.com/shardline/shardline/internal/peer/renewal"
 	"github.com/shardline/shardline/internal/peer/uplink"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -63,6 +64,7 @@ type Peer struct {
 	core     *peercore.Core
 	renewal  *renewal.Renewal
 	grants   grants
+	salts    *chain.Salts
 	reads    map[uint64]*read
 	lastRead uint64
 	watchers map[string][]Watcher
@@ -112,6 +114,7 @@ func Start(config Config) (*Peer, error) {
 	attach.Membership, attach.Away = membership, config.Folder.away()
 	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
+	p.core.Outbox.Boot, p.salts = rand.Uint64(), chain.NewSalts(config.Key)
 	p.core.Mesh.MaxChildren = cmp.Or(config.MaxChildren, mesh.DefaultChildren)
 	p.renewal = renewal.New(renewing{p}, attach.Rand, wallTime())
 	now := p.hub.Lock()
@@ -160,7 +163,7 @@ func (p *Peer) Close() {
 	}
 }
 
-// Send queues a message, unless admit, which runs under the lock, says no. done also runs
+// Send salts and queues a message, unless admit, which runs under the lock, says no. done also runs
 // under the lock.
 func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) error {
 	now := p.hub.Lock()
@@ -174,6 +177,7 @@ func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) e
 	if denial := p.lockedOut(now); denial != nil {
 		done(&wire.Ack{Problem: denial})
 	} else {
+		frame.Salt = p.salts.For(frame, p.networkTime(now).UnixMilli())
 		p.core.Outbox.Add(now, &outbox.Send{Frame: frame, Done: done})
 	}
 	return nil

@@ -24,7 +24,7 @@ func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *
 	return &wire.Send{
 		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
 		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
-		Deletes: send.Deletes, Moderates: send.Moderates,
+		Deletes: send.Deletes, Moderates: send.Moderates, Boot: send.Boot, AgeMs: send.AgeMs, MadeMs: send.MadeMs,
 		User: user, Sender: sender, Route: uint64(route),
 	}
 }

@@ -23,6 +23,7 @@ const (
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeTooLarge         Code = "too_large"
 	CodeKeyReused        Code = "key_reused"
+	CodeKeyDeleted       Code = "key_deleted"
 	CodeRefused          Code = "refused"
 	CodeUnknown          Code = "unknown"
 	CodeUnavailable      Code = "unavailable"
@@ -37,6 +38,7 @@ var statuses = map[Code]int{
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeKeyReused:        http.StatusUnprocessableEntity,
+	CodeKeyDeleted:       http.StatusUnprocessableEntity,
 	CodeRefused:          http.StatusTooManyRequests,
 	CodeUnknown:          http.StatusServiceUnavailable,
 	CodeUnavailable:      http.StatusServiceUnavailable,
@@ -51,6 +53,9 @@ type Problem struct {
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
 	// Key is the send key with which to repeat a send.
 	Key string `json:"key,omitempty"`
+	// ID and Seq are those of the deleted message that the send key names.
+	ID  shardline.ID `json:"id,omitzero"`
+	Seq uint64       `json:"seq,omitempty"`
 	// Heads are what there is of an answer that only some channels failed.
 	Heads []Head `json:"heads,omitempty"`
 }
@@ -83,6 +88,11 @@ func problemOf(err error) *Problem {
 	}
 	if _, ok := errors.AsType[*shardline.DeniedError](err); ok {
 		return problemf(CodeDenied, "%v", err)
+	}
+	if deleted, ok := errors.AsType[*shardline.KeyDeletedError](err); ok {
+		problem := problemf(CodeKeyDeleted, "%v", err)
+		problem.ID, problem.Seq = deleted.ID, deleted.ID.Seq()
+		return problem
 	}
 	switch {
 	case errors.Is(err, shardline.ErrTooLarge):

@@ -68,6 +68,7 @@ type Desk struct {
 	users    accounts[user]
 	channels accounts[channel]
 	rates    rates
+	boots    boots
 	queue    queue
 	budget   budget
 	// senders counts the users with an attempt unanswered.
@@ -84,6 +85,7 @@ type Desk struct {
 	// serving is set from that leadership's first turn.
 	serving  bool
 	flights  map[apply.Name][]*flight
+	deleting map[apply.Name]*flight
 	proposed []proposal
 	// logBytes is the size of the flights, and reserveBytes of those that found the log full.
 	logBytes, reserveBytes int
@@ -96,7 +98,8 @@ type Desk struct {
 func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
 	return &Desk{
 		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
-		rates: rates{audience: audience, posters: newAccounts[time.Duration]()}, flights: map[apply.Name][]*flight{},
+		rates: rates{audience: audience, posters: newAccounts[time.Duration]()}, boots: boots{latest: newAccounts[[2]boot]()},
+		flights: map[apply.Name][]*flight{}, deleting: map[apply.Name]*flight{},
 	}
 }
 
@@ -158,7 +161,7 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 }
 
 func (d *Desk) fillEntry() (more bool, err error) {
-	judge := apply.Judge{Find: d.ledger.Find, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff)}
+	judge := apply.Judge{Find: d.ledger.Find, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch}
 	var batch []*flight
 	defer func() { d.propose(batch) }()
 	for size := 0; size < replica.MaxBatchBytes; {

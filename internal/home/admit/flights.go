@@ -24,6 +24,8 @@ type flight struct {
 	*wire.Send
 	tickets   []*ticket
 	inReserve bool
+	// target names the message that it deletes, if the leader has found that.
+	target apply.Name
 }
 
 type proposal struct {
@@ -61,15 +63,18 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, nil
 	}
 	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
-		if len(f.tickets) == maxCopies {
-			d.fail(t, wire.Code_CODE_UNKNOWN, "the send is still being saved")
-		} else {
-			// One payload in memory serves them all.
-			send.Payload, f.tickets = f.Payload, append(f.tickets, t)
-		}
+		d.join(f, t)
 		return nil, nil
 	}
 	outcome, err := judge.Repeat(send)
+	var target apply.Name
+	if err == nil && !outcome.Decided() && send.Deletes {
+		outcome, target, err = d.judgeDeletion(send, judge)
+	}
+	if f := d.deleting[target]; f != nil {
+		d.join(f, t)
+		return nil, nil
+	}
 	if outcome.Decided() {
 		// The record's index is not kept, but whoever holds all that is committed holds it.
 		d.answer(t, outcome, d.holders(d.log.Committed()))
@@ -83,18 +88,41 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, err
 	}
 	if !outcome.Decided() {
+		outcome = d.boots.overtaken(send, judge.Now.UnixMilli())
+	}
+	if !outcome.Decided() {
 		outcome = d.charge(t)
 	}
 	if outcome.Decided() {
 		d.answer(t, outcome, nil)
 		return nil, nil
 	}
-	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user)}
+	return d.launch(t, target, judge.Now), nil
+}
+
+func (d *Desk) join(f *flight, t *ticket) {
+	if len(f.tickets) == maxCopies {
+		d.fail(t, wire.Code_CODE_UNKNOWN, "the send is still being saved")
+		return
+	}
+	// One payload in memory serves them all.
+	t.Send.Payload, f.tickets = f.Payload, append(f.tickets, t)
+}
+
+func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
+	send, name := t.Send, apply.NameOf(t.Send)
+	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
+	if !target.ID.IsZero() {
+		d.deleting[target] = f
+	}
+	if boot, young := apply.BootOf(send, now); young {
+		d.boots.note(boot)
+	}
 	if f.inReserve {
 		d.reserveBytes += send.HeldBytes()
 	}
 	d.flights[name], d.logBytes = append(d.flights[name], f), d.logBytes+send.HeldBytes()
-	return f, nil
+	return f
 }
 
 // charge counts a send that is about to enter the log, unless it is over one of the map's limits.
@@ -154,6 +182,7 @@ func (d *Desk) propose(batch []*flight) {
 // Applied answers the attempts in entries that the log has just been told are applied.
 func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 	d.now = now
+	d.boots.learn(changes)
 	if d.follow(); !d.serving {
 		d.learnUse(changes.Runs)
 	}
@@ -177,7 +206,7 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 			user := string(record.User())
 			bytes := (&wire.Send{Payload: record.Payload()}).HeldBytes()
 			d.queue.charge(d.now, d.users.open(user), bytes)
-			d.rates.learnPost(d.now, user, saved.Channel, bytes, c)
+			d.rates.learnPost(d.now, user, saved.Channel, bytes, c, !record.Deletes().IsZero())
 		}
 	}
 }
@@ -213,6 +242,7 @@ func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
 	if len(d.flights[name]) == 0 {
 		delete(d.flights, name)
 	}
+	delete(d.deleting, f.target)
 	if d.logBytes -= f.HeldBytes(); f.inReserve {
 		d.reserveBytes -= f.HeldBytes()
 	}

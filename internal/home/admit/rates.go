@@ -67,8 +67,10 @@ func (r *rates) limitsOf(name string, c *channel) netmap.ChannelLimits {
 
 // poster returns when a user may next post in a slow channel.
 func (r *rates) poster(user, channel string) *time.Duration {
-	return r.posters.open(strconv.Itoa(len(user)) + " " + user + channel)
+	return r.posters.open(userIn(user, channel))
 }
+
+func userIn(user, channel string) string { return strconv.Itoa(len(user)) + " " + user + channel }
 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
@@ -116,9 +118,9 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 }
 
 // learnPost keeps a follower's note of a saved post, so that an election ends no habit, and no slow mode's waits.
-func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, c *channel) {
+func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, c *channel, deletes bool) {
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
-	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 {
+	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && !deletes {
 		*r.poster(user, channel) = now + time.Duration(slow)*time.Second
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -153,5 +155,20 @@ func TestTheBusiestAndTheMostRefusedAreNamed(t *testing.T) {
 		if len(loads) != mostNamed+1 || loads[0].Name != names[0] || loads[mostNamed].Name != names[1] || loads[mostNamed].RefusalsPerSecond != 1.9 {
 			t.Errorf("got %+v, want %v at its ends", loads, names)
 		}
+	}
+}
+
+func TestADeletionStartsNoSlowModeAtAFollower(t *testing.T) {
+	r := newRig(nil)
+	r.SetOwnLimits(netmap.OwnLimits{{Name: "club", SlowSeconds: 60}})
+	target := chain.NewID(0, 0, 0, 1)
+	run, err := chain.NewRun(1, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 2), User: "ada", Key: "k", Payload: target[:], Deletion: true}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.follows = true
+	r.Applied(r.clock, &apply.Changes{Runs: []apply.ChannelRun{{Channel: "club", Run: run}}})
+	if r.follows = false; !r.post("ada", "club", 10, false).saved() {
+		t.Error("a user who has only deleted must wait")
 	}
 }

@@ -50,6 +50,21 @@ type Changes struct {
 	Outcomes map[uint64][]Outcome
 	// Steps has one for each entry.
 	Steps []Step
+	// Boots has one for each saved send whose sender had only just begun.
+	Boots []Boot
+}
+
+// Boot is a run of a user's program that has sent to a channel. Its first attempt was no later than BeganMs.
+type Boot struct {
+	Channel, User string
+	ID            uint64
+	BeganMs       int64
+}
+
+// BootOf returns the boot of a send that the home has by now, if an attempt from before that boot could still be saved.
+func BootOf(send *wire.Send, now chain.Stamp) (Boot, bool) {
+	boot := Boot{Channel: send.Channel, User: send.User, ID: send.Boot, BeganMs: now.UnixMilli() - int64(send.AgeMs)}
+	return boot, send.Boot != 0 && send.AgeMs <= uint64(MaxLifetime.Milliseconds())
 }
 
 // growth is a channel's part of the Changes being built.
@@ -80,12 +95,23 @@ type overlay struct {
 	channels        map[string]*growth
 	added           map[Name]chain.Record
 	steps           []Step
+	boots           []Boot
+	replays         bool
 }
 
 // Entries applies entries, which follow from, without changing the ledger.
 func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
+	return walk(ledger, shard, epoch, from, entries, false)
+}
+
+// Replay is Entries for the rest of a survivor's log, which it alone applies, in the epoch that a force begins.
+func Replay(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
+	return walk(ledger, shard, epoch, from, entries, true)
+}
+
+func walk(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry, replays bool) (*Changes, error) {
 	o := &overlay{
-		Ledger: ledger, shard: shard, epoch: epoch,
+		Ledger: ledger, shard: shard, epoch: epoch, replays: replays,
 		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff), aged: from.Aged, slowSince: from.SlowSince,
 		channels: map[string]*growth{}, added: map[Name]chain.Record{},
 	}
@@ -105,7 +131,7 @@ func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries 
 		}
 	}
 	progress.Stamp, progress.Cutoff, changes.Steps = uint64(o.stamp), uint64(o.cutoff), o.steps
-	progress.Aged, progress.SlowSince = o.aged, o.slowSince
+	progress.Aged, progress.SlowSince, changes.Boots = o.aged, o.slowSince, o.boots
 	for _, g := range o.order {
 		run, err := chain.NewRun(g.from.ID.Seq(), g.from.Hash, g.records)
 		if err != nil {
@@ -132,7 +158,7 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		if err := send.UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, err
 		}
-		judge := Judge{Find: o.Find, Now: o.stamp + 1, Cutoff: o.cutoff}
+		judge := Judge{Find: o.Find, Now: o.stamp + 1, Cutoff: o.cutoff, Epoch: o.epoch}
 		var outcome Outcome
 		var err error
 		if !batch.KeysUnused {
@@ -140,6 +166,9 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 		}
 		if err == nil && !outcome.Decided() {
 			outcome, err = judge.Obstacle(send, false)
+		}
+		if err == nil && o.replays && send.Deletes {
+			_, err = judge.Retarget(send)
 		}
 		if err == nil && !outcome.Decided() && send.Deletes {
 			outcome, err = judge.Deletion(send)
@@ -186,5 +215,8 @@ func (o *overlay) save(send *wire.Send) (chain.ID, error) {
 		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload, Deletion: send.Deletes,
 	})
 	o.added[NameOf(send)] = g.records[start:]
+	if boot, young := BootOf(send, o.stamp); young {
+		o.boots = append(o.boots, boot)
+	}
 	return id, nil
 }

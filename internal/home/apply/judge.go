@@ -28,6 +28,7 @@ func (o Outcome) Decided() bool { return o.Problem != nil || !o.ID.IsZero() }
 type Judge struct {
 	Find        func(Name) (chain.Record, error)
 	Now, Cutoff chain.Stamp
+	Epoch       uint32
 }
 
 // Repeat decides an attempt whose send key has been used.
@@ -36,11 +37,45 @@ func (j Judge) Repeat(send *wire.Send) (Outcome, error) {
 	switch {
 	case record == nil:
 		return Outcome{}, err
-	case record.Erased() && !send.Deletes, bytes.Equal(record.Payload(), send.Payload) && record.Deletes().IsZero() != send.Deletes:
-		// The key of a deleted message stays used, so a retry does not bring it back.
+	case repeats(send, record):
 		return Outcome{ID: record.ID()}, nil
+	case record.Erased():
+		// The key stays used, so a retry does not bring the message back.
+		id, problem := record.ID(), wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key names a message that has been deleted")
+		problem.Deleted = id[:]
+		return Outcome{Problem: problem}, nil
 	}
 	return Outcome{Problem: wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")}, nil
+}
+
+// repeats reports whether a send provably is the one that made a record.
+func repeats(send *wire.Send, record chain.Record) bool {
+	switch target := record.Deletes(); {
+	case send.Deletes:
+		return !target.IsZero() && inEpoch(chain.IDFromBytes(send.Payload), target.Epoch()) == target
+	case record.Erased():
+		return record.Held(send.Salt, send.Payload)
+	default:
+		return target.IsZero() && bytes.Equal(record.Payload(), send.Payload)
+	}
+}
+
+func inEpoch(id chain.ID, epoch uint32) chain.ID {
+	return chain.NewID(id.Stamp(), id.Shard(), epoch, id.Seq())
+}
+
+// Retarget has a deletion name its message by the ID that it has now, and returns that message or nil. A force
+// gives the rest of the survivor's log the new epoch, under the same stamps and seqs.
+func (j Judge) Retarget(send *wire.Send) (chain.Record, error) {
+	named := chain.IDFromBytes(send.Payload)
+	for epoch := named.Epoch(); epoch <= j.Epoch && named.Seq() > 0; epoch++ {
+		id := inEpoch(named, epoch)
+		if target, err := j.kept(Name{Channel: send.Channel, ID: id}); target != nil || err != nil {
+			send.Payload = id[:]
+			return target, err
+		}
+	}
+	return nil, nil
 }
 
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind
@@ -69,8 +104,8 @@ func (j Judge) Obstacle(send *wire.Send, inLine bool) (Outcome, error) {
 	return Outcome{Problem: wire.Problemf(wire.Code_CODE_OUT_OF_ORDER, "the send before this one has not been saved")}, nil
 }
 
-// Deletion decides an attempt to delete what it may not. One that repeats another is saved too, since a seat
-// that is being refilled may have erased the message already, and all must decide alike.
+// Deletion decides an attempt to delete what it may not. Only the leader can keep a repeat out, before the log: a
+// seat that is being refilled may have erased the message already, and all must decide alike.
 func (j Judge) Deletion(send *wire.Send) (Outcome, error) {
 	target, err := j.kept(Name{Channel: send.Channel, ID: chain.IDFromBytes(send.Payload)})
 	switch {

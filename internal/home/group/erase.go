@@ -29,7 +29,11 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 			return err
 		})
 	}
-	acks := make(chan *wire.Ack, len(posts))
+	type result struct {
+		id      chain.ID
+		problem *wire.Problem
+	}
+	results := make(chan result, len(posts))
 	for _, post := range posts {
 		h.Save(order.Shard, &wire.Send{
 			Channel: post.Channel, Payload: post.ID[:], Deletes: true, Moderates: true, User: by, Sender: h.self[:],
@@ -37,17 +41,17 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 			Epoch: now.Epoch, ExpiresMs: now.groupMs + eraseLife.Milliseconds(),
 		}, func(ack *wire.Ack) {
 			if !ack.Held {
-				acks <- ack
+				results <- result{post.ID, ack.Problem}
 			}
 		})
 	}
 	answer := &wire.Erased{Problem: problem, Next: next}
 	for range posts {
-		switch ack := <-acks; {
-		case ack.Problem == nil:
+		switch r := <-results; {
+		case r.problem == nil:
 			answer.Deleted++
-		case ack.Problem.Code != wire.Code_CODE_INVALID: // Retention has taken it meanwhile.
-			answer.Problem = ack.Problem
+		case r.id.Stamp() >= chain.Stamp(s.disk.Cutoff()): // Or else retention has taken it meanwhile.
+			answer.Problem = r.problem
 		}
 	}
 	return answer

@@ -35,7 +35,7 @@ func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(&wire.Send{
 			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
-			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates,
+			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates, Boot: s.Boot, AgeMs: s.AgeMs,
 		})
 	}
 	r.clock.date(batch, r.layout.Retention)

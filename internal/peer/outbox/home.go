@@ -146,7 +146,9 @@ func (h *home) launch(now time.Duration, l *lane, links []wire.LinkID) {
 }
 
 func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt bool) *attempt {
-	h.lastAttempt++
+	if h.lastAttempt++; h.lastAttempt == 1 {
+		h.beganAt = now
+	}
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.allFlying)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying,
@@ -156,6 +158,7 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,
 		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, Deletes: send.Frame.Deletes,
+		Boot: h.Boot, AgeMs: uint64((now - h.beganAt).Milliseconds()), MadeMs: h.uplink.NetworkMs(now) + h.skewMs,
 	})
 	return made
 }
@@ -212,7 +215,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 	}
 	switch l := send.lane; {
 	case ack.Held:
-	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(problem, l)):
+	case problem == nil || problem.Permanent() && (len(send.open) == 0 || h.befallsAll(send, ack)):
 		h.settle(send, ack)
 	case problem.Permanent() && send == l.queue[0]:
 		// The grant has ended since an attempt that may yet be saved, and no new one can tell.
@@ -260,8 +263,16 @@ func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
 }
 
 // befallsAll reports whether a permanent problem must also befall the attempts still open.
-func (h *home) befallsAll(problem *wire.Problem, l *lane) bool {
-	return problem.Code != wire.Code_CODE_DENIED || !h.uplink.MayHavePosted(l.channel)
+// A leader's denial, which has its term, says that the message to delete is another's. Any other is of the grant.
+func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
+	channel := send.Frame.Channel
+	switch {
+	case ack.Problem.Code != wire.Code_CODE_DENIED:
+		return true
+	case send.Frame.Deletes && h.uplink.MayHaveModerated(channel):
+		return false
+	}
+	return send.Frame.Deletes && ack.Term != 0 || !h.uplink.MayHavePosted(channel)
 }
 
 func (h *home) tick(now time.Duration) {

@@ -33,6 +33,7 @@ type Uplink interface {
 	// Stalled says that a send has had no answer, and has no standby to try.
 	Stalled(now time.Duration)
 	MayHavePosted(channel string) bool
+	MayHaveModerated(channel string) bool
 	NetworkMs(now time.Duration) int64
 	RTT() time.Duration
 	UploadingUntil() time.Duration
@@ -77,6 +78,11 @@ type attempt struct {
 
 // Outbox holds a peer's unsettled sends.
 type Outbox struct {
+	// Boot names this run of the program, whose first attempt was at beganAt. With it the home keeps the
+	// attempts of the user's earlier runs from landing behind these.
+	Boot    uint64
+	beganAt time.Duration
+
 	links  wire.Links
 	uplink Uplink
 	homeOf func(channel string) Home

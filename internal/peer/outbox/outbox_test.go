@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -16,10 +17,10 @@ const (
 // rig is an outbox with two open links, which keep what is sent on them.
 type rig struct {
 	*Outbox
-	now, rtt time.Duration
-	granted  bool
-	sent     []sentAttempt
-	outcomes []*wire.Ack
+	now, rtt           time.Duration
+	granted, moderator bool
+	sent               []sentAttempt
+	outcomes           []*wire.Ack
 }
 
 type sentAttempt struct {
@@ -35,6 +36,7 @@ func (r *rig) Close(wire.LinkID, *wire.Problem)  {}
 func (r *rig) Links() (wire.LinkID, wire.LinkID) { return primary, standby }
 func (r *rig) Answering() bool                   { return true }
 func (r *rig) Stalled(time.Duration)             {}
+func (r *rig) MayHaveModerated(string) bool      { return r.moderator }
 func (r *rig) MayHavePosted(string) bool         { return r.granted }
 func (r *rig) NetworkMs(now time.Duration) int64 { return now.Milliseconds() }
 func (r *rig) RTT() time.Duration                { return r.rtt }
@@ -269,5 +271,21 @@ func TestALostAttemptAndARefusalDoNotMakeASendLate(t *testing.T) {
 	})
 	if problem := r.outcomes[0].Problem; problem != nil || r.now > 2*time.Second {
 		t.Errorf("%v after %v", problem, r.now)
+	}
+}
+
+func TestALeadersDenialSettlesADeletionThatNoAttemptCouldMake(t *testing.T) {
+	for moderator, want := range map[bool]wire.Code{false: wire.Code_CODE_DENIED, true: wire.Code_CODE_UNKNOWN} {
+		r := newRig(0, true)
+		r.moderator = moderator
+		var outcome *wire.Ack
+		r.Add(0, &Send{Frame: &wire.Send{Channel: "c", Deletes: true}, Done: func(ack *wire.Ack) { outcome = ack }})
+		next := r.post("c")
+		r.pass(time.Second)
+		hedge := r.sent[slices.IndexFunc(r.sent, func(a sentAttempt) bool { return a.link == standby })]
+		r.Ack(r.now, &wire.Ack{Attempt: hedge.Attempt, Term: 1, Problem: &wire.Problem{Code: wire.Code_CODE_DENIED}})
+		if outcome.GetProblem().GetCode() != want || !moderator && *next != nil {
+			t.Errorf("a deletion got %v, not %v, and the post behind it %v", outcome, want, *next)
+		}
 	}
 }

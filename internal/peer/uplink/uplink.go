@@ -259,7 +259,19 @@ func (u *Uplink) Answering() bool { return u.primary.welcomed && !u.doubting }
 
 // MayHavePosted reports whether any grant that a bridge might hold names the channel for posting.
 func (u *Uplink) MayHavePosted(channel string) bool {
-	return slices.ContainsFunc(u.shown, func(token string) bool { return access.NamesForPosting(token, channel) })
+	return u.mayHave((*access.Grant).MayPost, channel)
+}
+
+// MayHaveModerated is the same for deleting others' messages.
+func (u *Uplink) MayHaveModerated(channel string) bool {
+	return u.mayHave((*access.Grant).MayModerate, channel)
+}
+
+func (u *Uplink) mayHave(right func(*access.Grant, string) bool, channel string) bool {
+	return slices.ContainsFunc(u.shown, func(token string) bool {
+		grant, err := access.Peek(token)
+		return err == nil && right(grant, channel)
+	})
 }
 
 // RTT returns the round trip to a bridge. It stands in for that to a neighbour too.

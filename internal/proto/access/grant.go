@@ -91,9 +91,3 @@ func (g *Grant) MayPost(channel string) bool { return g.Post.Covers(g.Subject, c
 
 // MayModerate reports whether the grant names a channel for deleting others' messages.
 func (g *Grant) MayModerate(channel string) bool { return g.Moderate.Covers(g.Subject, channel) }
-
-// NamesForPosting reads whether a grant covers posts to a channel, without checking it.
-func NamesForPosting(token, channel string) bool {
-	grant, err := Peek(token)
-	return err == nil && grant.MayPost(channel)
-}

@@ -192,7 +192,7 @@ func (p *Process) rebuilt(w *replica.Write) Image {
 	im := p.disk.Now()
 	switch {
 	case w.Rebuild.Found:
-		im = im.withChanges(must(apply.Entries(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
+		im = im.withChanges(must(apply.Replay(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
 	case w.Rebuild.Manifest != nil:
 		var manifest savepb.Manifest
 		must(0, manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest))

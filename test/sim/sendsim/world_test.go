@@ -142,6 +142,7 @@ func (s *sender) Close(wire.LinkID, *wire.Problem)            {}
 func (s *sender) Links() (wire.LinkID, wire.LinkID)           { return primary, standby }
 func (s *sender) Answering() bool                             { return true }
 func (s *sender) Stalled(time.Duration)                       {}
+func (s *sender) MayHaveModerated(string) bool                { return false }
 func (s *sender) MayHavePosted(string) bool                   { return true }
 func (s *sender) NetworkMs(now time.Duration) int64           { return zeroMs + now.Milliseconds() }
 func (s *sender) RTT() time.Duration                          { return s.roundTrip }

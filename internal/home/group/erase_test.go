@@ -1,0 +1,72 @@
+package group
+
+import (
+	"crypto/rand"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func deletionOf(id chain.ID) *wire.Send {
+	send := newSend("club", rand.Text(), id[:])
+	send.Deletes = true
+	return send
+}
+
+func TestAMessageGetsOneDeletionWhateverTheirKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.save("club", "k", nil)
+	acks := make(chan *wire.Ack)
+	for range 10 {
+		go func() { acks <- c.trySave(t.Context(), 0, deletionOf(id)) }()
+	}
+	for range 10 {
+		if ack := <-acks; ack.Problem != nil || len(ack.SavedBy) < 2 {
+			t.Errorf("a deletion got %v", ack)
+		}
+	}
+	if ack := c.send(deletionOf(id)); ack.Problem != nil || c.save("club", "next", nil).Seq() != 3 {
+		t.Errorf("a later one got %v, and the channel has %d records", ack, len(c.history(c.awaitLeader(), "club")))
+	}
+}
+
+func TestAMessageIsDeletedByItsIDOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save("club", "first", nil)
+	survivor := c.awaitLeader()
+	c.stop(c.nodes...)
+	c.publish(func(m *netmap.Map) { m.Shards[0].Epoch, m.Shards[0].Survivor = 1, survivor.name })
+	c.start(c.nodes...)
+	id := c.save("club", "renamed", []byte("secret"))
+	var acks [2]*wire.Ack
+	for i := range acks {
+		send := deletionOf(chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq()))
+		send.Key, send.Epoch = "delete", 1
+		acks[i] = c.send(send)
+	}
+	if acks[0].Problem != nil || string(acks[1].Id) != string(acks[0].Id) {
+		t.Fatalf("the deletion and its repeat got %v", acks)
+	}
+	if records := c.history(c.awaitLeader(), "club"); !records[1].Erased() || records[2].Deletes() != id {
+		t.Errorf("the deletion names %v, and the message is %q", records[2].Deletes(), records[1].Payload())
+	}
+}
+
+func TestEraseReportsADeletionThatWasInvalid(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save("club", "k", []byte("secret"))
+	var answer *wire.Erased
+	c.await("a leader's answer", func() bool {
+		answer = c.awaitLeader().host.Load().Erase(t.Context(), strings.Repeat("x", chain.MaxNameBytes+1), &wire.Erase{User: "ada"})
+		return answer.Problem == nil || answer.Problem.Permanent()
+	})
+	if answer.Problem == nil {
+		t.Errorf("the message stays, and the answer is %v", answer)
+	}
+}

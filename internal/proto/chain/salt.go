@@ -1,0 +1,67 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A salt is a stem, which the device derives from its secret and the send, and then the tick of network time at
+// which the send was made. So the device can prove again what an erased record held, and nobody else can guess it.
+//
+// The stem alone would do for that, but Behind needs a salt that no other send has: one behind a repeat would
+// overtake those before it, and one behind a refused send would be saved with that one's repeat.
+const (
+	stemBytes  = 12
+	saltTickMs = 64
+	// A message is stamped up to lateTicks after its send was made, or earlyTicks before by a slow clock.
+	lateTicks  = 45_000 / saltTickMs
+	earlyTicks = 15_000 / saltTickMs
+)
+
+// Salts makes one device's salts.
+type Salts struct {
+	secret []byte
+	// last has the recent stems' ticks.
+	last    map[[stemBytes]byte]int64
+	sweptAt int64
+}
+
+// NewSalts returns the salts of the device with a key.
+func NewSalts(device ed25519.PrivateKey) *Salts {
+	return &Salts{secret: append([]byte("shardline salt\x00"), device.Seed()...), last: map[[stemBytes]byte]int64{}}
+}
+
+// For returns a new salt for a send.
+func (s *Salts) For(send *wire.Send, networkMs int64) []byte {
+	hash := sha256.New()
+	for _, part := range [][]byte{s.secret, {byte(len(send.Channel))}, []byte(send.Channel), {byte(len(send.Key))}, []byte(send.Key), send.Payload} {
+		hash.Write(part)
+	}
+	stem, now := [stemBytes]byte(hash.Sum(nil)), networkMs/saltTickMs
+	if now-s.sweptAt > earlyTicks || now < s.sweptAt-earlyTicks {
+		// The rest stay, since network time can go back a little.
+		maps.DeleteFunc(s.last, func(_ [stemBytes]byte, tick int64) bool { return tick < now-earlyTicks })
+		s.sweptAt = now
+	}
+	s.last[stem] = max(now, s.last[stem]+1)
+	return binary.BigEndian.AppendUint32(stem[:], uint32(s.last[stem]))
+}
+
+// Held reports whether an erased record provably held a payload, by a salt of its own or with the same stem.
+func (r Record) Held(salt, payload []byte) bool {
+	if len(salt) != SaltBytes {
+		return false
+	}
+	tried, saved := [SaltBytes]byte(salt), r.ID().Stamp().UnixMilli()/saltTickMs
+	for tick := saved + earlyTicks; !r.HasSalt(tried[:]); tick-- {
+		if tick < saved-lateTicks {
+			return false
+		}
+		binary.BigEndian.PutUint32(tried[stemBytes:], uint32(tick))
+	}
+	return sha256.Sum256(append(tried[:], payload...)) == [sha256.Size]byte(r[r.saltOffset():])
+}

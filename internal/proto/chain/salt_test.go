@@ -1,0 +1,43 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const madeMs = 1_900_000_000_000
+
+func TestOnlyItsDeviceCanProveWhatAnErasedRecordHeld(t *testing.T) {
+	device, send := identity.Generate(), &wire.Send{Channel: "club", Key: "k", Payload: []byte("yes")}
+	other := &wire.Send{Channel: "club", Key: "k", Payload: []byte("no")}
+	salt := NewSalts(device).For(send, madeMs)
+	for _, tookMs := range []int64{-10_000, 0, 40_000} {
+		stamp, _ := StampsIn(madeMs + tookMs)
+		erased := Record(AppendErased(nil, AppendRecord(nil, Fields{ID: NewID(stamp, 0, 0, 1), Key: "k", Salt: [SaltBytes]byte(salt), Payload: send.Payload})))
+		const nextDay = madeMs + 86_400_000
+		if !erased.Held(salt, send.Payload) || !erased.Held(NewSalts(device).For(send, nextDay), send.Payload) {
+			t.Errorf("the device has no proof of a message that was saved after %d ms", tookMs)
+		}
+		if erased.Held(salt, other.Payload) || erased.Held(NewSalts(device).For(other, madeMs), other.Payload) {
+			t.Error("another payload passes")
+		}
+		if erased.Held(NewSalts(identity.Generate()).For(send, madeMs), send.Payload) {
+			t.Error("another device can test a guess")
+		}
+	}
+}
+
+func TestNoTwoSendsHaveOneSalt(t *testing.T) {
+	salts, seen := NewSalts(identity.Generate()), map[string]bool{}
+	for ms := int64(madeMs); ms < madeMs+60_000; ms += 500 {
+		for _, at := range []int64{ms, ms, ms - 3000} {
+			salt := string(salts.For(&wire.Send{Channel: "club", Key: "k"}, at))
+			if seen[salt] {
+				t.Fatalf("a salt came again after %d ms", at-madeMs)
+			}
+			seen[salt] = true
+		}
+	}
+}

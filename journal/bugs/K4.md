@@ -1,0 +1,17 @@
+# A sender's posts were saved out of order across its restart
+
+**State:** fixed
+
+It was a documented exception, which model-run testers then showed in [Go](record-K4-order-across-restart.md) and [TypeScript](phones-K4-order-across-restart.md). A post is held up on its way, its process is killed, the next run posts, and the first arrives: history has `0 2 1`.
+
+**Cause.** An attempt can be saved for 3 s, or 15 s from TypeScript. What kept later sends behind it was in the sender's memory, and died with it.
+
+**Fix.** Each attempt names its run, that run's age, and the group time at which it was made. Once a channel has a send from one of a user's runs, the leader turns away what the user's other runs attempted before that one began. It goes by the user, so it also holds for a client with no storage and a new key. Followers learn the runs from the log. A seat that has restarted or taken a snapshot turns away all attempts from before what it knows. Only the leader judges, so mixed releases still apply a log alike.
+
+Holding a new run's first sends until the old attempts have lapsed would have broken the 5 s. Letting only the user's newest sender save would have starved a far device.
+
+**Cost.** A second device that lives repeats the attempts that it had under way when the other began: one round trip. An attempt has about 20 more bytes.
+
+**What is left.** The time of an attempt is its sender's estimate from the network's time. If most clocks of the channel's home are behind the other shards' by more than the restart took, the old attempt can still look new. Senders, bridges and leaders of release 0.3.0 do not take part.
+
+**Tests.** `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.
