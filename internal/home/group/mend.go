@@ -25,7 +25,7 @@ const (
 	mendRest = 2 * time.Second
 )
 
-func (h *Host) keepMending(ctx context.Context, s *store.Store) {
+func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan struct{}) {
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
 		for _, rot := range rots {
@@ -41,6 +41,8 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store) {
 		case err != nil && ctx.Err() == nil:
 			h.config.Logger.Warn("a damaged table cannot be mended yet", "error", err)
 			pause = mendRest + rand.N(mendRest)
+		case len(rots) > 0:
+			signal(mended)
 		}
 	}
 }
@@ -56,42 +58,42 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 	if !s.do(func() { s.core.Ail(); founding <- s.core.Founding() }) {
 		return nil
 	}
-	for index, other := range s.host.netmap.Load().Seated(s.shard) {
-		if index == s.index {
-			continue
-		}
+	behind := 0
+	for _, other := range s.others() {
 		err := s.mendFrom(other, rot)
 		if err == nil {
 			s.host.metrics.mended.Inc()
 			s.logger.Warn("mended a damaged table", "from", other.Name)
 			return nil
+		} else if errors.Is(err, store.ErrBehind) {
+			behind++
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", other.Name, err))
 	}
-	if <-founding || s.stuck.Load() && errors.Is(failures, store.ErrBehind) {
+	// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
+	if <-founding || s.stuck.Load() > 0 && behind == netmap.Seats-1 {
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
 	}
 	return failures
 }
 
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {
-	l, err := s.host.links.dial(s.ctx, other.Address, other.Key)
-	if err != nil {
-		return err
-	}
-	defer l.Close()
-	defer context.AfterFunc(s.ctx, l.Close)()
-	t := transfer{s, l}
-	return s.disk.Mend(s.ctx, rot, func(epoch uint32, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
-		if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Mend{Mend: &savepb.Mend{Epoch: epoch, Lower: rot.Lower, Upper: rot.Upper}}}); err != nil {
-			return nil, err
-		}
-		answer, err := t.readTurn(func(packet *savepb.Packet) error {
-			s.do(s.core.Ail)
-			return take(packet.GetPairs())
+	return s.consult(other, func(t transfer) error {
+		return s.disk.Mend(s.ctx, rot, func(epoch uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+			answer, err := t.request(&savepb.Mend{Epoch: epoch, Lower: span.Lower, Upper: span.Upper}, func(pairs *savepb.Pairs) error {
+				s.do(s.core.Ail)
+				return take(pairs)
+			})
+			return answer.GetMarks(), err
 		})
-		return answer.GetMarks(), err
 	})
+}
+
+func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) (*savepb.Manifest, error) {
+	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Mend{Mend: mend}}); err != nil {
+		return nil, err
+	}
+	return t.readTurn(func(packet *savepb.Packet) error { return take(packet.GetPairs()) })
 }
 
 // helpMend answers only once it has all that the asker can have applied.
@@ -99,6 +101,12 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	defer context.AfterFunc(s.ctx, l.Close)()
 	t := transfer{s, l}
 	if !t.ask(func(int) bool { return true }) {
+		return
+	}
+	if mend.HeadsAt != 0 {
+		if err := t.tellHeads(mend); err != nil {
+			s.logger.Debug("cannot tell another seat its heads", "error", err)
+		}
 		return
 	}
 	_, problem := s.await(s.ctx, 0, confirmTime)
@@ -128,7 +136,11 @@ func (t transfer) supply(mend *savepb.Mend) error {
 		// An answer cannot be begun again, as a read is that meets damage.
 		return errors.New(err.Error())
 	}
-	err = t.endTurn(marks, view.Progress)
+	return t.endAnswer(marks, view.Progress)
+}
+
+func (t transfer) endAnswer(marks []*savepb.Mark, progress *savepb.Progress) error {
+	err := t.endTurn(marks, progress)
 	// Closing with the asker's words unread could cut the answer short.
 	for wait := err; wait == nil; {
 		_, wait = readPacket(t.link, stallTime)

@@ -32,7 +32,9 @@ func (s *seat) serve(now time.Duration) error {
 	if ask := s.host.config.Pressure; ask != nil {
 		s.desk.SetPressure(now, ask())
 	}
-	s.offer(now)
+	if s.offer(now); s.doubt.Load() != "" {
+		s.desk.TurnAway(unavailable("this bridge's seat in shard %d is waiting for %s", s.shard, s.doubt.Load()))
+	}
 	more, err := s.desk.Serve(now)
 	if errors.Is(err, store.ErrRotten) {
 		// Only the one send has failed, and it has been told.

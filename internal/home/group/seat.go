@@ -58,8 +58,11 @@ type seat struct {
 	committed atomic.Uint64
 	// confirmedMs is group time at the last confirmation.
 	confirmedMs atomic.Int64
-	// stuck is set while an entry cannot be applied until a table is mended.
-	stuck atomic.Bool
+	// stuck counts the entries and snapshots that cannot go on until a table is mended.
+	stuck atomic.Int32
+	// doubt is a string, as for Replica.Doubt. doubting keeps it in step with the disk.
+	doubt    atomic.Value
+	doubting sync.Mutex
 	// receiving lets in one snapshot at a time.
 	receiving sync.Mutex
 	incoming  atomic.Pointer[link.Link]
@@ -94,13 +97,24 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 		s.core.Drain()
 	}
 	s.desk = admit.NewDesk(s.core, disk, s.audience)
+	if err := s.showDoubt(waitingToCompare); err != nil {
+		s.cancel()
+		return nil, err
+	}
 	s.setMap(m)
 	s.show()
 	s.running.Go(s.loop)
 	s.running.Go(s.answer)
 	s.users.Go(s.writeLog)
-	s.users.Go(s.changeState)
+	s.users.Go(func() {
+		if saved.SetAside {
+			// The listeners may remember what the damaged data said.
+			h.config.Rebuilt(shard)
+		}
+		s.changeState()
+	})
 	s.users.Go(s.sweep)
+	s.users.Go(s.keepComparing)
 	return s, nil
 }
 

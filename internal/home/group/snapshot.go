@@ -41,6 +41,17 @@ type transfer struct {
 	link *link.Link
 }
 
+// consult holds a conversation with another seat on a new link.
+func (s *seat) consult(other *netmap.Bridge, converse func(transfer) error) error {
+	l, err := s.host.links.dial(s.ctx, other.Address, other.Key)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	defer context.AfterFunc(s.ctx, l.Close)()
+	return converse(transfer{s, l})
+}
+
 func (t transfer) send(packet *savepb.Packet) error {
 	packet.Shard = t.shard
 	t.link.Send(wire.Group(savepb.Encode(packet)))
@@ -93,14 +104,11 @@ func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, e
 func (s *seat) sendSnapshot(to *netmap.Bridge, epoch uint32, offer replica.Message) {
 	defer s.users.Done()
 	defer s.do(func() { s.core.SnapshotEnded(offer.To) })
-	began := time.Now()
-	l, err := s.host.links.dial(s.ctx, to.Address, to.Key)
-	if err == nil {
-		defer l.Close()
-		defer context.AfterFunc(s.ctx, l.Close)()
-		err = transfer{s, l}.offer(epoch, offer.Envelope)
+	if s.doubt.Load() != "" {
+		return
 	}
-	if err != nil {
+	began := time.Now()
+	if err := s.consult(to, func(t transfer) error { return t.offer(epoch, offer.Envelope) }); err != nil {
 		s.logger.Warn("snapshot failed", "to", to.Name, "error", err)
 		return
 	}
@@ -142,6 +150,8 @@ func (t transfer) finish(epoch uint32, refill *store.Refill) error {
 	defer view.Close()
 	if view.Epoch != epoch {
 		return errors.New("the shard's epoch has changed")
+	} else if t.doubt.Load() != "" {
+		return errors.New("this seat's data is in doubt")
 	}
 	marks, err := refill.Finish(view)
 	if err != nil {
@@ -210,6 +220,9 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		}
 		return t.stage(epoch, packet.GetRun())
 	})
+	if err == nil {
+		err = t.inTime(func() error { return t.disk.CheckStaged(manifest.Marks) })
+	}
 	if err != nil {
 		return err
 	}
@@ -237,5 +250,12 @@ func (t transfer) stage(epoch uint32, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	return t.disk.Stage(epoch, frame.Channel, run)
+	return t.inTime(func() error { return t.disk.Stage(epoch, frame.Channel, run) })
+}
+
+// inTime waits for a mending as long as the leader waits for this seat.
+func (t transfer) inTime(change func() error) error {
+	ctx, cancel := context.WithTimeout(t.ctx, stallTime)
+	defer cancel()
+	return t.onceMended(ctx, change)
 }

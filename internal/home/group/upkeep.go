@@ -23,13 +23,15 @@ const (
 
 var errLogNeeded = errors.New("a seat cannot drop its log yet")
 
-// startUpkeep purges, scrubs and mends a store, until the function that it returns has returned.
+// startUpkeep purges, checks and mends a store, until the function that it returns has returned.
 func (h *Host) startUpkeep(s *store.Store) (stop func()) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	var running sync.WaitGroup
-	for _, job := range [...]func(context.Context, *store.Store){h.keepPurging, h.keepScrubbing, h.keepMending} {
-		running.Go(func() { job(ctx, s) })
-	}
+	mended := make(chan struct{}, 1)
+	running.Go(func() { h.keepPurging(ctx, s) })
+	running.Go(func() { h.keepScrubbing(ctx, s) })
+	running.Go(func() { h.keepMending(ctx, s, mended) })
+	running.Go(func() { h.keepAuditing(ctx, mended) })
 	return func() {
 		cancel()
 		running.Wait()
@@ -47,6 +49,10 @@ func rest(ctx context.Context, d time.Duration) bool {
 
 func (h *Host) keepPurging(ctx context.Context, s *store.Store) {
 	for pause := purgeNotice; rest(ctx, pause); {
+		if err := s.RetryRemovals(); err != nil {
+			h.config.Logger.Warn("deleted text may stay on the disk for now", "error", err)
+			rest(ctx, leastPurgeRest)
+		}
 		residue, err := s.Residue()
 		if pause = purgeNotice; err == nil && (len(residue.Logs) == 0 || !rest(ctx, purgeNotice)) {
 			continue
@@ -93,5 +99,31 @@ func (h *Host) keepScrubbing(ctx context.Context, s *store.Store) {
 		if err := s.Scrub(ctx); err != nil && ctx.Err() == nil {
 			h.config.Logger.Warn("checking the tables failed", "error", err)
 		}
+	}
+}
+
+// keepAuditing goes through the seats in turn, and again after a mending, whose range the last turn passed over.
+func (h *Host) keepAuditing(ctx context.Context, mended <-chan struct{}) {
+	for pause := scrubDelay; ; pause = scrubRest {
+		select {
+		case <-ctx.Done():
+			return
+		case <-mended:
+		case <-time.After(pause):
+		}
+		for _, s := range *h.seats.Load() {
+			s.audit()
+		}
+	}
+}
+
+// audit leaves damage to the store, which reports it.
+func (s *seat) audit() {
+	if _, ok := s.enter(); !ok {
+		return
+	}
+	defer s.users.Done()
+	if err := s.disk.Audit(s.ctx, false); err != nil && s.ctx.Err() == nil {
+		s.logger.Warn("checking the messages failed", "error", err)
 	}
 }

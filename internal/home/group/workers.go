@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -76,28 +77,29 @@ func (s *seat) changeState() {
 		case <-s.jobs.ready:
 			for _, job := range s.jobs.take() {
 				if err == nil && s.ctx.Err() == nil {
-					err = s.runOnceMended(job)
+					err = s.onceMended(s.ctx, func() error { return s.run(job) })
 				}
 			}
 			settle.Reset(settleTime)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, store.ErrRotten) {
 			s.host.fail(err)
 			return
 		}
 	}
 }
 
-func (s *seat) runOnceMended(job stateJob) error {
-	defer s.stuck.Store(false)
-	for {
-		if err := s.run(job); !errors.Is(err, store.ErrRotten) {
-			return err
-		}
-		if s.stuck.Store(true); !rest(s.ctx, mendInterval) {
-			return nil
-		}
+// onceMended repeats a change of the state that meets a damaged table, until ctx ends.
+func (s *seat) onceMended(ctx context.Context, change func() error) error {
+	err := change()
+	if errors.Is(err, store.ErrRotten) {
+		s.stuck.Add(1)
+		defer s.stuck.Add(-1)
 	}
+	for errors.Is(err, store.ErrRotten) && rest(ctx, mendInterval) {
+		err = change()
+	}
+	return err
 }
 
 func (s *seat) run(job stateJob) error {
@@ -108,9 +110,12 @@ func (s *seat) run(job stateJob) error {
 		}
 		s.logger.Info("rebuilt the state", "epoch", job.rebuild.Hard.Epoch, "index", progress.Index)
 		s.host.config.Rebuilt(s.shard)
+		s.doubting.Lock()
+		defer s.doubting.Unlock()
+		err = s.showDoubt("")
 		s.do(func() { s.core.Written(progress) })
 		close(job.rebuilt)
-		return nil
+		return err
 	}
 	s.host.witness.Note(s.shard, job.apply.Witness())
 	changes, err := s.disk.Apply(job.apply)

@@ -43,16 +43,10 @@ func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, erro
 func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Run, error) {
 	deleted := run.Deleted()
 	for _, id := range deleted {
-		s.noteResidue(batch, periodOf(id.Stamp()))
 		if id.Seq() > run.After() {
-			continue
-		}
-		record, hash, err := s.record(name, id)
-		if err != nil {
+			s.noteResidue(batch, periodOf(id.Stamp()))
+		} else if err := s.eraseStored(batch, name, id); err != nil {
 			return run, err
-		}
-		if record != nil {
-			put(batch, s.keyOf(name, id), hash[:], chain.AppendErased(nil, record))
 		}
 	}
 	if len(deleted) > 0 {
@@ -61,9 +55,19 @@ func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Ru
 	return run.Erase(deleted), nil
 }
 
+func (s *Shard) eraseStored(batch *pebble.Batch, name string, id chain.ID) error {
+	s.noteResidue(batch, periodOf(id.Stamp()))
+	record, hash, err := s.record(name, id)
+	if record != nil {
+		put(batch, s.keyOf(name, id), hash[:], chain.AppendErased(nil, record))
+		s.revised = append(s.revised, name)
+	}
+	return err
+}
+
 // commitState counts a batch's erasures once they show.
 func (s *Shard) commitState(batch *pebble.Batch, options *pebble.WriteOptions) error {
-	err := batch.Commit(options)
+	err := s.pass(stateWriter, batch, options)
 	for _, name := range s.revised {
 		s.revisions.count(name).Add(1)
 	}

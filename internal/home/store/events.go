@@ -1,14 +1,18 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 )
 
 // events hears from Pebble.
@@ -20,14 +24,23 @@ type events struct {
 	death  error
 
 	// rotten has the file names of damaged tables that can be mended.
-	rotten      sync.Map
+	rotten sync.Map
+	// excising is the range that a mending is cutting out, or nil.
+	excising    atomic.Pointer[Rot]
 	compactions *compactions
+	complaints  rate.Sometimes
 }
 
-var errDead = errors.New("the disk failed")
+var (
+	errDead   = errors.New("the disk failed")
+	errWedged = errors.New("an unfinished mending needs a table that is damaged")
+)
 
 func newEvents(logger *slog.Logger) *events {
-	return &events{logger: logger, damage: make(chan error, 1), dead: make(chan struct{}), compactions: newCompactions()}
+	return &events{
+		logger: logger, damage: make(chan error, 1), dead: make(chan struct{}),
+		compactions: newCompactions(), complaints: rate.Sometimes{Interval: time.Second},
+	}
 }
 
 // unlessDead runs work that would never end if the disk failed under it.
@@ -42,7 +55,18 @@ func (e *events) unlessDead(work func() error) error {
 	}
 }
 
-func (e *events) foundCorruption(info pebble.DataCorruptionInfo) { _ = e.noteCorruption(&info) }
+// foundCorruption does not return to an excise that cannot read a table that it cuts. Pebble would take that
+// side of the table for empty, and drop it.
+func (e *events) foundCorruption(info pebble.DataCorruptionInfo) {
+	if span := e.excising.Load(); span != nil {
+		for _, edge := range [...][]byte{span.Lower, span.Upper} {
+			if bytes.Compare(info.Bounds.Start, edge) < 0 && info.Bounds.End.IsUpperBoundFor(bytes.Compare, edge) {
+				e.Fatalf("a second table went bad during a mending: %v", info.Details)
+			}
+		}
+	}
+	_ = e.noteCorruption(&info)
+}
 
 func (e *events) noteCorruption(info *pebble.DataCorruptionInfo) error {
 	return e.noteTable(filepath.Base(info.Path), info.Bounds.Start, info.Bounds.End.Key, info.Details)
@@ -81,6 +105,10 @@ func (e *events) check(err error) error {
 
 // flushEnded gives up on a flush that failed. Pebble would try it again at once, for ever.
 func (e *events) flushEnded(info pebble.FlushInfo) {
+	if pebble.IsCorruptionError(info.Err) {
+		// Only a mending that release 0.3.0 left in the write-ahead log makes a flush read tables.
+		e.die(errWedged)
+	}
 	if _, ofDisk := errors.AsType[syscall.Errno](info.Err); ofDisk {
 		e.Fatalf("%v", info.Err)
 	}
@@ -90,11 +118,17 @@ func (e *events) flushEnded(info pebble.FlushInfo) {
 // which the bridge can do without for a while.
 func (e *events) failedInBackground(err error) {
 	errno, ofDisk := errors.AsType[syscall.Errno](err)
-	if ofDisk && errno != syscall.ENOSPC && !pebble.IsCorruptionError(err) {
+	if ofDisk && errno != syscall.ENOSPC {
 		e.Fatalf("%v", err)
 	}
-	e.compactions.rest()
-	e.logger.Error("storage error", "error", e.check(err).Error())
+	err = e.check(err)
+	e.complaints.Do(func() { e.logger.Error("storage error", "error", err.Error()) })
+}
+
+func (e *events) compactionEnded(info pebble.CompactionInfo) {
+	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+		e.compactions.rest()
+	}
 }
 
 func (e *events) Infof(format string, args ...any)  { e.logger.Debug(fmt.Sprintf(format, args...)) }
@@ -102,8 +136,12 @@ func (e *events) Errorf(format string, args ...any) { e.logger.Error(fmt.Sprintf
 
 // Fatalf must not return, or Pebble would report the failed write as done.
 func (e *events) Fatalf(format string, args ...any) {
+	e.die(fmt.Errorf("%w: %s", errDead, fmt.Sprintf(format, args...)))
+}
+
+func (e *events) die(cause error) {
 	e.dying.Do(func() {
-		e.death = fmt.Errorf("%w: %s", errDead, fmt.Sprintf(format, args...))
+		e.death = cause
 		close(e.dead)
 	})
 	select {}

@@ -12,6 +12,7 @@ import (
 // A key is a kind, the shard (2 bytes) and what the kind adds. Numbers are big-endian. The kind
 // comes first so that the short-lived logs of all shards lie together, apart from the messages.
 const (
+	kindBaton    = 'b' // writer (1), number (8) → nothing
 	kindChannel  = 'c' // name → channel
 	kindGaps     = 'g' // → apply.Gaps, as two stamps (8) each
 	kindHard     = 'h' // → savepb.Hard
@@ -20,13 +21,15 @@ const (
 	kindLog      = 'l' // index (8) → term (8), data
 	kindRecord   = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
 	kindProgress = 'p' // → savepb.Progress
+	kindUnproven = 'u' // → 1
 	kindResidue  = 'x' // period (4), a random number (8) → nothing
 
-	periodBytes = 4
-	prefixBytes = 3
-	idBytes     = len(chain.ID{})
-	hashBytes   = len(chain.Hash{})
-	markBytes   = idBytes + hashBytes
+	nameHashBytes = 16
+	periodBytes   = 4
+	prefixBytes   = 3
+	idBytes       = len(chain.ID{})
+	hashBytes     = len(chain.Hash{})
+	markBytes     = idBytes + hashBytes
 )
 
 // period numbers about 70 minutes of group time. Records are sorted by it first, so what retention
@@ -101,13 +104,19 @@ func tableEnd(key []byte) []byte {
 	return prefix(key[0], shardOf(key)+1, 0)
 }
 
-func (s *Shard) nameKey(name apply.Name) []byte {
+func (s *Shard) nameKey(name apply.Name) []byte { return s.hashKey(hashName(name)) }
+
+func (s *Shard) hashKey(hash [nameHashBytes]byte) []byte {
+	return append(prefix(kindName, s.number, nameHashBytes), hash[:]...)
+}
+
+func hashName(name apply.Name) [nameHashBytes]byte {
 	text := make([]byte, 0, 3*(1+chain.MaxNameBytes))
 	for _, part := range [...]string{name.Channel, name.User, name.Key} {
 		text = append(append(text, byte(len(part))), part...)
 	}
 	sum := sha256.Sum256(text)
-	return append(prefix(kindName, s.number, 16), sum[:16]...)
+	return [nameHashBytes]byte(sum[:])
 }
 
 func nameOf(channel string, record chain.Record) apply.Name {
@@ -118,7 +127,8 @@ func nameOf(channel string, record chain.Record) apply.Name {
 type channel struct {
 	head, gone apply.Mark
 	// A snapshot has brought the records after stagedAfter, through staged. Both are zero unless
-	// that is past the head. Those before may have expired at its sender.
+	// that is past the head. Those before may have expired at its sender. stagedAfter is pastLastSeq
+	// once the log has overwritten some, which may have given one its payload back.
 	staged      apply.Mark
 	stagedAfter uint64
 }

@@ -17,8 +17,10 @@ func (s *Store) Holds(number uint32) (epoch uint32, held bool, err error) {
 func (s *Store) Discard(number uint32) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	shard := &Shard{store: s, number: number}
+	shard := s.shard(number)
+	shard.changing.Lock()
+	defer shard.changing.Unlock()
 	shard.clearMessages(batch)
 	shard.clear(batch, kindGaps, kindHard, kindLog, kindProgress)
-	return batch.Commit(pebble.Sync)
+	return shard.commitState(batch, pebble.Sync)
 }

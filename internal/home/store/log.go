@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,16 +19,17 @@ import (
 // Shard is one seat's part of a Store. One goroutine calls Write, and any number the rest.
 //
 // Pebble shows a batch before it is synced. That is safe here, since the state only ever takes
-// entries that two seats have synced, and a crash keeps a prefix of the batches.
+// entries that two seats have synced, and a store opens only with a prefix of each writer's batches.
 type Shard struct {
+	*part
 	store  *Store
 	number uint32
 
 	base, last uint64
 	tails      tails
+	disputes   chan struct{}
 
-	// changing is held for any change of the state, and guards the rest.
-	changing sync.Mutex
+	// changing guards the rest.
 	epoch    uint32
 	progress *savepb.Progress
 	gaps     apply.Gaps
@@ -40,9 +40,16 @@ type Shard struct {
 	revisions *revisions
 }
 
+func (s *Store) shard(number uint32) *Shard {
+	return &Shard{
+		part: &s.parts[number], store: s, number: number, disputes: make(chan struct{}, 1),
+		grown: map[string]channel{}, revisions: &revisions{base: rand.Uint64()},
+	}
+}
+
 // Load opens a shard's part, and returns what its Replica starts from.
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
-	shard := &Shard{store: s, number: number, grown: map[string]channel{}, revisions: &revisions{base: rand.Uint64()}}
+	shard := s.shard(number)
 	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.holdsDamaged()}
 	gaps, err := shard.readGaps(s.db)
 	err = errors.Join(err, shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
@@ -85,7 +92,7 @@ func (s *Shard) Write(writes []*replica.Write) error {
 			options = pebble.Sync
 		}
 	}
-	return batch.Commit(options)
+	return s.pass(logWriter, batch, options)
 }
 
 // The methods that fill a batch ignore its errors, which only an indexed batch can have.
@@ -127,5 +134,6 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
 	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
+	s.putUnproven(batch, false)
 	s.noteResidue(batch, everyPeriod)
 }

@@ -44,14 +44,46 @@ func (s *Store) Rots() (rots []Rot, err error) {
 	tables, err := s.listTables()
 	for _, table := range tables {
 		if _, rotten := s.events.rotten.Load(fileOf(table)); rotten {
-			rot := Rot{shardOf(table.Smallest.UserKey), table.Smallest.UserKey, table.Largest.UserKey}
-			if !table.Largest.IsExclusiveSentinel() {
-				rot.Upper = append(slices.Clone(rot.Upper), 0)
-			}
-			rots = append(rots, rot)
+			rots = append(rots, rangeOf(table))
 		}
 	}
 	return rots, err
+}
+
+func rangeOf(table pebble.SSTableInfo) Rot {
+	rot := Rot{shardOf(table.Smallest.UserKey), table.Smallest.UserKey, table.Largest.UserKey}
+	if !table.Largest.IsExclusiveSentinel() {
+		rot.Upper = append(slices.Clone(rot.Upper), 0)
+	}
+	return rot
+}
+
+func (r Rot) spans(edge []byte) bool {
+	return bytes.Compare(r.Lower, edge) < 0 && bytes.Compare(edge, r.Upper) < 0
+}
+
+// widen takes in every damaged table that reaches across an edge of a range. Cutting the range out reads those tables.
+func (s *Store) widen(ctx context.Context, rot Rot) (Rot, error) {
+	tables, err := s.listTables()
+	for i := 0; err == nil && i < len(tables); i++ {
+		other := rangeOf(tables[i])
+		if !other.spans(rot.Lower) && !other.spans(rot.Upper) {
+			continue
+		}
+		if _, known := s.events.rotten.Load(fileOf(tables[i])); !known {
+			if err = s.scrubTable(tables[i], untilDone(ctx)); !errors.Is(err, ErrRotten) {
+				continue
+			}
+		}
+		if other.spans(rot.Lower) {
+			rot.Lower = other.Lower
+		}
+		if other.spans(rot.Upper) {
+			rot.Upper = other.Upper
+		}
+		return s.widen(ctx, rot)
+	}
+	return rot, err
 }
 
 // Range passes send the content of another seat's Rot, in pieces.
@@ -76,12 +108,24 @@ func (v *View) Range(lower, upper []byte, send func(*savepb.Pairs) error) error 
 }
 
 // Fetch passes take what another seat has in a range, and returns that seat's marks of the same moment.
-type Fetch func(epoch uint32, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
+type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error)
 
 func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, "mending") }
 
-// Mend replaces a Rot, one at a time in a Store. The shard's state stands still meanwhile.
+// Mend replaces a Rot and its damaged neighbours, one at a time in a Store, and checks the records that it brings.
 func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
+	rot, err := s.store.widen(ctx, rot)
+	if err == nil {
+		err = s.replace(ctx, rot, fetch)
+	}
+	if err != nil || rot.Lower[0] != kindRecord {
+		return err
+	}
+	return (&audit{Shard: s, wait: untilDone(ctx)}).run(rot.Lower, rot.Upper)
+}
+
+// replace keeps the shard's state still meanwhile.
+func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	channels := map[string]channel{}
@@ -95,23 +139,26 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	}
 	defer files.Remove(path) //nolint:errcheck // Pebble removes a file that it has taken.
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.store.tables.MakeWriterOptions(0, db.TableFormat()))
-	theirs, err := fetch(s.epoch, func(pairs *savepb.Pairs) error { return writePairs(table, rot, pairs, channels) })
+	theirs, err := fetch(s.epoch, rot, func(pairs *savepb.Pairs) error { return writePairs(table, rot, pairs, channels) })
 	if err = errors.Join(err, table.Close()); err == nil {
 		err = s.adoptGone(channels, theirs)
+	}
+	if err == nil {
+		// An ingest that must wait for a flush holds up every write.
+		err = db.Flush()
 	}
 	if err != nil {
 		return err
 	}
+	s.store.events.excising.Store(&rot)
+	defer s.store.events.excising.Store(nil)
 	span := pebble.KeyRange{Start: rot.Lower, End: rot.Upper}
 	if written, _ := table.Metadata(); written.HasPointKeys {
 		_, err = db.IngestAndExcise(ctx, []string{path}, nil, nil, span)
 	} else {
 		err = db.Excise(ctx, span)
 	}
-	if err != nil {
-		return s.store.events.check(err)
-	}
-	return db.Flush()
+	return s.store.events.check(err)
 }
 
 // writePairs leaves out the records that are past their channel's tip here.
@@ -152,5 +199,5 @@ func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) err
 			s.putChannel(batch, name, c)
 		}
 	}
-	return batch.Commit(pebble.Sync)
+	return s.commitState(batch, pebble.Sync)
 }

@@ -40,7 +40,7 @@ func (s *Store) migrate(m *netmap.Map) error {
 		return err
 	}
 	began, ctx := time.Now(), context.Background()
-	s.events.logger.Info("migrating the data folder", "to_format", Format, "channels", len(migrants))
+	s.events.logger.Info("migrating the data folder", "to_format", 2, "channels", len(migrants))
 	if err := s.makeRoom(ctx); err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (s *Store) migrate(m *netmap.Map) error {
 		c.shard.putChannel(batch, c.name, c.channel)
 	}
 	_ = batch.DeleteRange([]byte{kindRecord1}, []byte{kindRecord1 + 1}, nil)
-	_ = batch.Set(labelKey, labelOf(m), nil)
+	_ = batch.Set(labelKey, labelOf(2, m), nil)
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -68,9 +69,9 @@ func (s *Store) Purge(ctx context.Context, r *Residue) error {
 		return err
 	}
 	for number, periods := range r.periods {
-		shard := &Shard{store: s, number: number}
+		shard := s.shard(number)
 		from, to := shard.bounds(kindLog)
-		err = cmp.Or(s.rewrite(ctx, from, to), err)
+		err = cmp.Or(shard.rewriteRemnants(ctx), s.rewrite(ctx, from, to), err)
 		for _, p := range slices.Compact(periods) {
 			if from, to = shard.periodKey(p, 0), shard.periodKey(p+1, 0); p == everyPeriod {
 				from, to = shard.bounds(kindRecord)
@@ -94,17 +95,51 @@ func (s *Store) rewrite(ctx context.Context, from, to []byte) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(from, to))
-	for _, table := range slices.Concat(levels...) {
-		// A mending leaves tables that hide part of their file. Deleting a key that none has rewrites them.
-		if table.Virtual {
-			err = errors.Join(err, s.db.Delete(append(slices.Clone(table.Smallest.UserKey), 0), pebble.NoSync))
+	return s.events.check(s.db.Compact(ctx, from, to, false))
+}
+
+// remnants lists the shard's tables of records that a mending has cut. Each hides the rest of its file.
+func (s *Shard) remnants() ([]pebble.SSTableInfo, error) {
+	levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(s.bounds(kindRecord)))
+	return slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return !table.Virtual }), err
+}
+
+// rewriteRemnants writes each one's first key again, since Pebble rewrites a table only for a newer key within its bounds.
+func (s *Shard) rewriteRemnants(ctx context.Context) error {
+	remnants, err := s.remnants()
+	for _, table := range remnants {
+		span := rangeOf(table)
+		if err == nil {
+			err = s.repair(func(batch *pebble.Batch) error {
+				value, err := s.store.get(s.store.db, span.Lower)
+				if value == nil {
+					return errors.Join(err, batch.Delete(span.Lower, nil))
+				}
+				return batch.Set(span.Lower, value, nil)
+			})
+		}
+		if err == nil {
+			err = s.store.rewrite(ctx, span.Lower, span.Upper)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		remnants, err = s.remnants()
 	}
-	return s.events.check(s.db.Compact(ctx, from, to, false))
+	if err == nil && len(remnants) > 0 {
+		return fmt.Errorf("table %s still hides what a mending cut out of it", fileOf(remnants[0]))
+	}
+	return err
+}
+
+// RetryRemovals deletes the files that Pebble has failed to, which it does not try again before the next start.
+func (s *Store) RetryRemovals() (err error) {
+	for name := range s.disk.undeleted.Range {
+		s.disk.undeleted.Delete(name)
+		if failure := s.disk.Remove(name.(string)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 // wipeLogs flushes, and empties the logs that this frees. Pebble keeps those for reuse, which halves the time of a sync.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -22,16 +21,26 @@ type pace func(bytes int) error
 
 func unpaced(int) error { return nil }
 
+func untilDone(ctx context.Context) pace { return func(int) error { return ctx.Err() } }
+
+func slowly(ctx context.Context) pace {
+	limiter := rate.NewLimiter(scrubRate, scrubRate)
+	return func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) }
+}
+
 // Scrub reads every table once, so that damage is found and mended while the other seats' copies are
 // sound. The order is random, so that no table is left out by restarts.
 func (s *Store) Scrub(ctx context.Context) error {
 	tables, err := s.listTables()
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
-	limiter := rate.NewLimiter(scrubRate, scrubRate)
+	wait := slowly(ctx)
 	for _, table := range tables {
-		if err == nil {
-			err = s.scrubTable(table, func(bytes int) error { return limiter.WaitN(ctx, min(bytes, scrubRate)) })
+		if err == nil || errors.Is(err, ErrRotten) {
+			err = s.scrubTable(table, wait)
 		}
+	}
+	if errors.Is(err, ErrRotten) {
+		return nil
 	}
 	return err
 }
@@ -53,12 +62,12 @@ func (s *Store) scrubNow(name string) {
 	}
 }
 
-// scrubTable reports damage as any read would, and returns other errors.
+// scrubTable reports and returns damage as any read would.
 func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
 	err := s.checkTable(s.folder.fs.PathJoin(s.folder.dir, databaseName, fileOf(table)), wait)
 	switch {
-	case pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO):
-		_ = s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)
+	case pebble.IsCorruptionError(err):
+		return s.events.noteTable(fileOf(table), table.Smallest.UserKey, table.Largest.UserKey, err)
 	case !errors.Is(err, fs.ErrNotExist): // A compaction has replaced it.
 		return err
 	}
@@ -67,7 +76,7 @@ func (s *Store) scrubTable(table pebble.SSTableInfo, wait pace) error {
 
 // checkTable goes past Pebble's cache, which would hide damage and lose its content.
 func (s *Store) checkTable(path string, wait pace) error {
-	file, err := s.folder.fs.Open(path)
+	file, err := s.disk.Open(path)
 	if err != nil {
 		return err
 	}

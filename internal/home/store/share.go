@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,12 +26,15 @@ const (
 // or the memtables would fill faster than they are flushed, until Pebble stopped all writes.
 type sharedDisk struct {
 	vfs.FS
+	events    *events
 	logged    atomic.Int64
 	slowUntil atomic.Pointer[time.Time]
 
 	// naming is held while a log is reused, emptied or removed, and guards wiping.
 	naming sync.Mutex
 	wiping bool
+	// undeleted has the names of files that are of no use, and may hold deleted text.
+	undeleted sync.Map
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -56,7 +60,11 @@ func (d *sharedDisk) Remove(name string) error {
 		d.naming.Lock()
 		defer d.naming.Unlock()
 	}
-	return d.FS.Remove(name)
+	err := d.FS.Remove(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")) {
+		d.undeleted.Store(name, true)
+	}
+	return err
 }
 
 // Link makes Pebble copy. A backup of hard links would share any damage with the live tables.

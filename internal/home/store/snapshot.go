@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,9 +50,9 @@ func (r *Refill) resume(name string, c channel) uint64 {
 
 // leg is one stretch to send.
 type leg struct {
-	name    string
-	period  period
-	through uint64
+	name           string
+	period         period
+	first, through uint64
 }
 
 // plan lists the stretches in the order of their keys, so that both disks work from one end to the other.
@@ -64,7 +65,7 @@ func (r *Refill) plan(from moment) (legs []leg, err error) {
 		stretches, err := r.shard.stretchesFrom(from, name, next)
 		for _, st := range slices.Backward(stretches) {
 			if st.first <= head {
-				legs, head = append(legs, leg{name, st.period, head}), st.first-1
+				legs, head = append(legs, leg{name, st.period, st.first, head}), st.first-1
 			}
 		}
 		return err
@@ -133,12 +134,22 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	if err != nil {
 		return nil, err
 	}
+	ahead := maps.Clone(r.theirs)
 	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
-		if c.head.ID.Seq() > r.theirs[name].head.ID.Seq() {
+		if theirs := r.theirs[name].head; c.head.ID.Seq() > theirs.ID.Seq() {
 			changed = append(changed, channel{head: c.head, gone: c.gone}.mark(name))
+		} else if c.head != theirs {
+			return nil
 		}
+		delete(ahead, name)
 		return nil
 	})
+	for name, other := range ahead {
+		// The other seat would skip whatever this one has put under numbers that it has already.
+		if seq := other.head.ID.Seq(); err == nil && seq > 0 {
+			err = r.shard.dispute(name, seq)
+		}
+	}
 	gaps, gapsErr := r.shard.readGaps(v.moment)
 	return append(changed, &savepb.Mark{Channel: gapsMark, Head: encodeGaps(gaps)}), errors.Join(err, gapsErr)
 }
@@ -154,8 +165,17 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkRun(name, c, run); err != nil || run.Len() == 0 || run.Through() <= c.head.ID.Seq() {
+	if err := s.checkRun(name, c.head, run); err != nil || run.Len() == 0 || run.Through() <= c.head.ID.Seq() {
 		return err
+	}
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	if differs := s.checkRun(name, c.staged, run); differs != nil {
+		// Two senders disagree. The next snapshot begins at the head.
+		if err := s.dropPastHead(batch, name, &c); err != nil {
+			return err
+		}
+		return errors.Join(differs, s.commitState(batch, pebble.NoSync))
 	}
 	run = run.Since(c.head.ID.Seq())
 	current := periodOf(run.Record(run.After() + 1).ID().Stamp())
@@ -166,8 +186,6 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 	if len(first) != 8 || binary.BigEndian.Uint64(first) > run.After()+1 {
 		current = everyPeriod
 	}
-	batch := s.store.db.NewBatch()
-	defer batch.Close()
 	if err := s.putRun(batch, name, current, run); err != nil {
 		return err
 	}
@@ -177,6 +195,47 @@ func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 	c.staged = lastOf(run)
 	s.putChannel(batch, name, c)
 	return s.commitState(batch, pebble.NoSync)
+}
+
+// CheckStaged checks, before a snapshot is installed, that what is stored leads to each of its heads.
+func (s *Shard) CheckStaged(marks []*savepb.Mark) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, mark := range marks {
+		if mark.Channel == gapsMark {
+			continue
+		}
+		c, err := s.channel(s.store.db, mark.Channel)
+		theirs, markErr := parseMark(mark)
+		if err := errors.Join(err, markErr); err != nil {
+			return err
+		}
+		head := theirs.head
+		if head == c.head || head == theirs.gone || head.ID.Seq() < c.head.ID.Seq() {
+			continue
+		}
+		hash := c.staged.Hash
+		if head.ID.Seq() < c.staged.ID.Seq() {
+			if _, hash, err = s.record(mark.Channel, head.ID); err != nil {
+				return err
+			}
+		}
+		if hash != head.Hash || c.stagedAfter != pastLastSeq && c.stagedAfter > max(c.head.ID.Seq(), theirs.gone.ID.Seq()) {
+			return s.dispute(mark.Channel, head.ID.Seq())
+		}
+	}
+	return nil
+}
+
+// redoStagedDeletions carries out again those that a head is about to pass.
+func (s *Shard) redoStagedDeletions(batch *pebble.Batch, name string, after, through uint64) error {
+	return s.scanRecords(s.store.db, name, after+1, through, func(value []byte) (bool, error) {
+		record, _, err := decodeRecord(value)
+		if err == nil && !record.Deletes().IsZero() {
+			err = s.eraseStored(batch, name, record.Deletes())
+		}
+		return true, err
+	})
 }
 
 func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
@@ -194,8 +253,14 @@ func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 		if err := errors.Join(err, markErr); err != nil {
 			return err
 		}
-		c.moveHead(theirs.head)
-		c.raiseGone(theirs.gone)
+		if c.raiseGone(theirs.gone); c.stagedAfter == pastLastSeq {
+			if err := s.redoStagedDeletions(batch, mark.Channel, max(c.head.ID.Seq(), c.gone.ID.Seq()), theirs.head.ID.Seq()); err != nil {
+				return err
+			}
+		}
+		if theirs.head.ID.Seq() > c.head.ID.Seq() {
+			c.moveHead(theirs.head)
+		}
 		s.putChannel(batch, mark.Channel, c)
 	}
 	return nil

@@ -87,14 +87,15 @@ func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Chang
 	}
 	for _, added := range changes.Runs {
 		c := s.grown[added.Channel]
-		if err := s.checkRun(added.Channel, c, added.Run); err != nil {
-			return nil, err
+		if s.checkRun(added.Channel, c.staged, added.Run) != nil {
+			if err := s.dropPastHead(batch, added.Channel, &c); err != nil {
+				return nil, err
+			}
 		}
 		if err := s.putRun(batch, added.Channel, c.openPeriod(), added.Run); err != nil {
 			return nil, err
 		}
 		if c.moveHead(lastOf(added.Run)); !c.staged.ID.IsZero() {
-			// This may have given a staged record its payload back, so a snapshot must bring the deletion again.
 			c.stagedAfter = pastLastSeq
 		}
 		s.grown[added.Channel] = c
@@ -125,12 +126,10 @@ func (l notingLedger) Head(name string) (apply.Mark, error) {
 	return c.head, err
 }
 
-// checkRun finds a disk that holds another history than the leader's.
-func (s *Shard) checkRun(name string, c channel, run chain.Run) error {
-	for _, mark := range [...]apply.Mark{c.head, c.staged} {
-		if seq := mark.ID.Seq(); seq > 0 && seq >= run.After() && seq <= run.Through() && run.HashAt(seq) != mark.Hash {
-			return s.store.events.check(damaged("channel %q differs from the leader's at seq %d", name, seq))
-		}
+// checkRun finds a run of another history than a mark's.
+func (s *Shard) checkRun(name string, mark apply.Mark, run chain.Run) error {
+	if seq := mark.ID.Seq(); seq > 0 && seq >= run.After() && seq <= run.Through() && run.HashAt(seq) != mark.Hash {
+		return s.dispute(name, seq)
 	}
 	return nil
 }
@@ -187,6 +186,8 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 			return nil, err
 		}
 		progress = changes.Progress
+		// The operator has chosen this copy.
+		s.putUnproven(batch, false)
 		progress.Ends = withEnd(s.progress, s.epoch)
 	default:
 		s.clearMessages(batch)
@@ -200,4 +201,16 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	s.putWrite(batch, w)
 	defer s.tails.restart(s.epoch, chain.Stamp(progress.Stamp))
 	return progress, s.commitState(batch, pebble.Sync)
+}
+
+// repair commits what fill puts in a batch, while nothing else changes the state.
+func (s *Shard) repair(fill func(*pebble.Batch) error) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil || batch.Empty() {
+		return err
+	}
+	return s.commitState(batch, pebble.NoSync)
 }

@@ -39,6 +39,8 @@ type Store struct {
 	db     *pebble.DB
 	events *events
 	disk   *sharedDisk
+	// parts has one for each of the network's shards.
+	parts []part
 	// tables is how to read and write one.
 	tables *pebble.Options
 	// copying keeps a purge from emptying a log that a backup has yet to copy.
@@ -72,14 +74,18 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 		db, err = pebble.Open(path, options)
 		return err
 	})
-	if err != nil && (len(names) == 0 || !showsDamage(err)) {
+	if errors.Is(err, errWedged) {
+		// Pebble cannot be closed, so this process cannot use the folder again.
+		aside, failure := f.SetAside()
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w: start the bridge again, to refill what was moved to %s", f.dir, err, aside), failure)
+	} else if err != nil && (len(names) == 0 || !showsDamage(err)) {
 		return nil, fmt.Errorf("data folder %s: %w", f.dir, err)
 	} else if err != nil {
 		return nil, damaged("%w", err)
 	}
 	events.compactions.allow()
 	options.EnsureDefaults()
-	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options}
+	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
 	if err = events.unlessDead(func() error { return s.prepare(m, restored) }); err == nil {
 		return s, nil
 	}
@@ -96,7 +102,10 @@ func showsDamage(err error) bool {
 }
 
 func (s *Store) prepare(m *netmap.Map, restored bool) error {
-	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath())); err != nil || !restored {
+	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath())); err != nil {
+		return err
+	}
+	if err := s.takeBatons(); err != nil || !restored {
 		return err
 	}
 	return s.distrustBackup()
@@ -104,13 +113,14 @@ func (s *Store) prepare(m *netmap.Map, restored bool) error {
 
 func tuned(disk vfs.FS, events *events) *pebble.Options {
 	options := &pebble.Options{
-		FS: &sharedDisk{FS: disk}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: &sharedDisk{FS: disk, events: events}, Logger: events, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4, L0StopWritesThreshold: 200, LBaseMaxBytes: 512 << 20, MaxOpenFiles: files.StoreShare(files.Limit()) * 9 / 10,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  events.foundCorruption,
 			BackgroundError: events.failedInBackground,
+			CompactionEnd:   events.compactionEnded,
 			FlushEnd:        events.flushEnded,
 		},
 	}
@@ -121,6 +131,8 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, tableEnd(key), nil
 	}
+	// Otherwise a mending that cannot be done is logged as done, and every flush fails from then on.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	// Payloads are opaque, and often encrypted.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

@@ -69,26 +69,33 @@ func (s *Shard) scanRecords(from reader, name string, first, through uint64, vis
 func (s *Shard) dropStaged() error {
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	err := s.eachChannel(s.store.db, func(name string, c channel) error {
-		if c.staged.ID.IsZero() {
-			return nil
-		}
-		next := c.head.ID.Seq() + 1
-		lower, upper := s.stretchKey(name, periodOf(c.head.ID.Stamp())), s.stretchKey(name, everyPeriod)
-		c.unstage()
-		s.putChannel(batch, name, c)
-		return s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) {
-			p := period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
-			s.noteResidue(batch, p)
-			err := batch.DeleteRange(s.recordKey(p, name, next), s.recordKey(p, name, pastLastSeq), nil)
-			if len(value) == 8 && binary.BigEndian.Uint64(value) >= next {
-				err = errors.Join(err, batch.Delete(key, nil))
-			}
-			return true, err
-		})
-	})
-	if err != nil {
+	if err := s.eachChannel(s.store.db, func(name string, c channel) error { return s.dropPastHead(batch, name, &c) }); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.commitState(batch, pebble.NoSync)
+}
+
+// dropPastHead goes by what is stored, since a snapshot that begins again lowers the staged mark.
+func (s *Shard) dropPastHead(batch *pebble.Batch, name string, c *channel) error {
+	if !c.staged.ID.IsZero() {
+		c.unstage()
+		s.putChannel(batch, name, *c)
+	}
+	next := c.head.ID.Seq() + 1
+	lower, upper := s.stretchKey(name, periodOf(c.head.ID.Stamp())), s.stretchKey(name, everyPeriod)
+	return s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) {
+		if len(value) == 8 && binary.BigEndian.Uint64(value) >= next {
+			_ = batch.Delete(key, nil)
+		}
+		p := period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
+		from, to := s.recordKey(p, name, next), s.recordKey(p, name, pastLastSeq)
+		stored := false
+		err := s.store.scan(s.store.db, from, to, func(_, _ []byte) (bool, error) { stored = true; return false, nil })
+		// A survivor cannot have a table mended before it has begun the epoch.
+		if rotten := errors.Is(err, ErrRotten); stored || rotten {
+			s.noteResidue(batch, p)
+			return true, batch.DeleteRange(from, to, nil)
+		}
+		return true, err
+	})
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
@@ -118,19 +116,14 @@ func (s *Shard) deleteExpired(v *View, expired []expiry, endsPass bool) error {
 	for p := range periods {
 		s.noteResidue(batch, p)
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.commitState(batch, pebble.NoSync)
 }
 
 // forgetName leaves a send key alone if it has been used again since.
 func (s *Shard) forgetName(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
 	ids, err := s.store.get(s.store.db, key)
-	if err != nil {
+	if err != nil || hasID(ids, func(id chain.ID) bool { return id.Stamp() >= cutoff }) {
 		return err
-	}
-	for raw := range slices.Chunk(ids, idBytes) {
-		if chain.IDFromBytes(raw).Stamp() >= cutoff {
-			return nil
-		}
 	}
 	return batch.Delete(key, nil)
 }

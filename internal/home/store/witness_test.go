@@ -120,7 +120,9 @@ func TestDiscardingAShardLeavesItsNeighbours(t *testing.T) {
 	ok(s.store.Discard(s.number))
 	s.purge()
 	ok(s.store.scan(s.store.db, []byte{labelKey[0] + 1}, nil, func(key, _ []byte) (bool, error) {
-		t.Errorf("key %q is left", key)
+		if key[0] != kindBaton {
+			t.Errorf("key %q is left", key)
+		}
 		return true, nil
 	}))
 }
