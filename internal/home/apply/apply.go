@@ -99,6 +99,9 @@ type overlay struct {
 	replays         bool
 }
 
+// Func is Entries or Replay.
+type Func func(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error)
+
 // Entries applies entries, which follow from, without changing the ledger.
 func Entries(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*Changes, error) {
 	return walk(ledger, shard, epoch, from, entries, false)

@@ -255,7 +255,9 @@ func TestARestoredBackupBeginsANewEpoch(t *testing.T) {
 	oldDisk := c.nodes[2].copyDisk(0)
 	c.losePower(0, survivor)
 	survivor.dir = "/backups/one"
-	c.publish(func(m *netmap.Map) { m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, survivor.name, true })
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, survivor.name, true
+	})
 	c.start(survivor)
 	c.awaitCleared(c.nodes...)
 	kept = append(kept, c.save("club", "c", []byte("another")))

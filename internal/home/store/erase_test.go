@@ -68,3 +68,20 @@ func TestADeletionReachesASeatByAnyWay(t *testing.T) {
 		}
 	}
 }
+
+func TestAForceKeepsTheDeletionsInTheRestOfTheLog(t *testing.T) {
+	leader, survivor := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	log := []*raftpb.Entry{slowEntry(1, "club", 0), slowEntry(2, "club", 0)}
+	applied, renamed := leader.commit(log[0]).ID, leader.commit(log[1]).ID
+	log = append(log, deletion(3, "ada", false, renamed), deletion(4, "ada", false, applied))
+	survivor.commit(log[0])
+	must(survivor.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: 2, BaseTerm: 2, BaseIndex: 5}, Rebuild: &replica.Rebuild{Found: true, Tail: log[1:]},
+	}))
+	if !survivor.erased(1) || !survivor.erased(2) {
+		t.Fatal("a deleted message has its payload")
+	}
+	if run := must(survivor.Page("club", 0, 4)); run.Record(3).Deletes() != run.Record(2).ID() || run.Record(4).Deletes() != applied {
+		t.Errorf("the deletions name %v", run.Deleted())
+	}
+}

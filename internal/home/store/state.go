@@ -67,7 +67,7 @@ func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
 	defer s.changing.Unlock()
 	batch := s.store.db.NewBatch()
 	defer batch.Close()
-	changes, err := s.putEntries(batch, job)
+	changes, err := s.putEntries(batch, job, apply.Entries)
 	if err != nil {
 		clear(s.grown)
 		return nil, err
@@ -77,11 +77,11 @@ func (s *Shard) Apply(job replica.Apply) (*apply.Changes, error) {
 	return changes, s.commitState(batch, pebble.NoSync)
 }
 
-func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply) (*apply.Changes, error) {
+func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply, applyAll apply.Func) (*apply.Changes, error) {
 	if len(s.grown) > maxGrown {
 		clear(s.grown)
 	}
-	changes, err := apply.Entries(notingLedger{s}, s.number, job.Epoch, s.progress, job.Entries)
+	changes, err := applyAll(notingLedger{s}, s.number, job.Epoch, s.progress, job.Entries)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +181,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 		if err := s.dropStaged(); err != nil {
 			return nil, err
 		}
-		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: w.Rebuild.Tail})
+		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: w.Rebuild.Tail}, apply.Replay)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,63 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// forceFromLastCopy loses the other two disks, and returns the channel as the new epoch has it.
+func (c *cluster) forceFromLastCopy(survivor *node) []chain.Record {
+	c.stop(c.nodes...)
+	for _, n := range c.followers(survivor) {
+		n.dir = "/new-disk"
+	}
+	survivor.cut.Store(false)
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, survivor.name, true
+	})
+	c.start(c.nodes...)
+	c.save("club", "after the force", nil)
+	return c.history(c.awaitLeader(), "club")
+}
+
+// expectToFail marks a test of the open bug in journal/bugs/K12.md.
+func expectToFail(t *testing.T, failed bool, how string) {
+	t.Helper()
+	if !failed {
+		t.Fatal("K12 does not show: make this an ordinary test, and take it out of the known issues")
+	}
+	t.Skip("expected to fail (K12):", how)
+}
+
+func TestAForceFromAnOlderCopyKeepsALaterDeletion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	id := c.save("club", "k", []byte("secret"))
+	c.wantHistory("club", []chain.ID{id}, c.nodes...)
+	survivor := c.followers(c.awaitLeader())[0]
+	c.stop(survivor)
+	if ack := c.send(deletionOf(id)); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	expectToFail(t, !c.forceFromLastCopy(survivor)[0].Erased(), "the deleted text is back")
+}
+
+func TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.wantHistory("club", []chain.ID{c.save("club", "first", nil)}, c.nodes...)
+	survivor, stray := c.awaitLeader(), newSend("club", "k", []byte("stray"))
+	survivor.cut.Store(true)
+	if ack := attempt(survivor.host.Load(), stray); ack.Problem.GetCode() != wire.Code_CODE_UNKNOWN {
+		t.Skip("the leader stepped down before it had logged the attempt: ", ack)
+	}
+	c.stop(survivor)
+	c.save("club", "k", []byte("rival"))
+	if ack := c.send(stray); ack.Problem.GetCode() != wire.Code_CODE_KEY_REUSED {
+		t.Fatal(ack)
+	}
+	expectToFail(t, string(c.forceFromLastCopy(survivor)[1].Payload()) == "stray", "the send has taken its rival's place")
+}
