@@ -11,4 +11,4 @@ A sync before every ack was rejected: the third seat's answer nearly always come
 as well as two old folders, and reaches only entries that a third seat in touch had yet to sync, for up to 0.4 s.
 
 It costs one unsynced write for each applied batch, and a second sync before each ack while a seat is down or behind.
-Tests: `TestTwoDataFoldersThatGoBackByOneMessageWaitToBeForced`, `TestTheWitnessHasEachEntryAtOnceAndNeverGoesBack` and `TestALongLogOfAnEarlierTermDoesNotHideWhatTheWitnessesKnow`.
+Tests: `TestTwoDataFoldersThatGoBackByOneMessageWaitToBeForced`, `TestALeaderSyncsItsWitnessOnlyWhileTheThirdSeatLags`, `TestTheWitnessHasEachEntryAtOnceAndNeverGoesBack` and `TestALongLogOfAnEarlierTermDoesNotHideWhatTheWitnessesKnow`.

@@ -117,7 +117,7 @@ func (s *seat) run(job stateJob) error {
 		close(job.rebuilt)
 		return err
 	}
-	s.host.witness.Note(s.shard, job.apply.Witness())
+	s.testify(job.apply)
 	changes, err := s.disk.Apply(job.apply)
 	if err != nil {
 		return err

@@ -29,6 +29,8 @@ type bridge struct {
 	slowness time.Duration
 	process  *process
 	losses   []replica.Loss
+	// scarce is that of the last entries applied.
+	scarce bool
 
 	// suspect is set from damage or seating until the bridge confirms a read under that map or a later one.
 	suspect      bool
@@ -195,7 +197,10 @@ func (b *bridge) Offer(offer replica.Message, im seat.Image) {
 	b.Soon(took+b.latency(), func() { p.Core.SnapshotEnded(offer.To) })
 }
 
-func (b *bridge) Applied(job replica.Apply, changes *apply.Changes) { b.checkApplied(job, changes) }
+func (b *bridge) Applied(job replica.Apply, changes *apply.Changes) {
+	b.scarce = job.Scarce
+	b.checkApplied(job, changes)
+}
 
 func (b *bridge) Rebuilt(rebuild *replica.Rebuild, before, after seat.Image) {
 	if !rebuild.Found && rebuild.Manifest != nil {

@@ -101,6 +101,25 @@ func TestOneWitnessNoticesThatNoSeatHasWhatItApplied(t *testing.T) {
 	})
 }
 
+func TestALeaderSyncsItsWitnessOnlyWhileTheThirdSeatLags(t *testing.T) {
+	script(t, fair, func(w *world, a, _, c *bridge) {
+		for _, lag := range []func(){func() { w.isolate(c) }, func() { c.slowness = 3 * time.Second }} {
+			if w.save(); a.scarce {
+				broken("it is synced though all three keep up")
+			}
+			lag()
+			w.save()
+			w.run(400 * ms)
+			if w.save(); !a.scarce {
+				broken("it is not synced though only two take entries")
+			}
+			w.reconnect()
+			c.slowness = 0
+			w.run(5 * time.Second)
+		}
+	})
+}
+
 // The deposed leader's log reaches the witnessed index, with entries that were never saved.
 func TestALongLogOfAnEarlierTermDoesNotHideWhatTheWitnessesKnow(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
