@@ -72,6 +72,14 @@ func (f *Folder) SetAside() (string, error) {
 	}
 }
 
+// neverOpened reports whether a database's files are only what Pebble writes first, before it can take any
+// data. A first start that is killed or meets a full disk leaves those.
+func neverOpened(names []string) bool {
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+		return name != "LOCK" && name != "MANIFEST-000001" && !strings.HasPrefix(name, "marker.format-version.")
+	})
+}
+
 func (f *Folder) holdsDamaged() bool {
 	names, _ := f.fs.List(f.dir)
 	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })

@@ -56,6 +56,9 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	path := f.fs.PathJoin(f.dir, databaseName)
 	names, _ := f.fs.List(path)
 	restored, err := f.isBackup()
+	if err == nil && !restored && neverOpened(names) {
+		names, err = nil, f.fs.RemoveAll(path)
+	}
 	if err == nil && len(names) == 0 && !f.holdsDamaged() {
 		err = f.checkNew(restored)
 	}
