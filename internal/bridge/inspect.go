@@ -27,7 +27,7 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	unreached := b.probeBridges()
 	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
-	answer.Copies = b.host.Copies()
+	answer.Copies, answer.Purging = b.host.Copies()
 	if request.User != "" {
 		answer.User = b.userStatus(request.User)
 	}

@@ -22,8 +22,10 @@ type Status struct {
 	DiskLow  bool     `json:"disk_low,omitempty"`
 	// RolledBack lists the shards that, in their present epoch, have lost messages which they had fed it.
 	RolledBack []uint32 `json:"rolled_back,omitempty"`
-	// Copies says how far its log of each shard goes. Only an operator's Inspect has it.
-	Copies map[uint32]replica.Copy `json:"copies,omitempty"`
+	// Copies says how far its log of each shard goes. Purging is set while deleted text is still on its disk.
+	// Only an operator's Inspect has them.
+	Copies  map[uint32]replica.Copy `json:"copies,omitzero"`
+	Purging bool                    `json:"purging,omitempty"`
 	// Kept lists the shards whose seat it has lost, and whose data it still has.
 	Kept []uint32 `json:"kept,omitempty"`
 	// Feeds has an entry for every shard of the network.

@@ -15,12 +15,21 @@ import (
 
 // editCommand is a command that makes one change to the map.
 func editCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) *cobra.Command {
-	return withNetwork(cmd, changeBy(cmd, edit))
+	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		change, err := edit(args)
+		if err != nil {
+			return err
+		}
+		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), change, say))
+	})
 }
 
-// moveSeatsCommand is editCommand for a change that moves seats.
-func moveSeatsCommand(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) *cobra.Command {
-	return withSeats(cmd, changeBy(cmd, edit))
+func afterChange(ctx context.Context, network *operate.Network, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	warn(operate.Weaknesses(network.Map))
+	return settleMoves(ctx, network)
 }
 
 // withSeats is withNetwork for a command that may move seats.
@@ -30,20 +39,6 @@ func withSeats(cmd *cobra.Command, run func(network *operate.Network, args []str
 		network.TrustDisks = *yes
 		return run(network, args)
 	})
-}
-
-func changeBy(cmd *cobra.Command, edit func(args []string) (operate.Edit, error)) func(*operate.Network, []string) error {
-	return func(network *operate.Network, args []string) error {
-		change, err := edit(args)
-		if err == nil {
-			err = network.Change(cmd.Context(), change, say)
-		}
-		if err != nil {
-			return err
-		}
-		warn(operate.Weaknesses(network.Map))
-		return settleMoves(cmd.Context(), network)
-	}
 }
 
 // settleMoves lets the bridges that have lost seats delete their copies.
@@ -85,20 +80,28 @@ func removeCommand() *cobra.Command {
 }
 
 func replaceCommand() *cobra.Command {
-	return moveSeatsCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "replace OLD NEW",
 		Short: "Give a bridge's seats to an added one, and retire its key",
-		Long:  "Give all of OLD's seats to NEW, retire OLD's key, and wait until NEW has recovered each shard. OLD may be dead.",
-		Args:  cli.Arguments(2, 2),
-	}, func(args []string) (operate.Edit, error) { return operate.Replace(args[0], args[1]), nil })
+		Long: "Give all of OLD's seats to NEW, wait until NEW has recovered each shard, and retire OLD's key.\n" +
+			"If OLD answers, it deletes its copy of the messages before it is retired. If not, it is retired at once.",
+		Args: cli.Arguments(2, 2),
+	}
+	return withSeats(cmd, func(network *operate.Network, args []string) error {
+		return afterChange(cmd.Context(), network, network.ReplaceBridge(cmd.Context(), args[0], args[1], say))
+	})
 }
 
 func moveCommand() *cobra.Command {
-	return moveSeatsCommand(&cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)},
-		func(args []string) (operate.Edit, error) {
-			shard, err := parseShard(args[0])
-			return operate.Move{Shard: shard, From: args[1], To: args[2]}.Apply, err
-		})
+	cmd := &cobra.Command{Use: "move SHARD FROM TO", Short: "Move one seat, and wait until it is cleared", Args: cli.Arguments(3, 3)}
+	return withSeats(cmd, func(network *operate.Network, args []string) error {
+		shard, err := parseShard(args[0])
+		if err != nil {
+			return err
+		}
+		move := operate.Move{Shard: shard, From: args[1], To: args[2]}
+		return afterChange(cmd.Context(), network, network.Change(cmd.Context(), move.Apply, say))
+	})
 }
 
 func parseShard(text string) (uint32, error) {

@@ -97,16 +97,20 @@ func (move Move) Apply(m *netmap.Map) error {
 	return nil
 }
 
-// Replace gives all of a bridge's seats to another, and retires its key.
-func Replace(old, successor string) Edit {
+func moveAll(from, to string) Edit {
 	return func(m *netmap.Map) error {
-		for _, shard := range m.ShardsOf(old) {
-			if err := (Move{Shard: shard, From: old, To: successor}).Apply(m); err != nil {
+		for _, shard := range m.ShardsOf(from) {
+			if err := (Move{Shard: shard, From: from, To: to}).Apply(m); err != nil {
 				return err
 			}
 		}
-		return cmp.Or(checkNamed(m, successor), Remove(old)(m))
+		return checkNamed(m, to, from)
 	}
+}
+
+// Replace gives all of a bridge's seats to another, and retires its key.
+func Replace(old, successor string) Edit {
+	return func(m *netmap.Map) error { return cmp.Or(moveAll(old, successor)(m), Remove(old)(m)) }
 }
 
 // Force starts a new epoch in each shard, from the disk of the first survivor that is seated in it.

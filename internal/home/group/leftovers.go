@@ -52,20 +52,27 @@ func (h *Host) discardLeftover() error {
 // Kept returns the shards whose seat this bridge has lost and could be given back, with its data.
 func (h *Host) Kept() []uint32 { return *h.kept.Load() }
 
-// Copies says how far the bridge's log of each shard goes, with or without a seat there.
-func (h *Host) Copies() map[uint32]replica.Copy {
-	// A store that is being closed has none to offer.
+// Copies says how far the bridge's log of each shard goes, with or without a seat there, and whether
+// text that it has deleted is still on the disk. It returns nil if the store cannot tell.
+func (h *Host) Copies() (copies map[uint32]replica.Copy, purging bool) {
+	// A store that is being closed may wait for a backup.
 	if !h.storeMu.TryRLock() {
-		return nil
+		return nil, false
 	}
 	defer h.storeMu.RUnlock()
-	copies := map[uint32]replica.Copy{}
-	for shard := uint32(0); h.store != nil && int(shard) < len(h.netmap.Load().Shards); shard++ {
-		if held, err := h.store.Copy(shard); err == nil && held.Index > 0 {
+	if h.store == nil {
+		return nil, false
+	}
+	copies = map[uint32]replica.Copy{}
+	for shard := range uint32(len(h.netmap.Load().Shards)) {
+		if held, err := h.store.Copy(shard); err != nil {
+			return nil, false
+		} else if held.Index > 0 {
 			copies[shard] = held
 		}
 	}
-	return copies
+	residue, err := h.store.Residue()
+	return copies, err != nil || len(residue.Logs) > 0
 }
 
 // DiskLow reports whether free disk is below its first mark.

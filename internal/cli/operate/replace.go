@@ -1,0 +1,86 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// purgeTime is the longest that a bridge takes to get deleted text off its disk.
+const purgeTime = 5 * time.Minute
+
+// ReplaceBridge gives all of a bridge's seats to another, and retires its key. A retired bridge cannot
+// run, so one that answers first gets the time to delete its copy of the messages.
+func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say func(string)) error {
+	if n.Map.Named(old) == nil {
+		// Change knows the reason better: the folder may be behind, or ahead.
+		return n.Change(ctx, Replace(old, successor), say)
+	}
+	reports, err := n.visitAll(ctx, []netmap.Bridge{*n.Map.Named(old)}, visit{})
+	if err != nil {
+		return err
+	}
+	deleted := false
+	if reports[0].Status == nil {
+		err = n.Change(ctx, Replace(old, successor), say)
+	} else {
+		deleted, err = n.replaceRunning(ctx, old, successor, say)
+	}
+	if err == nil && !deleted {
+		say(fmt.Sprintf("%s may still have messages in its data folder: wipe that before you give up its disk", old))
+	}
+	return err
+}
+
+func (n *Network) replaceRunning(ctx context.Context, old, successor string, say func(string)) (deleted bool, err error) {
+	if len(n.Map.ShardsOf(old)) > 0 {
+		err = n.Change(ctx, func(m *netmap.Map) error {
+			if len(m.ShardsOf(old)) == 0 {
+				return fmt.Errorf("nothing was changed: %q has just lost its seats", old)
+			}
+			return moveAll(old, successor)(m)
+		}, say)
+	} else if err = checkNamed(n.Map, successor); err == nil {
+		err = n.FinishMoves(ctx, say)
+	}
+	if err != nil {
+		return false, err
+	}
+	survey, err := n.Survey(ctx, "")
+	if err == nil {
+		err = n.Settle(ctx, survey, say)
+	}
+	// The key may have been retired meanwhile, by an operator who cannot wait.
+	if err == nil && n.Map.Named(old) != nil {
+		say(fmt.Sprintf("waiting for %s to delete its copy", old))
+		if deleted, err = n.awaitDeletion(ctx, *n.Map.Named(old)); err == nil && n.Map.Named(old) != nil {
+			err = n.Change(ctx, Remove(old), say)
+		}
+	}
+	if err != nil {
+		return false, fmt.Errorf("the seats have moved, and %s is not yet retired, so repeat the command: %w", old, err)
+	}
+	return deleted, nil
+}
+
+// awaitDeletion waits for as long as a bridge without seats has text that it is going to delete.
+func (n *Network) awaitDeletion(ctx context.Context, old netmap.Bridge) (deleted bool, err error) {
+	for deadline := time.Now().Add(purgeTime); time.Now().Before(deadline); time.Sleep(pollTime) {
+		survey, err := n.visitAll(ctx, []netmap.Bridge{old}, visit{publish: true})
+		if err != nil || survey[0].Status == nil || survey[0].Status.Copies == nil {
+			return false, errors.Join(err, n.learnFrom(survey))
+		}
+		status := survey[0].Status
+		busy := status.Purging
+		for shard, held := range status.Copies {
+			busy = busy || int(shard) < len(n.Map.Shards) && n.Map.Shards[shard].Settled() && n.Map.Shards[shard].Epoch == held.Epoch
+		}
+		if !busy {
+			return len(status.Copies) == 0, nil
+		}
+	}
+	return false, nil
+}
