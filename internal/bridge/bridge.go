@@ -51,6 +51,8 @@ type Config struct {
 	BansFile banfile.File
 	// ForksFile, if set, keeps the maps that have forked from Map until an operator joins them.
 	ForksFile string
+	// RollbacksFile, if set, keeps the proof that a shard has been rolled back.
+	RollbacksFile string
 	// Listener is closed with the bridge.
 	Listener net.Listener
 	// Memory sizes the caches and bounds the links.
@@ -129,7 +131,7 @@ func Start(config Config) (*Bridge, error) {
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
 	b.history.LimitCache(config.Memory.Pages())
 	b.door, b.peerLinks = b.newDoor(shares), shares.peerLinks
-	b.rollbacks = newRollbackSigns(config.Logger, b.metrics.registry, len(config.Map.Shards))
+	b.rollbacks = newRollbackSigns(config, b.metrics.registry)
 	b.feeds, b.trunks = feed.NewReader(b.name, config.Map, effects{b.hub, b}), feed.NewTrunks(b.name, effects{b.hub, b})
 	b.roster = roster.New(roster.Config{
 		Name: b.name, Effects: effects{b.hub, b}, Feeds: b.feeds, Notary: b.notary, WindowBytes: config.Memory.Windows(),

@@ -1,14 +1,20 @@
 package bridge
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -20,6 +26,8 @@ const rollbackLogEvery = time.Minute
 type rollbackSigns struct {
 	logger *slog.Logger
 	count  *prometheus.CounterVec
+	// file keeps proven through a restart. Each line has the network's key, a shard and an epoch.
+	file string
 
 	mu       sync.Mutex
 	loggedAt map[rollbackSign]time.Time
@@ -32,24 +40,56 @@ type rollbackSign struct {
 	by    string
 }
 
-func newRollbackSigns(logger *slog.Logger, registry prometheus.Registerer, shards int) *rollbackSigns {
+func newRollbackSigns(config Config, registry prometheus.Registerer) *rollbackSigns {
 	count := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardline_rollback_signs_total", Help: "Channels whose home lacked messages that this bridge's feed had brought, or that a peer claimed.",
 	}, []string{"shard", "by"})
 	registry.MustRegister(count)
-	for shard := range shards {
+	for shard := range config.Map.Shards {
 		// An alert on an increase would miss a series that began at the rollback.
 		count.WithLabelValues(strconv.Itoa(shard), "feed")
 		count.WithLabelValues(strconv.Itoa(shard), "peer")
 	}
-	return &rollbackSigns{logger: logger, count: count, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
+	s := &rollbackSigns{logger: config.Logger, count: count, file: config.RollbacksFile, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
+	s.recall(config.Map)
+	return s
+}
+
+func (s *rollbackSigns) recall(m *netmap.Map) {
+	text, err := os.ReadFile(s.file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Error("the rollbacks that this bridge has seen cannot be read", "error", err)
+	}
+	for line := range strings.Lines(string(text)) {
+		var network string
+		var shard, epoch uint32
+		if _, err := fmt.Sscan(line, &network, &shard, &epoch); err == nil && network == m.Network.String() && int(shard) < len(m.Shards) {
+			s.proven[shard] = epoch
+		}
+	}
+}
+
+func (s *rollbackSigns) prove(m *netmap.Map, shard uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if epoch, known := s.proven[shard]; known && epoch == m.Shards[shard].Epoch {
+		return
+	}
+	if s.proven[shard] = m.Shards[shard].Epoch; s.file == "" {
+		return
+	}
+	var text []byte
+	for shard, epoch := range s.proven {
+		text = fmt.Appendln(text, m.Network, shard, epoch)
+	}
+	if err := durable.WriteFile(s.file, text, 0o644); err != nil {
+		s.logger.Error("the rollback will be forgotten at a restart", "error", err)
+	}
 }
 
 func (s *rollbackSigns) byFeed(m *netmap.Map, channel string) {
 	shard := m.Home(channel)
-	s.mu.Lock()
-	s.proven[shard] = m.Shards[shard].Epoch
-	s.mu.Unlock()
+	s.prove(m, shard)
 	if s.note(rollbackSign{shard, "feed"}) {
 		s.logger.Error("a shard has been rolled back, and has lost saved messages that it fed this bridge", "shard", shard, "channel", channel)
 	}

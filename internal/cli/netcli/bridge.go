@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	defaultAdmin  = "127.0.0.1:7401"
-	witnessSuffix = ".witness"
-	forksSuffix   = ".forks"
+	defaultAdmin    = "127.0.0.1:7401"
+	witnessSuffix   = ".witness"
+	forksSuffix     = ".forks"
+	rollbacksSuffix = ".rollbacks"
 )
 
 type bridgeFlags struct {
@@ -50,7 +51,7 @@ func bridgeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "the bridge's identity key, from the key command")
-	flags.StringVar(&f.mapFile, "map", "", "the signed map; the bridge overwrites it with each newer one, and keeps FILE"+witnessSuffix+" and FILE"+forksSuffix+" beside it")
+	flags.StringVar(&f.mapFile, "map", "", "the signed map; the bridge overwrites it with each newer one, and keeps FILE"+witnessSuffix+" and other notes beside it")
 	flags.StringVar(&f.dir, "dir", "", "the folder for messages; it holds only what other bridges can restore")
 	flags.StringVar(&f.listen, "listen", "", "the address for links (default: the map's port, on every interface)")
 	flags.StringVar(&f.admin, "admin", defaultAdmin, "the address for /livez, /readyz, /metrics and /status")
@@ -109,7 +110,7 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 		f.listen = ":" + port
 	}
 	config.Dir, config.WitnessFile, config.Logger = f.dir, f.mapFile+witnessSuffix, logger.With("bridge", self.Name)
-	config.ForksFile, config.BansFile = f.mapFile+forksSuffix, banfile.Beside(f.mapFile)
+	config.ForksFile, config.RollbacksFile, config.BansFile = f.mapFile+forksSuffix, f.mapFile+rollbacksSuffix, banfile.Beside(f.mapFile)
 	config.Listener, err = cli.Listen("listen", f.listen)
 	return config, err
 }

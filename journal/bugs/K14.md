@@ -1,0 +1,13 @@
+# Two copies of the operator's folder can fork the map while most bridges are down
+
+**State:** open
+
+It was known from [the work on forks](../map-forks.md). With the bridges stopped, `network add` in each of two copies signs two maps, of which neither follows the other.
+
+No fix keeps the product whole. Two copies share nothing but the bridges. A command that reaches no majority cannot know whether another copy has signed a map, so it must either refuse or risk a fork.
+`add` and `force` cannot refuse: they are how a network that has lost two of three bridges comes back. Every other change does refuse.
+
+A fork is not silent. Bridges never change sides, changes are refused, `network check` fails or warns, and `reconcile` joins the sides. Messages are lost only if a side has forced a shard, for which the operator accepted a loss.
+One related way to publish a change unseen is [closed](operator-interrupted-change-stays-pending.md).
+
+`TestTwoCopiesOfTheFolderDoNotForkTheMapWhileTheBridgesAreDown` shows it, and is expected to fail.
