@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestAForceResetsNoReaderAfterAnIDThatItKept(t *testing.T) {
@@ -19,9 +20,7 @@ func TestAForceResetsNoReaderAfterAnIDThatItKept(t *testing.T) {
 	}
 	lost := chain.NewID(stampOf(s.last+1)+1, 7, 0, 2)
 	for epoch := uint32(1); epoch <= 2; epoch++ {
-		must(s.Rebuild(&replica.Write{
-			Hard: &savepb.Hard{Epoch: epoch, BaseIndex: s.last + 1, BaseTerm: s.progress.Term + 1}, Rebuild: &replica.Rebuild{Found: true},
-		}))
+		s.force(epoch)
 		s.saveInTerm()
 		if got := s.locate(t, after(busy)); got != "1" {
 			t.Errorf("in epoch %d, after another channel's message that was kept: got %s", epoch, got)
@@ -30,4 +29,73 @@ func TestAForceResetsNoReaderAfterAnIDThatItKept(t *testing.T) {
 			t.Errorf("in epoch %d, after a message that was lost: got %s", epoch, got)
 		}
 	}
+}
+
+// forcedTwice has club #1 and #2 from epoch 0, nothing from epoch 1, and #3 from epoch 2. What the second force
+// lost has the stamp that is returned.
+func forcedTwice(t *testing.T) (s *seat, lost chain.Stamp) {
+	s = open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	s.saveInTerm()
+	s.force(1)
+	s.commit(s.entry(s.progress.Term+1, s.last+1, "busy", "a", nil))
+	lost = stampOf(s.last + 1)
+	s.force(2)
+	s.commit(s.entry(s.progress.Term+1, s.last+1, "club", "new", nil))
+	return s, lost
+}
+
+func (s *seat) force(epoch uint32) {
+	must(s.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: epoch, BaseIndex: s.last + 1, BaseTerm: s.progress.Term + 1}, Rebuild: &replica.Rebuild{Found: true},
+	}))
+}
+
+func TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs(t *testing.T) {
+	s, lost := forcedTwice(t)
+	for name, c := range map[string]struct {
+		query *wire.Query
+		want  string
+	}{
+		"a cursor":                           {&wire.Query{After: &wire.Cursor{Seq: 4, Epoch: 1, TimeMs: lost.UnixMilli()}}, "reset to 2"},
+		"an ID":                              {after(chain.NewID(lost, 7, 1, 4)), "reset to 2"},
+		"another channel's ID":               {after(chain.NewID(lost, 7, 1, 1)), "reset to 2"},
+		"an ID later than what replaced it":  {after(chain.NewID(stampOf(99), 7, 1, 4)), "reset to 2"},
+		"another home's ID of the lost time": {after(chain.NewID(lost, 6, 5, 4)), "reset to 2"},
+		"another home's ID from before":      {after(chain.NewID(stampOf(2)+1, 8, 5, 4)), "2"},
+		"another home's ID from afterwards":  {after(chain.NewID(stampOf(99), 6, 5, 4)), "3"},
+		"a time":                             {after(chain.NewID(lost, 0, 0, 0)), "2"},
+	} {
+		if got := s.locate(t, c.query); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAnIDThatManyForcesHaveKeptIsNotReset(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	s.commit(s.entry(1, s.last+1, "busy", "a", nil))
+	kept := s.commit(s.entry(1, s.last+1, "busy", "b", nil)).ID
+	for epoch := uint32(1); epoch <= 9; epoch++ {
+		s.force(epoch)
+		s.saveInTerm()
+	}
+	if got := s.locate(t, after(kept)); got != "1" {
+		t.Errorf("got %s", got)
+	}
+}
+
+// This is expected to fail: see journal/bugs/K8.md.
+func TestAReaderThatTheShardCannotPlaceGetsNothingAgain(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	s.saveInTerm()
+	s.force(2)
+	s.saveInTerm()
+	// The reader's epoch began from the same backup.
+	if got := s.locate(t, &wire.Query{After: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: stampOf(3).UnixMilli()}}); got != "reset to 2" {
+		t.Skipf("expected to fail (K8): got %s", got)
+	}
+	t.Error("the reset is exact, so this is no longer a known issue")
 }

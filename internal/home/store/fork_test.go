@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +49,9 @@ func (s *seat) locate(t *testing.T, query *wire.Query) string {
 		}
 	}
 	if span.ResetTo != nil {
+		if span.After.Seq != max(span.ResetTo.Seq, span.ExpiredThrough) {
+			t.Errorf("%v does not go on from its reset", span)
+		}
 		return fmt.Sprint("reset to ", span.ResetTo.Seq)
 	}
 	return fmt.Sprint(span.After.Seq)
@@ -163,5 +167,59 @@ func TestGapsOfFormatOneAreRead(t *testing.T) {
 	gaps, err := decodeGaps([]byte(stored))
 	if err != nil || len(gaps) != 2 || gaps[0].After != 0x102 || gaps[0].Until != 0x304 || gaps[1].After != 0x506 || !gaps.Open() {
 		t.Errorf("got %v, %v", gaps, err)
+	}
+}
+
+func asOf(stamp chain.Stamp) *wire.Query {
+	before := chain.NewID(stamp, 0, 0, 0)
+	return &wire.Query{Channel: "club", BeforeId: before[:], Newest: true, Limit: new(uint64(0))}
+}
+
+func TestAStartAsOfATimeIsToldOfWhatHasExpiredSince(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	s.cutoff = stampOf(4)
+	s.saveInTerm()
+	s.sweep()
+	view := must(s.View())
+	defer view.Close()
+	for index, want := range map[uint64]uint64{2: 3, 3: 3, 4: 0, 6: 0} {
+		if span := must(view.Spans([]*wire.Query{asOf(stampOf(index))}))[0]; span.ExpiredThrough != want {
+			t.Errorf("as of entry %d: %v", index, span)
+		}
+	}
+}
+
+func TestAGuessedStartGoesBackPastWhatTheLastTermMayNotHaveCommitted(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.commit(slowEntry(1, "club", 0))
+	s.commit(slowEntry(2, "club", 0))
+	s.elect()
+	later := slowEntry(4, "club", 0)
+	later.Term = new(s.progress.Term)
+	s.commit(later)
+	const minute = chain.Stamp(60_000 << 16)
+	for at, want := range map[chain.Stamp]string{slowStamp(2) - minute: "1", slowStamp(3): "1", slowStamp(4) + minute: "3"} {
+		query := asOf(at)
+		query.BeforeIsGuess = true
+		if got := s.locate(t, query); got != want {
+			t.Errorf("at %v: got %s, want %s", at.Time(), got, want)
+		}
+	}
+}
+
+// These are expected to fail: see journal/bugs/K6.md.
+func TestAReaderWhosePlaceNamesNoLostMessageOfTheShardIsResetToo(t *testing.T) {
+	s := rolledBack(t, vfs.NewMem())
+	for name, id := range map[string]chain.ID{
+		"after a time": chain.NewID(stampOf(4), 0, 0, 0),
+		"after an ID that another home still has":     chain.NewID(stampOf(4), 6, 0, 8),
+		"after a lost ID, with clocks that went back": chain.NewID(stampOf(5)+9, 7, 0, 5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := s.locate(t, after(id)); !strings.HasPrefix(got, "reset") {
+				t.Skipf("expected to fail (K6): it goes on after #%s", got)
+			}
+			t.Error("it is reset, so this is no longer a known issue")
+		})
 	}
 }

@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -126,13 +128,19 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 		id := chain.IDFromBytes(query.AfterId)
 		before := f.upTo(id, true)
 		if fork, lost := f.lost(id, before); lost && query.After == nil {
-			span.ResetTo = chain.CursorAt(f.idAt(fork))
+			// The reader drops what follows the fork, so the range must bring that again.
+			span.ResetTo, before = chain.CursorAt(f.idAt(fork)), fork
 		}
 		after = max(after, before)
 	}
+	endsAmongRemoved := false
 	if len(query.BeforeId) > 0 {
+		bound := chain.IDFromBytes(query.BeforeId)
+		if query.BeforeIsGuess {
+			bound = chain.NewID(surelyCommitted(f.gaps, bound.Stamp()), 0, 0, 0)
+		}
 		// Where removed messages may have come before the bound, the range keeps them, to say so.
-		through = min(through, max(f.upTo(chain.IDFromBytes(query.BeforeId), false), gone))
+		through, endsAmongRemoved = min(through, max(f.upTo(bound, false), gone)), bound.Compare(f.gone.ID) <= 0
 	}
 	if query.BeforeSeq > 0 {
 		through = min(through, query.BeforeSeq-1)
@@ -145,7 +153,7 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 		span.More = limit < through-after
 		if !query.Newest {
 			through = after + limit
-		} else if after = through - limit; span.More || limit == 0 {
+		} else if after = through - limit; (span.More || limit == 0) && !endsAmongRemoved {
 			// It is the limit that leaves the removed messages out, and not retention.
 			span.ExpiredThrough = 0
 		}
@@ -159,52 +167,15 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	return span
 }
 
-// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them and
-// its time is in no gap.
-func (f *finder) onChain(cursor *wire.Cursor) bool {
-	if cursor.Seq < f.gone.ID.Seq() {
-		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(chain.StampsIn(cursor.TimeMs))
-	}
-	if cursor.Seq > f.head.ID.Seq() {
-		return false
-	}
-	id := f.idAt(cursor.Seq)
-	return id.Epoch() == cursor.Epoch && (cursor.TimeMs == 0 || cursor.TimeMs == id.Stamp().UnixMilli())
-}
-
-// fork returns the last seq that the chain is known to share with a cursor that is off it. What has
-// replaced the cursor's messages is of a later epoch or, after a rollback, of a later time.
-func (f *finder) fork(cursor *wire.Cursor) uint64 {
-	shared := f.count(func(id chain.ID) bool {
-		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
-	})
-	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
-	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
-	if f.idAt(shared).Epoch() != cursor.Epoch || shared == cursor.Seq || !timeTells {
-		// Nothing says where the cursor's chain forked.
-		return 0
-	}
-	return shared
-}
-
-// lost reports whether an ID, which has some messages before it, is of one that this shard has lost,
-// and where the chain then forked. The ID may be another channel's, or stand for a time.
-func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
-	if id.Seq() == 0 || id.Shard() != f.view.shard.number || id.Epoch() > f.epoch {
-		return 0, false
-	}
-	// With its time, every ID of another channel would be off the chain.
-	if untimed := (&wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}); id.Epoch() < f.epoch && !f.view.outlastedForce(id) && !f.onChain(untimed) {
-		// A fork after the ID's time shows that no force undid it.
-		if fork = f.fork(untimed); fork <= before {
-			return fork, true
+// surelyCommitted moves a guess at the committed time back past each change of term that it may lie in.
+func surelyCommitted(gaps apply.Gaps, guess chain.Stamp) chain.Stamp {
+	reach, _ := chain.StampsIn(follow.CommitReach.Milliseconds())
+	for _, gap := range slices.Backward(gaps) {
+		if guess <= gap.Until {
+			guess = min(guess, gap.After-min(reach, gap.After))
 		}
 	}
-	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
-		return before, true
-	}
-	// The shard has yet to reach that time, so its clocks went back too, and nothing says how far.
-	return 0, id.Stamp() > f.now
+	return guess
 }
 
 // upTo counts the messages before an ID, with or without its own. Most bounds are the ID of one

@@ -21,6 +21,8 @@ const (
 	// walkLife is how long a walk waits for its tail's next request.
 	walkLife   = 30 * time.Second
 	slowSurvey = time.Second
+	// maxPlaceEnds is small, since every event of a tail's stream carries every shard's place.
+	maxPlaceEnds = 4
 )
 
 // tails is what a shard keeps in memory for those who tail it. None of it is needed for a right answer.
@@ -145,10 +147,19 @@ func (s *Shard) Tail(epoch uint32, request *wire.Tail) (*wire.Tailed, error) {
 		return nil, err
 	}
 	defer v.Close()
+	answer, err := v.tail(request, w, resumed)
+	if err == nil {
+		answer.Committed = v.Progress.Stamp
+	}
+	return answer, err
+}
+
+// tail goes on with a walk from the request's place, or else begins one.
+func (v tailView) tail(request *wire.Tail, w *walk, resumed bool) (*wire.Tailed, error) {
 	if request.After == nil {
 		return &wire.Tailed{Next: v.place(chain.Stamp(v.Progress.Stamp))}, nil
 	}
-	if shared, err := v.sharedWith(request.After); err != nil || shared < after {
+	if shared, err := v.sharedWith(request.After); err != nil || shared < chain.Stamp(request.After.Stamp) {
 		return &wire.Tailed{Next: v.place(shared), More: true, Undone: true}, err
 	}
 	size := int(min(request.Bytes, wire.MaxTailBytes))
@@ -157,7 +168,7 @@ func (s *Shard) Tail(epoch uint32, request *wire.Tail) (*wire.Tailed, error) {
 			return answer, err
 		}
 	}
-	return v.survey(after, size)
+	return v.survey(request.After, size)
 }
 
 // answer takes some of a walk, and parks the rest. An old walk ends short of what has been saved since it began.
@@ -174,23 +185,27 @@ func (v tailView) answer(w *walk, size int, old bool) (*wire.Tailed, error) {
 }
 
 func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
-	return &wire.TailPlace{Stamp: uint64(stamp), Epoch: v.Epoch}
+	place := &wire.TailPlace{Stamp: uint64(stamp), Epoch: v.Epoch, Begun: true}
+	for _, end := range v.Progress.Ends[max(len(v.Progress.Ends)-maxPlaceEnds, 0):] {
+		place.Ends = append(place.Ends, &wire.TailPlace{Stamp: end.Stamp, Epoch: end.Epoch})
+	}
+	return place
+}
+
+// keptOf returns how far the shard has a tail's messages, by the latest epoch that both descend from.
+func (v *View) keptOf(place *wire.TailPlace) chain.Stamp {
+	for _, theirs := range slices.Backward(append(slices.Clip(place.Ends), place)) {
+		if ours, had := v.endOf(theirs.GetEpoch()); had {
+			return min(ours, chain.Stamp(theirs.GetStamp()), chain.Stamp(place.Stamp))
+		}
+	}
+	return 0
 }
 
 // sharedWith returns how far the shard is known to have what a tail has seen. That is less than the tail's
 // stamp after a force, or after its hosts were rolled back.
 func (v *View) sharedWith(place *wire.TailPlace) (chain.Stamp, error) {
-	shared := chain.Stamp(place.Stamp)
-	if place.Epoch < v.Epoch {
-		// An epoch that this shard never had may have left an earlier one anywhere.
-		var kept uint64
-		for _, end := range v.Progress.Ends {
-			if end.Epoch == place.Epoch {
-				kept = end.Stamp
-			}
-		}
-		shared = min(shared, chain.Stamp(kept))
-	}
+	shared := v.keptOf(place)
 	gaps, err := v.shard.readGaps(v.moment)
 	if i := slices.IndexFunc(gaps, func(gap apply.Gap) bool { return gap.After < shared && shared < gap.Until }); i >= 0 {
 		return gaps[i].After, err
@@ -204,8 +219,8 @@ func (v *View) sharedWith(place *wire.TailPlace) (chain.Stamp, error) {
 
 // survey begins a walk from every channel's state. If that is slow it may outlast the request, so the walk then
 // stays at the request's place, where a repeat finds it.
-func (v tailView) survey(after chain.Stamp, size int) (*wire.Tailed, error) {
-	t, began := &v.shard.tails, time.Now()
+func (v tailView) survey(place *wire.TailPlace, size int) (*wire.Tailed, error) {
+	t, after, began := &v.shard.tails, chain.Stamp(place.Stamp), time.Now()
 	t.surveying.Lock()
 	defer t.surveying.Unlock()
 	if w := t.resume(v.Epoch, after); w != nil {
@@ -215,7 +230,7 @@ func (v tailView) survey(after chain.Stamp, size int) (*wire.Tailed, error) {
 	if err != nil {
 		return nil, v.shard.store.events.check(err)
 	}
-	if expired := w.at > after && after > 0; expired || time.Since(began) > slowSurvey && w.left > 0 {
+	if expired := w.at > after && (after > 0 || place.Begun); expired || time.Since(began) > slowSurvey && w.left > 0 {
 		answer := &wire.Tailed{Next: v.place(w.at), More: true, Left: w.left, Expired: expired}
 		t.park(w)
 		return answer, nil

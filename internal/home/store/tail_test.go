@@ -115,6 +115,34 @@ func TestATailIsToldWhatRetentionHasRemoved(t *testing.T) {
 	}
 }
 
+func TestATailThatHadBegunAtTheStartIsToldWhatHasExpired(t *testing.T) {
+	s, c := open(t, vfs.Default, copyOf(t, agedFixture)), &tailer{place: &wire.TailPlace{Begun: true}}
+	if c.catchUp(s); c.expired != 1 || len(c.ids) != 21 {
+		t.Errorf("it has %d messages, and %d notices", len(c.ids), c.expired)
+	}
+}
+
+func TestATailFromAnEpochThatTheShardNeverHadKeepsWhatBothShare(t *testing.T) {
+	for name, c := range map[string]struct{ theirs, ours, again int }{
+		"the same backup": {3, 3, 0}, "an older one": {3, 2, 0}, "a newer one": {2, 3, 1},
+	} {
+		restored := func(messages int, epoch uint32) *seat {
+			s := open(t, vfs.NewMem(), "/data")
+			for range messages {
+				s.saveInTerm()
+			}
+			s.force(epoch)
+			s.saveInTerm()
+			return s
+		}
+		tail := tailFrom(0).catchUp(restored(c.theirs, 1))
+		tail.ids = nil
+		if tail.catchUp(restored(c.ours, 2)); tail.undone != 1 || len(tail.ids) != c.again+1 {
+			t.Errorf("%s: %+v", name, tail)
+		}
+	}
+}
+
 func TestATailIsTakenBackToWhereItsShardForked(t *testing.T) {
 	s := rolledBack(t, vfs.NewMem())
 	if c := tailFrom(stampOf(4)).catchUp(s); c.undone != 1 || len(c.ids) != 2 {

@@ -54,7 +54,11 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 // inRange returns the messages that a query's bounds take in, less those it says have expired.
 func inRange(q *record.Query, l *log) []*saved {
 	all := l.messages[l.above(q.ExpiredThrough):]
-	all = all[sort.Search(len(all), func(i int) bool { return all[i].ID > q.After && all[i].Time >= q.Since }):]
+	follows := func(m *saved) bool { return m.ID > q.After }
+	if q.ResetTo != nil {
+		follows = func(m *saved) bool { return m.Seq > *q.ResetTo }
+	}
+	all = all[sort.Search(len(all), func(i int) bool { return follows(all[i]) && all[i].Time >= q.Since }):]
 	return all[:sort.Search(len(all), func(i int) bool {
 		return q.Before != "" && all[i].ID >= q.Before || q.Until != 0 && all[i].Time >= q.Until
 	})]

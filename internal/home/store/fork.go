@@ -1,0 +1,84 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them and
+// its time is in no gap.
+func (f *finder) onChain(cursor *wire.Cursor) bool {
+	if cursor.Seq < f.gone.ID.Seq() {
+		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(chain.StampsIn(cursor.TimeMs))
+	}
+	if cursor.Seq > f.head.ID.Seq() {
+		return false
+	}
+	id := f.idAt(cursor.Seq)
+	return id.Epoch() == cursor.Epoch && (cursor.TimeMs == 0 || cursor.TimeMs == id.Stamp().UnixMilli())
+}
+
+// fork returns the last seq that the chain is known to share with a cursor that is off it. What has
+// replaced the cursor's messages is of a later epoch or, after a rollback, of a later time.
+func (f *finder) fork(cursor *wire.Cursor) uint64 {
+	shared := f.count(func(id chain.ID) bool {
+		return id.Seq() <= cursor.Seq && id.Epoch() <= cursor.Epoch && (cursor.TimeMs == 0 || id.Stamp().UnixMilli() <= cursor.TimeMs)
+	})
+	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
+	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
+	// An epoch that this shard never had may have left an earlier one anywhere.
+	_, had := f.view.endOf(cursor.Epoch)
+	if !had && f.idAt(shared).Epoch() != cursor.Epoch || shared == cursor.Seq || !timeTells {
+		// Nothing says where the cursor's chain forked.
+		return 0
+	}
+	return shared
+}
+
+// lost reports whether a reader after an ID, which has some messages before it, may hold one that this
+// shard has lost, and where the chain then forked. The ID may be another channel's, or stand for a time.
+func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
+	if id.Seq() == 0 {
+		return 0, false
+	}
+	if end, cut := f.cutBefore(id); cut {
+		return min(before, f.count(func(kept chain.ID) bool { return kept.Stamp() <= end })), true
+	}
+	// Any election makes a gap, in which another home's ID may lie.
+	if id.Shard() != f.view.shard.number || id.Epoch() > f.epoch {
+		return 0, false
+	}
+	// With its time, every ID of another channel would be off the chain.
+	untimed := &wire.Cursor{Seq: id.Seq(), Epoch: id.Epoch()}
+	if _, had := f.view.endOf(id.Epoch()); !had && !f.onChain(untimed) {
+		// A fork after the ID's time shows that no force undid it.
+		if fork = f.fork(untimed); fork <= before {
+			return fork, true
+		}
+	}
+	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
+		return before, true
+	}
+	// The shard has yet to reach that time, so its clocks went back too, and nothing says how far.
+	return 0, id.Stamp() > f.now
+}
+
+// cutBefore reports whether a force has cut off the time at which an ID was saved, and where.
+func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, cut bool) {
+	if id.Shard() == f.view.shard.number {
+		end, had := f.view.endOf(id.Epoch())
+		return end, had && id.Stamp() > end
+	}
+	for _, force := range f.view.Progress.Ends {
+		// The first gap from there lasts until the next epoch began to save.
+		end = chain.Stamp(force.Stamp)
+		i := slices.IndexFunc(f.gaps, func(gap apply.Gap) bool { return gap.After >= end })
+		if id.Stamp() > end && (i < 0 || id.Stamp() <= f.gaps[i].Until) {
+			return end, true
+		}
+	}
+	return 0, false
+}
