@@ -196,6 +196,23 @@ func TestAPeerInTouchIsDeniedWithin5sOfItsGrantsEnd(t *testing.T) {
 	}
 }
 
+func TestAGrantThatIsReplacedAtTheLastMomentIsFetched(t *testing.T) {
+	for name, takes := range map[string]time.Duration{"at once": 0, "slowly": 1500 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withPhone(t, func(t *testing.T, p *phone) {
+				first := *p.first.Load()
+				p.setBackend(func(context.Context, string) (string, error) { return first, nil })
+				time.Sleep(time.Until(must(access.Peek(first))(t).ExpiresAt.Time) - 200*time.Millisecond)
+				p.setBackend(slow(takes, p.renew))
+				time.Sleep(10 * time.Second)
+				post(t, p.writer, "club", 1, 1)
+				expect(t, p.subscription, "club", 1, 1)
+			})
+		})
+	}
+}
+
 func TestACatchUpOutlastsALapse(t *testing.T) {
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)

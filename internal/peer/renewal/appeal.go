@@ -14,6 +14,8 @@ const (
 	appealTime = 30 * time.Second
 	// sayTime outlasts a dial and the uplink's wait for a denial to stand.
 	sayTime = 10 * time.Second
+	// lastCallTime is how long a denial waits for the call at a grant's end. It must be reported within 5 s.
+	lastCallTime = 3 * time.Second
 )
 
 type denial struct {
@@ -60,7 +62,7 @@ func (r *Renewal) Review(now time.Duration) {
 			r.unchecked = append(r.unchecked, d.channel)
 		}
 	}
-	r.unseen = nil
+	r.unseen, r.reviewedAt = nil, now
 	switch {
 	case r.held.Len() > 0 && r.backendHasSpoken(now):
 		r.settle(now)
@@ -72,6 +74,14 @@ func (r *Renewal) Review(now time.Duration) {
 		// The appeal's next call may have been put off beyond a short grant's end.
 		r.appealedAt, r.retry, r.retryAt = wire.Never, firstRetry, min(r.retryAt, now+firstRetry)
 	}
+}
+
+// reviewAt returns when held channels have waited long enough for the last call, or Never.
+func (r *Renewal) reviewAt() time.Duration {
+	if r.held.Len() == 0 || r.reviewedAt >= r.endAt()+lastCallTime {
+		return wire.Never
+	}
+	return r.endAt() + lastCallTime
 }
 
 // callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
@@ -128,7 +138,7 @@ func (r *Renewal) answered(now time.Duration) bool { return r.appealed && now < 
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
 	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
 	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
-	return r.answered(now) || sawItEnd || r.heardAt-r.appealedAt >= appealTime
+	return r.answered(now) || sawItEnd && now >= r.endAt()+lastCallTime || r.heardAt-r.appealedAt >= appealTime
 }
 
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.

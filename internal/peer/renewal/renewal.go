@@ -69,6 +69,7 @@ type Renewal struct {
 
 	// appealedAt is when the appeal began, or Never.
 	appealedAt time.Duration
+	reviewedAt time.Duration
 	unseen     []denial
 	held       ordered.Map[string, denial]
 	// unchecked are the held channels to try once a bridge answers, and checked those that have been.
@@ -97,7 +98,7 @@ func (r *Renewal) renewAt() time.Duration {
 }
 
 // Deadline returns when Tick is next due.
-func (r *Renewal) Deadline() time.Duration { return min(r.callAt(), r.probeAt()) }
+func (r *Renewal) Deadline() time.Duration { return min(r.callAt(), r.probeAt(), r.reviewAt()) }
 
 func (r *Renewal) callAt() time.Duration {
 	switch {
@@ -152,6 +153,10 @@ func (r *Renewal) endCall(now time.Duration) {
 		r.retry = min(r.retry, maxAppealRetry)
 	}
 	r.calling, r.retryAt, r.retry = false, now+r.retry, min(2*r.retry, maxRetry)
+	if end := r.endAt(); now < end {
+		// A backend that has a new grant only at the last moment is still in time.
+		r.retryAt = min(r.retryAt, end)
+	}
 }
 
 // Heard notes a frame from a bridge. It needs the wall clock, as the driver's stops while a device sleeps.
