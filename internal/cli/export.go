@@ -80,7 +80,8 @@ func (e *export) notice(event shardline.TailEvent) {
 	case shardline.EventReset:
 		e.fail(fmt.Errorf("shard %d was restored during the export; run it again", event.Shard))
 	case shardline.EventExpired:
-		e.note("retention has overtaken the export in shard %d, up to %s", event.Shard, event.Through.Time().Format(time.RFC3339))
+		e.fail(fmt.Errorf("the export is cut short, since retention has overtaken it in shard %d, up to %s; give it a faster output, or raise the retention",
+			event.Shard, event.Through.Time().Format(time.RFC3339)))
 	case shardline.EventStalled:
 		e.note("waiting for shard %d: %v", event.Shard, event.Err)
 		e.stalls[event.Shard] = time.AfterFunc(exportPatience, func() {

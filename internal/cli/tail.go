@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,13 +44,14 @@ func tailCommand() *cobra.Command {
 	return withPeer(cmd, func(ctx context.Context, peer apiclient.Client, channels []string) error {
 		t := &tail{peerDir: cmd.Flag("peer").Value.String(), peer: peer, query: parameters(cmd, "after", "last"), out: newPrinter(*asJSON)}
 		t.query["channel"] = slices.Compact(slices.Sorted(slices.Values(channels)))
-		return UnlessSignalled(cmd, unlessStuck(ctx, outputGrace, func() error {
-			err := t.run(ctx)
-			if len(channels) == 0 && t.place != "" {
-				t.note("to go on from here: --after=%s", t.place)
-			}
-			return err
-		}))
+		paced := &pacedWriter{to: os.Stdout}
+		t.out.Reset(paced)
+		t.printed.Store(new(""))
+		err := paced.whileWriting(ctx, func() error { return t.run(ctx) })
+		if place := *t.printed.Load(); len(channels) == 0 && place != "" {
+			fmt.Fprintln(os.Stderr, Printable("to go on from here: --after="+place))
+		}
+		return err
 	})
 }
 
@@ -60,6 +62,8 @@ type tail struct {
 	query url.Values
 	// place is the id of the last event that had one.
 	place string
+	// printed is the place after the last line that has been written out.
+	printed atomic.Pointer[string]
 	// live counts the channels that the present stream has not ended.
 	live int
 	// waiting is whether the user has been told that there is no stream.
@@ -68,9 +72,14 @@ type tail struct {
 	bar     progressBar
 }
 
+// run returns nil if it is told to stop, and has written whole lines.
 func (t *tail) run(ctx context.Context) error {
+	defer t.bar.hide()
 	for {
 		err := t.follow(ctx)
+		if err := t.flush(); err != nil || ctx.Err() != nil {
+			return err
+		}
 		problem, answered := errors.AsType[*httpapi.Problem](err)
 		if answered && problem.Code == httpapi.CodeDenied && t.place != "" {
 			for _, channel := range t.query["channel"] {
@@ -80,7 +89,7 @@ func (t *tail) run(ctx context.Context) error {
 		}
 		wait := reconnectTime
 		switch {
-		case ctx.Err() != nil || errors.Is(err, errAllEnded):
+		case errors.Is(err, errAllEnded):
 			return err
 		case answered && problem.RetryAfter() > 0:
 			t.noteWait(problem.Detail)
@@ -106,6 +115,8 @@ func (t *tail) follow(ctx context.Context) error {
 	if len(t.query["channel"]) == 0 {
 		open = t.peer.Tail
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	events, err := open(ctx, t.query, t.place)
 	if err != nil {
 		return err
@@ -116,12 +127,19 @@ func (t *tail) follow(ctx context.Context) error {
 		t.waiting = false
 		t.note("the stream is open")
 	}
-	defer t.out.Flush()
-	// Output goes out whenever the input runs dry: at once when live, in bulk when catching up.
-	events.OnIdle = func() { cobra.CheckErr(t.out.Flush()) }
+	// Output goes out whenever the input runs dry, so at once when live.
+	events.OnIdle = func() {
+		if t.flush() != nil {
+			stop()
+		}
+	}
 	for {
 		event, err := events.Next()
-		if err == nil {
+		if err == nil && t.out.Buffered()+len(event.Data) >= pieceBytes {
+			err = t.flush()
+		}
+		// What has been read ahead of a slow output would hold up the end.
+		if err = cmp.Or(err, ctx.Err()); err == nil {
 			err = t.show(event)
 		}
 		if err != nil {
@@ -130,7 +148,19 @@ func (t *tail) follow(ctx context.Context) error {
 		if event.ID != "" {
 			t.place = event.ID
 		}
+		if t.out.Buffered() == 0 {
+			_ = t.flush()
+		}
 	}
+}
+
+// flush goes on failing once a write has.
+func (t *tail) flush() error {
+	err := t.out.Flush()
+	if err == nil {
+		t.printed.Store(new(t.place))
+	}
+	return err
 }
 
 func (t *tail) show(event apiclient.Event) error {
@@ -151,7 +181,7 @@ func (t *tail) show(event apiclient.Event) error {
 	switch event.Kind {
 	case httpapi.EventProgress:
 		if t.bar.due(*notice.Progress) {
-			_ = t.out.Flush()
+			_ = t.flush()
 			t.bar.draw(*notice.Progress)
 		}
 	case httpapi.EventStatus:
@@ -184,7 +214,7 @@ func (t *tail) noteShard(kind string, notice httpapi.Notice) {
 
 func (t *tail) note(format string, args ...any) {
 	t.bar.hide()
-	_ = t.out.Flush()
+	_ = t.flush()
 	fmt.Fprintln(os.Stderr, Printable(fmt.Sprintf(format, args...)))
 }
 

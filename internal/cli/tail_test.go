@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -143,4 +147,47 @@ func TestAPeersFolderNamesItsAPIBeforeThatAnswers(t *testing.T) {
 		}
 		peer.kill()
 	}
+}
+
+// endlessTail is the folder of a peer whose tail has more than any buffer holds. Each event's id is its seq.
+func endlessTail(t *testing.T, textBytes int) string {
+	return mockPeer(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "event: ready\nid: 0\ndata: {}\n\n")
+		for seq := 1; r.Context().Err() == nil; seq++ {
+			fmt.Fprintf(w, "event: message\nid: %d\ndata: {\"seq\":%[1]d,\"text\":%q}\n\n", seq, strings.Repeat("x", textBytes))
+		}
+	})
+}
+
+func TestATailIntoASlowReaderEndsWithWholeLinesAndTheirCursor(t *testing.T) {
+	t.Parallel()
+	for _, textBytes := range []int{1000, 10_000} {
+		p := newProgram(t, "tail", "--all", "--json", "--peer", endlessTail(t, textBytes))
+		p.Stdout = nil
+		output := must(p.StdoutPipe())
+		check(p.Start())
+		// The reader is slow for longer than other commands wait.
+		var got bytes.Buffer
+		for i := 0; i < 8; i++ {
+			_, _ = io.CopyN(&got, output, pieceBytes)
+			if time.Sleep(outputGrace / 4); i == 0 {
+				check(p.Process.Signal(syscall.SIGTERM))
+			}
+		}
+		must(got.ReadFrom(output))
+		want := fmt.Sprintf("--after=%d\n", strings.Count(got.String(), "\n"))
+		if err := p.Wait(); err != nil || !strings.HasSuffix(got.String(), "}\n") || !strings.HasSuffix(p.output(), want) {
+			t.Errorf("with %d bytes a message it ended with %v, after %q; want %q", textBytes, err, got.Bytes()[got.Len()-3:], want)
+		}
+	}
+}
+
+func TestATailWhoseOutputFailsSaysWhereItWas(t *testing.T) {
+	t.Parallel()
+	p := newProgram(t, "tail", "--all", "--peer", endlessTail(t, 1000))
+	readOnly := must(os.Open(p.log))
+	defer readOnly.Close()
+	p.Stdout = readOnly
+	check(p.Start())
+	p.wantFailure("write", "--after=0\n")
 }
