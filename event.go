@@ -3,7 +3,8 @@ package shardline
 // EventKind says which fields of an [Event] are set.
 type EventKind string
 
-// The kinds of event. All but progress and status have a Channel. All but those and stalled have a Cursor to store for it.
+// The kinds of event. All but progress and status have a Channel. All but those have a Cursor to store for it,
+// unless the channel was stalled or denied before it had one: [Subscription.Positions] then has its place.
 const (
 	// EventMessage has the channel's next Message.
 	EventMessage EventKind = "message"
@@ -25,7 +26,7 @@ const (
 	// EventDenied says that the channel has been removed, because no grant covers it.
 	EventDenied EventKind = "denied"
 	// EventStalled says that the channel's shard did not answer when it was added. The subscription
-	// keeps asking, and loses nothing meanwhile.
+	// keeps asking, and loses nothing meanwhile. [Now] and [Last] count from what the shard was last known to have saved.
 	EventStalled EventKind = "stalled"
 	// EventResumed says that a stalled channel has found its place.
 	EventResumed EventKind = "resumed"

@@ -26,17 +26,17 @@ type Head struct {
 // Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
 // If only some channels fail, it returns all the heads and a [*PartialError], which names those that are blank.
 func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
-	spans, failed, err := p.locate(ctx, channels, nil, nil)
+	found, err := p.locate(ctx, channels, nil, nil)
 	if err != nil {
 		return nil, err
 	}
 	heads := make([]Head, len(channels))
-	for i, span := range spans {
+	for i, span := range found.spans {
 		id := chain.IDFromBytes(span.GetHeadId())
 		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id}
 	}
-	if len(failed) > 0 {
-		return heads, &PartialError{Failed: failed}
+	if len(found.failed) > 0 {
+		return heads, &PartialError{Failed: found.failed}
 	}
 	return heads, nil
 }
@@ -51,13 +51,20 @@ func (p *Peer) Home(channel string) (shard int) {
 	return shard
 }
 
-// locate finds a position in each channel, and its head, as a quorum confirms them. A channel that
-// fails has an error in place of its span, unless all do.
-func (p *Peer) locate(ctx context.Context, channels []string, from map[string]Position, early *peer.Early) (spans []*wire.Span, failed map[string]error, err error) {
+// located has a span for each channel, or else an error.
+type located struct {
+	spans  []*wire.Span
+	failed map[string]error
+	// committed has, for a channel whose home gave no answer, the latest time that a bridge knew that to have committed.
+	committed map[string]chain.Stamp
+}
+
+// locate finds a position in each channel, and its head, as a quorum confirms them. It fails if all channels do.
+func (p *Peer) locate(ctx context.Context, channels []string, from map[string]Position, early *peer.Early) (located, error) {
 	if err := checkChannels(channels); err != nil {
-		return nil, nil, err
+		return located{}, err
 	}
-	spans, failed = make([]*wire.Span, len(channels)), map[string]error{}
+	spans, failed, committed := make([]*wire.Span, len(channels)), map[string]error{}, map[string]chain.Stamp{}
 	var refusal error
 	found := false
 	request := peer.Download{Patience: readPatience, Stragglers: stragglerTime, Early: early, Span: func(i int, span *wire.Span) error {
@@ -69,17 +76,20 @@ func (p *Peer) locate(ctx context.Context, channels []string, from map[string]Po
 		}
 		return nil
 	}}
+	request.Setback = func(i int, problem *wire.Problem) {
+		committed[channels[i]] = max(committed[channels[i]], chain.Stamp(problem.Committed))
+	}
 	for _, channel := range channels {
 		request.Queries = append(request.Queries, from[channel].query(channel))
 	}
-	err = publicError(p.node.Fetch(ctx, request))
+	err := publicError(p.node.Fetch(ctx, request))
 	if err != nil && (ctx.Err() != nil || errors.Is(err, ErrClosed)) || !found {
-		return nil, nil, cmp.Or(err, refusal)
+		return located{}, cmp.Or(err, refusal)
 	}
 	for i, channel := range channels {
 		if spans[i] == nil && failed[channel] == nil {
 			failed[channel] = err
 		}
 	}
-	return spans, failed, nil
+	return located{spans, failed, committed}, nil
 }

@@ -67,7 +67,7 @@ type End struct {
 	// ExpiredThrough is the last seq that retention has removed from the range, or 0.
 	ExpiredThrough uint64
 	// Reset is set if the shard has lost the message that After names. As with [EventReset], what the
-	// caller holds beyond this cursor is no longer part of the channel.
+	// caller holds beyond this cursor is no longer part of the channel. The answer goes on from there.
 	Reset *Cursor
 }
 
@@ -104,6 +104,27 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 	}
 }
 
+// frame returns the query to send. That has one lower bound, so with two the home is first asked whether it has lost After.
+func (h *History) frame() (frame *wire.Query, reset *Cursor, err error) {
+	q := h.query
+	if q.After.IsZero() || q.Since.IsZero() {
+		return q.frame(), nil, nil
+	}
+	err = h.node.Fetch(h.ctx, peer.Download{
+		Queries: []*wire.Query{AfterID(q.After).query(q.Channel)}, Patience: readPatience,
+		Span: func(_ int, span *wire.Span) error {
+			if span.ResetTo != nil {
+				q.After, reset = ID{}, new(cursorOf(span.ResetTo))
+			}
+			return nil
+		},
+	})
+	if frame = q.frame(); reset != nil {
+		frame.After = reset.frame()
+	}
+	return frame, reset, err
+}
+
 func (h *History) read(yield func(Message, error) bool) error {
 	if err := checkChannels([]string{h.query.Channel}); err != nil {
 		return err
@@ -111,19 +132,23 @@ func (h *History) read(yield func(Message, error) bool) error {
 	if h.query.Limit < 0 {
 		return invalid(errors.New("the limit is negative"))
 	}
+	frame, reset, err := h.frame()
+	if err != nil {
+		return err
+	}
 	var first *wire.Span
 	begun := false
 	// Retention may overtake a descending read, and remove messages that it has yielded too.
 	unread := uint64(math.MaxUint64)
 	return h.node.Fetch(h.ctx, peer.Download{
-		Queries: []*wire.Query{h.query.frame()}, Descending: h.query.Descending, Patience: readPatience,
+		Queries: []*wire.Query{frame}, Descending: h.query.Descending, Patience: readPatience,
 		Span: func(_ int, span *wire.Span) error {
 			switch {
 			case span.Problem != nil:
 				return span.Problem
 			case first == nil:
 				first = span
-				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC()}
+				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC(), Reset: reset}
 				if span.ResetTo != nil {
 					h.end.Reset = new(cursorOf(span.ResetTo))
 				}

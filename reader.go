@@ -131,7 +131,7 @@ func (s *Subscription) announce(notices ...notice) {
 func (s *Subscription) pollLane(live *peer.Live, l *lane) {
 	cursor := *l.cursor.Load()
 	if l.denied != nil {
-		s.remove(live, l)
+		s.deny(live, l)
 		s.announce(notice{Event: Event{Kind: EventDenied, Channel: l.channel, Cursor: cursor, Err: publicError(l.denied)}})
 		return
 	}

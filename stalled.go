@@ -9,29 +9,20 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// stallReach is how far before its Add a stalled channel starts, if it was to count from its head. A
-// send may be stamped before a stall and acknowledged after it, but has its answer within this time.
-const stallReach = 15 * time.Second
-
-// Starts returns the time that stands for "now" in the channels that Add could not place, as in
-// [Position.AsOf]. Those that start from a cursor or an ID need none.
-func (s *Subscription) Starts() time.Time {
-	var at time.Time
-	s.peer.node.Locked(func(*peer.Live) { at = s.starts })
-	return at
+func isDenial(err error) bool {
+	_, denied := errors.AsType[*DeniedError](err)
+	return denied
 }
 
 // setAside tells the reader of a lane that Add could not place, and reports whether it stays.
 func (s *Subscription) setAside(live *peer.Live, l *lane, cause error) (stalled bool) {
-	event := Event{Kind: EventStalled, Channel: l.channel, Err: cause}
-	if l.from.cursor != nil {
-		event.Cursor = *l.from.cursor
-	}
-	if _, denied := errors.AsType[*DeniedError](cause); denied && !l.removed.Load() {
-		event.Kind = EventDenied
-		s.remove(live, l)
-	} else if l.removed.Load() {
+	if l.removed.Load() {
 		return false
+	}
+	event := Event{Kind: EventStalled, Channel: l.channel, Cursor: l.from.cursor, Err: cause}
+	if isDenial(cause) {
+		event.Kind = EventDenied
+		s.deny(live, l)
 	}
 	s.notices = append(s.notices, notice{Event: event})
 	s.signal()

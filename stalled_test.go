@@ -25,6 +25,8 @@ func TestAStalledOrDeniedChannelHoldsUpNoOther(t *testing.T) {
 		})
 		post(t, peer, good, 1, 2)
 		post(t, peer, stalled, 1, 3)
+		// Bridges hear once a tick how far a home has committed.
+		time.Sleep(time.Second)
 		n.Cables.Cut(func(from, to string) bool {
 			return from == seats[0] || to == seats[0] || from == seats[1] || to == seats[1]
 		})
@@ -119,5 +121,41 @@ func TestAHomeThatIsKnownToBeStalledIsNotWaitedForAsOneThatElects(t *testing.T) 
 		if _, partial := errors.AsType[*shardline.PartialError](err); !partial || time.Since(start) > 1600*time.Millisecond {
 			t.Errorf("after %v: %v", time.Since(start), err)
 		}
+	})
+}
+
+func TestAStalledChannelGetsAPostThatWasLoggedLongBeforeTheCall(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		seats, healthy := n.Map.Shards[0].Seats, uint32(1)
+		time.Sleep(10 * time.Second)
+		leader := n.Leader(t, 0)
+		followers := slices.DeleteFunc(slices.Clone(seats[:]), func(seat string) bool { return seat == leader })
+		for n.Map.HasSeat(followers[0], healthy) && n.Map.HasSeat(followers[1], healthy) {
+			healthy++
+		}
+		good, stalled, sender := localnet.ChannelIn(n.Map, healthy, "good"), localnet.ChannelIn(n.Map, 0, "stalled"), peerAt(t, n, leader)
+		post(t, sender, stalled, 1, 2)
+		time.Sleep(time.Second)
+		// The followers get the entry, and nobody hears them.
+		n.Cables.Cut(func(from, to string) bool { return slices.Contains(followers, from) })
+		if _, err := sender.Send(t.Context(), stalled, payload(stalled, 3), shardline.WithKey("late")); err == nil {
+			t.Fatal("it was saved without a quorum")
+		}
+		time.Sleep(30 * time.Second)
+		from := map[string]shardline.Position{good: shardline.Now(), stalled: shardline.Now()}
+		first := must(n.Peer(t, inShard(int(healthy))).Subscribe(t.Context(), from))(t)
+		next(t, first, shardline.EventStalled)
+		stored := first.Positions()[stalled]
+		n.Cables.Heal()
+		time.Sleep(10 * time.Second)
+		ack := must(sender.Send(t.Context(), stalled, payload(stalled, 3), shardline.WithKey("late")))(t)
+		if time.Since(ack.ID.Time()) < 40*time.Second {
+			t.Fatal("the post has not kept its first stamp")
+		}
+		post(t, sender, stalled, 4, 4)
+		next(t, first, shardline.EventResumed)
+		expect(t, first, stalled, 3, 4)
+		expect(t, subscribe(t, sender, stalled, stored), stalled, 3, 4)
 	})
 }

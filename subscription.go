@@ -33,7 +33,9 @@ type Subscription struct {
 	begun []*catchUp
 	// state is the peer's newest state, if the reader has not been told it.
 	state State
-	// starts is the time of the last Add that left a channel unplaced, less stallReach.
+	// denied has the places of the channels that a denial has removed.
+	denied map[string]Position
+	// starts is the earliest time to which Add has tied a channel.
 	starts time.Time
 }
 
@@ -43,8 +45,10 @@ type lane struct {
 	// cursor is just after the last event yielded. Only the reader moves it.
 	cursor  atomic.Pointer[Cursor]
 	removed atomic.Bool
-	// from, placed, queued and denied are guarded by the peer's lock.
-	from           Position
+	// from, untold, placed, queued and denied are guarded by the peer's lock.
+	from Position
+	// untold is the cursor that stands for from until the reader has had its reset or expiry.
+	untold         Cursor
 	placed, queued bool
 	denied         *wire.Problem
 
@@ -71,7 +75,9 @@ type notice struct {
 
 // Subscribe starts a subscription, as [Subscription.Add] on an empty one. ctx bounds only that.
 func (p *Peer) Subscribe(ctx context.Context, from map[string]Position) (*Subscription, error) {
-	s := &Subscription{peer: p, wake: make(chan struct{}, 1), fetched: make(chan fetched, 4), lanes: map[string]*lane{}}
+	s := &Subscription{
+		peer: p, wake: make(chan struct{}, 1), fetched: make(chan fetched, 4), lanes: map[string]*lane{}, denied: map[string]Position{},
+	}
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	p.node.Locked(func(live *peer.Live) { live.WatchState(watcher{s}) })
 	if err := s.Add(ctx, from); err != nil {
@@ -89,8 +95,8 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	for _, channel := range channels {
-		if c := from[channel].cursor; c != nil && c.check() != nil {
-			return invalid(fmt.Errorf("the cursor for %q: %w", channel, c.check()))
+		if err := from[channel].cursor.check(); err != nil {
+			return invalid(fmt.Errorf("the cursor for %q: %w", channel, err))
 		}
 	}
 	lanes, err := s.open(channels, from)
@@ -98,8 +104,8 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	var early *peer.Early
-	// Early pages would bring all that follows a cursor or an ID.
-	limited := slices.ContainsFunc(lanes, func(l *lane) bool { return l.newest > 0 && (l.from.cursor != nil || l.from.after != nil) })
+	// Early pages would bring all that the position names.
+	limited := slices.ContainsFunc(channels, func(channel string) bool { return from[channel].limited() })
 	s.peer.node.Locked(func(*peer.Live) {
 		// One at a time, so that a reader that has stopped holds little.
 		if len(s.begun) == 0 && !limited {
@@ -107,21 +113,20 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		}
 	})
 	began := time.Now()
-	spans, failed, err := s.peer.locate(ctx, channels, from, early)
+	from, found, err := s.peer.locateStarts(ctx, channels, from, early)
 	s.peer.node.Locked(func(live *peer.Live) {
 		var stalled []*lane
-		if len(failed) > 0 {
-			s.starts = live.NetworkTime().Add(-time.Since(began) - stallReach)
-		}
+		called := live.NetworkTime().Add(-time.Since(began))
 		for i, l := range lanes {
-			switch {
+			switch l.from = from[l.channel]; {
 			case err != nil:
 				s.remove(live, l)
-			case spans[i] != nil:
-				s.place(live, l, spans[i], early.Begun())
-			case s.setAside(live, l, failed[l.channel]):
-				if stalled = append(stalled, l); l.from.countsFromHead() {
-					l.from = l.from.AsOf(s.starts)
+			case found.spans[i] != nil:
+				s.place(live, l, found.spans[i], early.Begun())
+			default:
+				s.fixStart(l, called, found.committed[l.channel], !isDenial(found.failed[l.channel]))
+				if s.setAside(live, l, found.failed[l.channel]) {
+					stalled = append(stalled, l)
 				}
 			}
 		}
@@ -170,7 +175,9 @@ func (s *Subscription) place(live *peer.Live, l *lane, span *wire.Span, fetching
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)
 	if len(events) > 0 {
-		start = l.from.untilTold(span)
+		home, _ := live.Home(l.channel)
+		l.untold = l.from.untilTold(span, home)
+		start = l.untold
 	}
 	l.cursor.Store(&start)
 	if !fetching {
@@ -207,11 +214,18 @@ func gapNotice(l *lane, span *wire.Span) []notice {
 func (s *Subscription) Remove(channels ...string) {
 	s.peer.node.Locked(func(live *peer.Live) {
 		for _, channel := range channels {
+			delete(s.denied, channel)
 			if l := s.lanes[channel]; l != nil {
 				s.remove(live, l)
 			}
 		}
 	})
+}
+
+// deny removes a lane, and keeps its place.
+func (s *Subscription) deny(live *peer.Live, l *lane) {
+	s.denied[l.channel] = l.position()
+	s.remove(live, l)
 }
 
 func (s *Subscription) remove(live *peer.Live, l *lane) {
@@ -231,22 +245,6 @@ func (s *Subscription) Close() {
 			s.remove(live, l)
 		}
 	})
-}
-
-// Cursors returns each channel's place, just after the last event that was yielded. A stalled
-// channel has one only if it was given one.
-func (s *Subscription) Cursors() map[string]Cursor {
-	cursors := map[string]Cursor{}
-	s.peer.node.Locked(func(*peer.Live) {
-		for channel, l := range s.lanes {
-			if l.placed {
-				cursors[channel] = *l.cursor.Load()
-			} else if l.from.cursor != nil {
-				cursors[channel] = *l.from.cursor
-			}
-		}
-	})
-	return cursors
 }
 
 func (s *Subscription) mark(l *lane) {

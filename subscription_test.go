@@ -366,3 +366,14 @@ func TestNewestHoldsWhereThePeerStillHasOlderMessagesInMemory(t *testing.T) {
 		t.Errorf("it got %v", got)
 	}
 }
+
+func TestNewestHoldsForTheLastMessagesToo(t *testing.T) {
+	t.Parallel()
+	peer := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}).Peer(t)
+	post(t, peer, "club", 1, 20)
+	s := subscribe(t, peer, "club", shardline.Last(12).Newest(2))
+	if gap := next(t, s, shardline.EventGap); gap.Skipped != 10 {
+		t.Errorf("got %+v", gap)
+	}
+	expect(t, s, "club", 19, 20)
+}

@@ -36,8 +36,9 @@ type Tail struct {
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	answers chan tailAnswer
-	places  []tailPlace
-	shards  []tailedShard
+	// places are each replaced whole, and never changed.
+	places []*wire.TailPlace
+	shards []tailedShard
 	// queue has answers that have come, of which the first may be partly read. told has what goes before them.
 	queue    []tailAnswer
 	told     []TailEvent
@@ -55,6 +56,8 @@ type tailedShard struct {
 	failingSince                time.Time
 	answered, caughtUp, stalled bool
 	left                        uint64
+	// goal is the shard's committed time at its first answer, or at its last reset.
+	goal uint64
 }
 
 // Tail follows all channels that there are or will be, if a grant has the right to. ctx bounds only the
@@ -81,8 +84,7 @@ func (p *Peer) Tail(ctx context.Context, from TailCursor) (*Tail, error) {
 		}
 	}()
 	placed := make(chan tailAnswer, len(places))
-	for shard, place := range places {
-		after := &wire.TailPlace{Stamp: place.stamp, Epoch: place.epoch}
+	for shard, after := range places {
 		if from == TailNow {
 			after = nil
 		}
@@ -123,7 +125,7 @@ func (t *Tail) awaitPlaces(ctx context.Context, from TailCursor, placed <-chan t
 			if from != TailNow {
 				return nil
 			}
-			t.places[answer.shard] = tailPlace{answer.Next.Stamp, answer.Next.Epoch}
+			t.places[answer.shard] = answer.Next
 			missing--
 		case answer := <-failures:
 			t.take(answer)
@@ -203,8 +205,8 @@ func (t *Tail) take(answer tailAnswer) {
 // step moves the cursor by one event of the first answer. One that only moves the cursor has no kind.
 func (t *Tail) step() TailEvent {
 	answer := &t.queue[0]
-	event, next := TailEvent{Shard: answer.shard}, tailPlace{answer.Next.Stamp, answer.Next.Epoch}
-	switch through := chain.NewID(chain.Stamp(next.stamp)+1, 0, 0, 0); {
+	event, next := TailEvent{Shard: answer.shard}, answer.Next
+	switch through := chain.NewID(chain.Stamp(next.Stamp)+1, 0, 0, 0); {
 	case answer.Undone:
 		event.Kind, event.Through = EventReset, through
 	case answer.Expired:
@@ -213,7 +215,7 @@ func (t *Tail) step() TailEvent {
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
 		event.Kind, event.Message, answer.Messages = EventMessage, messageOf(string(channel), record), rest
 		if t.done++; len(rest) > 0 {
-			t.places[answer.shard] = tailPlace{uint64(record.ID().Stamp()), next.epoch}
+			t.places[answer.shard] = &wire.TailPlace{Stamp: uint64(record.ID().Stamp()), Epoch: next.Epoch, Ends: next.Ends}
 			return event
 		}
 	}
@@ -225,7 +227,12 @@ func (t *Tail) step() TailEvent {
 
 func (t *Tail) noteProgress(answer tailAnswer) {
 	shard := &t.shards[answer.shard]
-	shard.answered, shard.left, shard.caughtUp = true, answer.Left, shard.caughtUp || !answer.More
+	if !shard.answered || answer.Undone {
+		shard.goal = answer.Committed
+	}
+	// A reader that is slower than the posts never gets the last answer. A home of release 0.3.0 names no goal.
+	reached := !answer.More || shard.goal != 0 && answer.Next.Stamp >= shard.goal
+	shard.answered, shard.left, shard.caughtUp = true, answer.Left, shard.caughtUp || reached
 	if t.caughtUp || slices.ContainsFunc(t.shards, func(s tailedShard) bool { return !s.answered }) {
 		return
 	}

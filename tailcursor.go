@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // TailCursor is a place in every shard, good on any peer of the network. Store it in the same transaction as what
@@ -17,17 +20,15 @@ type TailCursor string
 const (
 	// TailNow is after all that has been acknowledged.
 	TailNow TailCursor = ""
-	// TailStart is before the oldest message that retention has kept.
+	// TailStart is before the oldest message that retention has kept. A tail that resumes before it has had anything of
+	// a shard gets EventExpired for all that retention has ever removed there.
 	TailStart TailCursor = "start"
 )
 
 var errBadTailCursor = invalid(errors.New("that is not a cursor of a tail of this network"))
 
-// tailPlace is a shard's part of a cursor: all that it had saved in an epoch, through a stamp.
-type tailPlace struct {
-	stamp uint64
-	epoch uint32
-}
+// endsFollow is added to a place's epoch, by the number of earlier epochs whose ends follow it in a cursor.
+const endsFollow = chain.MaxEpoch + 1
 
 // tailChecksum tells a cursor from one that is cut short or another network's, either of which would skip messages.
 func tailChecksum(network identity.Key, data []byte) uint32 {
@@ -35,35 +36,48 @@ func tailChecksum(network identity.Key, data []byte) uint32 {
 }
 
 // encodeTailCursor writes each stamp as its distance from the one before, since every event of a stream carries them all.
-func encodeTailCursor(network identity.Key, places []tailPlace) TailCursor {
+func encodeTailCursor(network identity.Key, places []*wire.TailPlace) TailCursor {
 	data, previous := make([]byte, 0, 512), uint64(0)
+	write := func(place *wire.TailPlace, ends int) {
+		data = binary.AppendVarint(data, int64(place.Stamp-previous))
+		data, previous = binary.AppendUvarint(data, uint64(place.Epoch)+uint64(ends)*endsFollow), place.Stamp
+	}
 	for _, place := range places {
-		data = binary.AppendUvarint(binary.AppendVarint(data, int64(place.stamp-previous)), uint64(place.epoch))
-		previous = place.stamp
+		write(place, len(place.Ends))
+		for _, end := range place.Ends {
+			write(end, 0)
+		}
 	}
 	return TailCursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, tailChecksum(network, data))))
 }
 
-func (c TailCursor) decode(network identity.Key, shards int) (places []tailPlace, err error) {
+// decode returns places that have begun, unless the cursor is one of the two first ones. So a tail that had nothing
+// of a shard when it stopped is told of what has expired there.
+func (c TailCursor) decode(network identity.Key, shards int) (places []*wire.TailPlace, err error) {
 	if c == TailNow || c == TailStart {
-		return make([]tailPlace, shards), nil
+		return slices.Repeat([]*wire.TailPlace{{}}, shards), nil
 	}
 	data, err := base64.RawURLEncoding.DecodeString(string(c))
 	end := len(data) - crc32.Size
 	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != tailChecksum(network, data[:end]) {
 		return nil, errBadTailCursor
 	}
-	var stamp uint64
+	var stamp, endsLeft uint64
 	for data = data[:end]; len(data) > 0; {
 		distance, first := binary.Varint(data)
 		epoch, second := binary.Uvarint(data[max(first, 0):])
 		if first <= 0 || second <= 0 {
 			return nil, errBadTailCursor
 		}
-		stamp += uint64(distance)
-		places, data = append(places, tailPlace{stamp, uint32(epoch)}), data[first+second:]
+		stamp, data = stamp+uint64(distance), data[first+second:]
+		if place := (&wire.TailPlace{Stamp: stamp, Epoch: uint32(epoch % endsFollow)}); endsLeft > 0 {
+			last := places[len(places)-1]
+			last.Ends, endsLeft = append(last.Ends, place), endsLeft-1
+		} else {
+			place.Begun, places, endsLeft = true, append(places, place), epoch/endsFollow
+		}
 	}
-	if len(places) != shards {
+	if len(places) != shards || endsLeft > 0 {
 		return nil, errBadTailCursor
 	}
 	return places, nil

@@ -60,7 +60,8 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 	return spans
 }
 
-// withElection returns a copy of a home's problem that tells the peer how long to hold up its other channels.
+// withElection returns a copy of a home's problem that tells the peer how long to hold up its other channels,
+// and where a subscription from "now" must begin.
 func (b *Bridge) withElection(shard uint32, problem *wire.Problem) *wire.Problem {
 	if problem == nil {
 		return nil
@@ -69,6 +70,7 @@ func (b *Bridge) withElection(shard uint32, problem *wire.Problem) *wire.Problem
 	defer b.hub.Unlock()
 	problem = proto.CloneOf(problem)
 	problem.ElectingMs = uint32(b.feeds.Electing(now, shard).Milliseconds())
+	problem.Committed = uint64(b.feeds.Committed(shard))
 	return problem
 }
 

@@ -34,6 +34,8 @@ type Download struct {
 	// Span gets each query's range, and what is left of it whenever the download resumes. A span with
 	// a problem ends its query.
 	Span func(query int, span *wire.Span) error
+	// Setback is optional, and gets each problem after which a query is tried again.
+	Setback func(query int, problem *wire.Problem)
 	// Run gets a range's records, a page at a time. If it is nil, only spans are asked for.
 	Run func(query int, run chain.Run) error
 	// Done is optional, and is told when a range is whole.
@@ -145,6 +147,13 @@ func (p *Peer) roundTrip() time.Duration {
 // NetworkTime returns the bridges' time.
 func (l *Live) NetworkTime() time.Time { return time.UnixMilli(l.peer.core.Uplink.NetworkMs(l.now)) }
 
+// Home returns a channel's shard and its epoch. It needs a map, which any answer of a bridge brings.
+func (l *Live) Home(channel string) (shard, epoch uint32) {
+	m := l.peer.core.Map
+	shard = m.Home(channel)
+	return shard, m.Shards[shard].Epoch
+}
+
 func (p *Peer) whyUnavailable(last error) error {
 	p.hub.Lock()
 	defer p.hub.Unlock()
@@ -201,7 +210,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 func areFew(spans []*wire.Span) bool {
 	var messages uint64
 	for _, span := range spans {
-		// The pages after a lost ID begin at its time, and its reset may go further back.
+		// A home of release 0.3.0 begins the pages after a lost ID at its time, and its reset may go further back.
 		if span.Problem != nil || span.ResetTo != nil {
 			return false
 		}
@@ -237,6 +246,9 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		if span.Problem != nil && !span.Problem.Permanent() {
 			setback, t.through = span.Problem, t.after
 			d.electing = max(d.electing, time.Duration(setback.ElectingMs)*time.Millisecond)
+			if d.Setback != nil {
+				d.Setback(t.index, setback)
+			}
 			continue
 		}
 		if span.Epoch != t.epoch || span.ResetTo != nil || span.ExpiredThrough != 0 {

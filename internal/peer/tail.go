@@ -14,7 +14,9 @@ import (
 
 const (
 	// tailPause is how long a tail that has caught up with a shard waits before it asks again.
-	tailPause     = 200 * time.Millisecond
+	tailPause = 200 * time.Millisecond
+	// startTime is how long "the oldest that is kept" may wait for an answer. What expires after that is a gap.
+	startTime     = 5 * time.Second
 	liveTailBytes = 64 << 10
 	// tailRoomBytes bounds the answers that all of a peer's tails wait for, well within a link's queue.
 	tailRoomBytes = 4 << 20
@@ -34,7 +36,11 @@ func (p *Peer) Shards() int {
 // is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
+	began := time.Now()
 	for size, tries := uint32(liveTailBytes), (uplink.ReadTries{}); ; {
+		if after != nil && after.Stamp == 0 && !after.Begun && time.Since(began) > startTime {
+			after = &wire.TailPlace{Epoch: after.Epoch, Begun: true}
+		}
 		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause

@@ -148,7 +148,7 @@ func (s *Source) vouch(now time.Duration, f *follower) {
 		word := s.last.word
 		f.told = s.last
 		f.Send(&wire.Fresh{
-			Shard: word.Shard, Epoch: word.Epoch, Leader: word.Leader, TimeMs: word.TimeMs,
+			Shard: word.Shard, Epoch: word.Epoch, Leader: word.Leader, TimeMs: word.TimeMs, Committed: word.Committed,
 			Echo: f.stamp, Checked: int64(s.last.began + f.offset), Load: uint32(s.load.At(now)),
 			TookMs: uint32((s.last.ended - s.last.began).Milliseconds()), HeldMs: uint32((now - s.last.ended).Milliseconds()),
 		})

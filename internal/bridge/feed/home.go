@@ -59,6 +59,8 @@ type home struct {
 	leader    string
 	// clock is the home's group time less the driver's, or 0.
 	clock time.Duration
+	// committed is the group time that a seat had applied, by the latest word.
+	committed chain.Stamp
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
 	load, peers uint32
 
@@ -90,6 +92,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	h, path := &r.homes[fresh.Shard], min(max(rtt-time.Duration(fresh.TookMs)*time.Millisecond, 0), maxRTT)
 	if checked >= h.freshAt {
 		r.NoteLeader(fresh.Shard, fresh.Leader)
+		h.committed = chain.Stamp(fresh.Committed)
 	}
 	switch {
 	case from == h.source && min(echo, checked) >= h.since:
@@ -122,6 +125,9 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	}
 	return rtt
 }
+
+// Committed returns a time through which a home is known to have committed, or 0.
+func (r *Reader) Committed(shard uint32) chain.Stamp { return r.homes[shard].committed }
 
 func (r *Reader) move(now time.Duration, h *home, seat string) {
 	if h.source != "" && r.late(now, h) {

@@ -78,13 +78,20 @@ type EventsRequest struct {
 type From struct {
 	Channel string `json:"channel"`
 	// After is a message ID, or "start".
-	After  *string           `json:"after,omitempty"`
-	Last   *int              `json:"last,omitempty"`
-	Cursor *shardline.Cursor `json:"cursor,omitempty"`
+	After  *string      `json:"after,omitempty"`
+	Last   *int         `json:"last,omitempty"`
+	Cursor *GivenCursor `json:"cursor,omitempty"`
 	// Seen is the ID of one of this channel's own messages, and so stands for its cursor.
 	Seen *shardline.ID `json:"seen,omitempty"`
 	// Newest is the most messages that a catch-up brings, after a gap event for the rest.
 	Newest int `json:"newest,omitempty"`
+}
+
+// GivenCursor is a cursor in a request. One that has lost its fields must not pass for the channel's start.
+type GivenCursor struct {
+	Seq    *uint64 `json:"seq"`
+	Epoch  uint32  `json:"epoch"`
+	TimeMs int64   `json:"time_ms,omitempty"`
 }
 
 // The kinds of server-sent event.

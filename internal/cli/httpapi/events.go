@@ -4,7 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline"
 )
@@ -49,8 +48,10 @@ func (f From) position() (position shardline.Position, err error) {
 		return shardline.At(shardline.CursorAt(*f.Seen)), nil
 	case f.After != nil && (f.Last != nil || f.Cursor != nil), f.Last != nil && f.Cursor != nil:
 		return position, problemf(CodeInvalid, "channel %.40q has more than one of after, last and cursor", f.Channel)
+	case f.Cursor != nil && f.Cursor.Seq == nil:
+		return position, problemf(CodeInvalid, "the cursor of channel %.40q has no seq", f.Channel)
 	case f.Cursor != nil:
-		return shardline.At(*f.Cursor), nil
+		return shardline.At(shardline.Cursor{Seq: *f.Cursor.Seq, Epoch: f.Cursor.Epoch, TimeMs: f.Cursor.TimeMs}), nil
 	case f.Last != nil && *f.Last < 0:
 		return position, problemf(CodeInvalid, "last is negative")
 	case f.Last != nil:
@@ -97,23 +98,18 @@ func (s *Server) startingPlaces(request EventsRequest, lastEventID string) (map[
 	if lastEventID == "" {
 		return positions, mark, nil
 	}
-	if err := mark.parse(lastEventID); err != nil {
+	if err := mark.parse(lastEventID, positions); err != nil {
 		return nil, nil, err
 	}
 	for i, channel := range mark.channels {
-		if level := mark.levels[i]; level != nil {
-			positions[channel] = level.position(s.peer.Home(channel))
-		} else if mark.unplaced[i] {
-			positions[channel] = positions[channel].AsOf(time.UnixMilli(mark.startsMs))
-		} else {
-			positions[channel] = shardline.At(mark.cursors[i])
-		}
+		positions[channel] = mark.position(i, s.peer.Home)
 	}
 	return positions, mark, nil
 }
 
 func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRequest) error {
-	positions, mark, err := s.startingPlaces(request, r.Header.Get("Last-Event-ID"))
+	lastEventID := r.Header.Get("Last-Event-ID")
+	positions, mark, err := s.startingPlaces(request, lastEventID)
 	if err != nil {
 		return err
 	}
@@ -125,13 +121,14 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 		return err
 	}
 	defer subscription.Close()
-	if id, shared := request.sharedAfter(); shared && !mark.resumed && len(positions) > fewChannels {
+	if id, shared := request.sharedAfter(); shared && lastEventID == "" && len(positions) > fewChannels {
 		mark.startAfter(id, s.peer.Home)
 	}
+	mark.begin(positions, subscription.Positions())
 	out := openStream(w, mark.appendText, s.OnFullBatch)
 	out.mark = mark
 	defer out.close()
-	out.ready(subscription.Cursors(), subscription.Starts())
+	out.ready(subscription.Cursors())
 	open := len(positions)
 	for event, err := range subscription.Events(r.Context()) {
 		if err != nil {

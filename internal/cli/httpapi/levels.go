@@ -54,7 +54,7 @@ func (l *level) position(home int) shardline.Position {
 
 // levelOf returns nil for a channel that needs a cursor of its own.
 func (b *bookmark) levelOf(i int) *level {
-	if b.levels[i] == nil && !b.unplaced[i] && b.cursors[i] == (shardline.Cursor{}) {
+	if b.levels[i] == nil && b.starts[i] == nil && b.cursors[i] == (shardline.Cursor{}) {
 		return startLevel
 	}
 	return b.levels[i]

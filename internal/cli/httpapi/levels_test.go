@@ -50,7 +50,7 @@ func TestALevelledBookmarkResumesExactly(t *testing.T) {
 			}
 		}
 		read := newBookmark(channels)
-		if err := read.parse(string(mark.appendText(nil))); err != nil {
+		if err := read.parse(string(mark.appendText(nil)), nil); err != nil {
 			t.Fatal(err)
 		}
 		for i, log := range logs {
@@ -73,7 +73,7 @@ func FuzzLevelledBookmark(f *testing.F) {
 	f.Add(string(seed.appendText(nil)))
 	f.Fuzz(func(t *testing.T, text string) {
 		first, second := newBookmark(seed.channels), newBookmark(seed.channels)
-		if first.parse(text) == nil && (second.parse(string(first.appendText(nil))) != nil || !slices.Equal(first.cursors, second.cursors)) {
+		if first.parse(text, nil) == nil && (second.parse(string(first.appendText(nil)), nil) != nil || !slices.Equal(first.cursors, second.cursors)) {
 			t.Errorf("%q gives %v, and then %v", text, first.cursors, second.cursors)
 		}
 	})
@@ -88,7 +88,7 @@ func TestAnIDWithoutLevelsStillResumesManyChannels(t *testing.T) {
 	for range mark.channels {
 		raw = binary.AppendVarint(raw, 1000)
 	}
-	if err := mark.parse(base64.RawURLEncoding.EncodeToString(raw)); err != nil || mark.cursors[39] != (shardline.Cursor{Seq: 3, TimeMs: 40_000}) || mark.levelOf(39) != nil {
+	if err := mark.parse(base64.RawURLEncoding.EncodeToString(raw), nil); err != nil || mark.cursors[39] != (shardline.Cursor{Seq: 3, TimeMs: 40_000}) || mark.levelOf(39) != nil {
 		t.Errorf("the last channel resumes at %+v: %v", mark.cursors[39], err)
 	}
 }

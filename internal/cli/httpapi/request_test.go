@@ -42,6 +42,9 @@ func TestABodyIsNeverTakenToMeanSomethingElse(t *testing.T) {
 	for channel, want := range map[string]int{
 		// An ID that was never stored must not pass for "now", which skips what was missed.
 		`"a","after":""`: http.StatusBadRequest,
+		// Nor must a cursor that has lost its fields pass for the start.
+		`"a","cursor":{}`:        http.StatusBadRequest,
+		`"a","cursor":{"seq":0}`: http.StatusOK,
 		// Half an emoji must not name the channel "\ufffd".
 		`"\ud83d"`:               http.StatusBadRequest,
 		`"\uDE00\uD83D"`:         http.StatusBadRequest,
@@ -51,6 +54,15 @@ func TestABodyIsNeverTakenToMeanSomethingElse(t *testing.T) {
 	} {
 		if answer := call(t, server, "POST /v1/events", `{"channels":[{"channel":`+channel+`}]}`); answer.Code != want {
 			t.Errorf("%s: %d %s", channel, answer.Code, answer.Body)
+		}
+	}
+}
+
+func TestHeadsNeedsItsList(t *testing.T) {
+	server := attachedServer(t)
+	for body, want := range map[string]int{`{}`: http.StatusBadRequest, `null`: http.StatusBadRequest, `{"channels":[]}`: http.StatusOK} {
+		if answer := call(t, server, "POST /v1/heads", body); answer.Code != want {
+			t.Errorf("%s: %d %s", body, answer.Code, answer.Body)
 		}
 	}
 }

@@ -127,6 +127,9 @@ func (s *Server) heads(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &request); err != nil {
 		return err
 	}
+	if request.Channels == nil {
+		return problemf(CodeInvalid, "the body has no list of channels")
+	}
 	heads, err := s.peer.Heads(r.Context(), request.Channels)
 	partial, some := errors.AsType[*shardline.PartialError](err)
 	if err != nil && !some {

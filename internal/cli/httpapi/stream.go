@@ -56,10 +56,9 @@ func (s *stream) close() {
 }
 
 // ready carries an id, so that a client cut off before its first message still misses nothing.
-func (s *stream) ready(cursors map[string]shardline.Cursor, starts time.Time) {
+func (s *stream) ready(cursors map[string]shardline.Cursor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mark.begin(cursors, starts)
 	s.write(EventReady, true, Notice{Cursors: cursors})
 	s.flush()
 }

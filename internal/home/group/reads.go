@@ -40,6 +40,14 @@ func (h *Host) Confirm(shard uint32, done func(Confirmation, *wire.Problem)) {
 	s.wait(waiter{limit: confirmTime, done: done})
 }
 
+// Committed returns the group time through which this seat has applied a shard's log, or 0 if it has no such seat.
+func (h *Host) Committed(shard uint32) chain.Stamp {
+	if s := h.seat(shard); s != nil {
+		return chain.Stamp(s.committed.Load())
+	}
+	return 0
+}
+
 func (s *seat) wait(w waiter) {
 	w.began = time.Since(s.host.started)
 	queued := s.do(func() {

@@ -123,6 +123,12 @@ func (c *checker) checkStalled(r *reader, e *record.Event) {
 func (c *checker) takeStart(r *reader, e *record.Event, name string, seq uint64) {
 	ready, logs := *r.firstReady, c.channel(name).during(r.began, e.At)
 	if r.unplaced[name] {
+		call := record.Call{Began: ready.Asked, Ended: ready.At}
+		for _, stall := range c.excuses(r.via, name) {
+			if c.touches(call, []*record.Window{stall}) {
+				ready.Asked = min(ready.Asked, stall.From)
+			}
+		}
 		ready.Asked = ready.Asked.Add(-record.StalledLead - clockError)
 	}
 	r.place[name], r.unplaced[name] = seq, false

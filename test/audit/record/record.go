@@ -283,5 +283,5 @@ func (w *Window) Covers(name string) bool {
 	return slices.Contains(w.Channels, name) || slices.Contains(w.Peers, name) || slices.Contains(w.Peers, load)
 }
 
-// StalledLead is how long before its request a stream may start in a channel that was stalled.
+// StalledLead is how long before the stall a stream may start in a channel that was stalled at its request.
 const StalledLead = 15 * time.Second

@@ -1,0 +1,72 @@
+package shardline_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+func tailer(t *testing.T, n *testnet.Network) *shardline.Peer {
+	peer := n.Peer(t)
+	status := peer.Status()
+	grant := must(access.Issue(n.Issuer, status.User, access.Grant{Identity: status.Identity, Tail: true}, time.Now(), time.Hour))(t)
+	must(0, peer.AddGrant(grant))(t)
+	return peer
+}
+
+func TestATailThatIsSlowerThanThePostsIsCaughtUpWithWhatCameBeforeIt(t *testing.T) {
+	t.Parallel()
+	limits := func(l *netmap.Limits) { unlimited(l); l.UserByteBurst = 1 << 30 }
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
+		const earlier = 20
+		peer, large, read := tailer(t, n), make([]byte, 100<<10), 0
+		for i := range earlier {
+			must(peer.Send(t.Context(), fmt.Sprint("club", i), large))(t)
+		}
+		tail := must(peer.Tail(t.Context(), shardline.TailStart))(t)
+		defer tail.Close()
+		for event, err := range tail.Events(testnet.Context(t)) {
+			switch must(event, err)(t).Kind {
+			case shardline.EventMessage:
+				if read++; read > 3*earlier {
+					t.Fatal("the goal moves with the head")
+				}
+				time.Sleep(100 * time.Millisecond)
+				must(peer.Send(t.Context(), fmt.Sprint("later", read), large))(t)
+			case shardline.EventCaughtUp:
+				if read < earlier {
+					t.Errorf("it is caught up after %d messages", read)
+				}
+				return
+			}
+		}
+	})
+}
+
+func TestATailFromTheStartIsToldOfWhatExpiresBeforeItHasAnything(t *testing.T) {
+	t.Parallel()
+	limits := func(l *netmap.Limits) { l.RetentionSeconds = 10 }
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
+		peer := tailer(t, n)
+		first := must(peer.Tail(t.Context(), shardline.TailStart))(t)
+		stored := first.Cursor()
+		first.Close()
+		post(t, peer, "club", 1, 3)
+		time.Sleep(30 * time.Second)
+		for from, want := range map[shardline.TailCursor]shardline.EventKind{stored: shardline.EventExpired, shardline.TailStart: shardline.EventCaughtUp} {
+			tail := must(peer.Tail(t.Context(), from))(t)
+			for event, err := range tail.Events(testnet.Context(t)) {
+				if must(event, err)(t).Kind != want {
+					t.Errorf("from %q: got %+v", from, event)
+				}
+				break
+			}
+			tail.Close()
+		}
+	})
+}

@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1})
+	r := &rollback{Cluster: c, t: t, seats: c.Bridges, channels: c.Channels("talk"), snapshots: t.TempDir(), saved: map[string][]shardline.ID{}}
+	r.writer = r.Open(r.Options("writer"))
+	r.post("kept", func(string) int { return keptPosts })
+	r.snapshot(len(r.seats))
+	r.post("lost", func(string) int { return lostPosts })
+	held := maps.Clone(r.saved)
+	// The other channel's last message is earlier, so this is a place in both.
+	last := held[r.channels[1]][keptPosts+lostPosts-1]
+	r.restore(len(r.seats))
+	r.post("new", func(string) int { return 2 })
+
+	direct, stored := newCopy("after the ID"), newCopy("from the positions of one that read nothing")
+	for _, channel := range r.channels {
+		direct.ids[channel], direct.cursors[channel] = append(direct.ids[channel], held[channel]...), shardline.AfterID(last)
+		stored.ids[channel] = append(stored.ids[channel], held[channel]...)
+	}
+	unread := cluster.Must(r.writer.Subscribe(patient(t), direct.cursors))
+	stored.cursors = unread.Positions()
+	unread.Close()
+	r.subscribe(direct, r.writer)
+	r.subscribe(stored, r.writer)
+	streamed, _ := r.stream("a stream", r.Peers[0], held, last.String())
+	r.await([]*localCopy{direct, stored, streamed}, keptPosts)
+}
