@@ -138,7 +138,7 @@ func TestAStalledChannelGetsAPostThatWasLoggedLongBeforeTheCall(t *testing.T) {
 		post(t, sender, stalled, 1, 2)
 		time.Sleep(time.Second)
 		// The followers get the entry, and nobody hears them.
-		n.Cables.Cut(func(from, to string) bool { return slices.Contains(followers, from) })
+		n.Cables.Cut(func(from, _ string) bool { return slices.Contains(followers, from) })
 		if _, err := sender.Send(t.Context(), stalled, payload(stalled, 3), shardline.WithKey("late")); err == nil {
 			t.Fatal("it was saved without a quorum")
 		}

@@ -168,7 +168,7 @@ func TestATailIntoASlowReaderEndsWithWholeLinesAndTheirCursor(t *testing.T) {
 		check(p.Start())
 		// The reader is slow for longer than other commands wait.
 		var got bytes.Buffer
-		for i := 0; i < 8; i++ {
+		for i := range 8 {
 			_, _ = io.CopyN(&got, output, pieceBytes)
 			if time.Sleep(outputGrace / 4); i == 0 {
 				check(p.Process.Signal(syscall.SIGTERM))
