@@ -21,12 +21,12 @@ func TestAStreamThatWantsOnlyTheNewestIsToldOfEachGapAndCanFillIt(t *testing.T) 
 		}
 	}
 	post(6)
-	reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "last": {"4"}, "newest": {"3"}})
-	awaitDeliveries(t, reader, 4)
+	reader := cluster.NewReader(t, c.Peers[0], url.Values{"channel": {"talk"}, "last": {"3"}, "newest": {"3"}})
+	awaitDeliveries(t, reader, 3)
 	reader.Leave()
 	post(3)
 	reader.Resume(c.Peers[1])
-	awaitDeliveries(t, reader, 7)
+	awaitDeliveries(t, reader, 6)
 	reader.Leave()
 	c.Bridges[0].Kill()
 	post(20)
@@ -35,11 +35,11 @@ func TestAStreamThatWantsOnlyTheNewestIsToldOfEachGapAndCanFillIt(t *testing.T) 
 	cluster.Eventually(t, func() error { return lastSeqIs(reader, 30) })
 
 	gaps, got := reader.Notices(httpapi.EventGap), reader.Deliveries()
-	if len(gaps) != 1 || gaps[0].Delivered != 7 || gaps[0].Cursor.Seq != 9+gaps[0].Skipped || len(got) > 7+3+1 {
+	if len(gaps) != 1 || gaps[0].Delivered != 6 || gaps[0].Cursor.Seq != 9+gaps[0].Skipped || len(got) > 6+3+1 {
 		t.Fatalf("the stream gave %d messages, and the gaps %+v", len(got), gaps)
 	}
 	filling, _ := cluster.History(t, c.Peers[2], url.Values{
-		"channel": {"talk"}, "order": {"desc"}, "before": {got[7].ID.String()}, "limit": {strconv.FormatUint(gaps[0].Skipped, 10)},
+		"channel": {"talk"}, "order": {"desc"}, "before": {got[6].ID.String()}, "limit": {strconv.FormatUint(gaps[0].Skipped, 10)},
 	})
 	var seqs []uint64
 	for _, delivery := range got {
@@ -48,8 +48,8 @@ func TestAStreamThatWantsOnlyTheNewestIsToldOfEachGapAndCanFillIt(t *testing.T) 
 	for _, message := range filling {
 		seqs = append(seqs, message.Seq)
 	}
-	if slices.Sort(seqs); len(seqs) != 28 || len(slices.Compact(seqs)) != 28 || seqs[0] != 3 {
-		t.Errorf("the stream and the filling of its gap have %v, want 3 to 30", seqs)
+	if slices.Sort(seqs); len(seqs) != 27 || len(slices.Compact(seqs)) != 27 || seqs[0] != 4 {
+		t.Errorf("the stream and the filling of its gap have %v, want 4 to 30", seqs)
 	}
 }
 
