@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/test/e2e/cluster"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // dialRecord is a dialler that remembers where it was sent.
@@ -40,6 +42,8 @@ type cable struct {
 	net.Listener
 	pulled   atomic.Bool
 	accepted atomic.Int64
+	// over is what it dials by, if not TCP.
+	over link.DialFunc
 }
 
 type cabledConn struct {
@@ -56,7 +60,11 @@ func (c *cable) Accept() (net.Conn, error) {
 }
 
 func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	dial := c.over
+	if dial == nil {
+		dial = new(dialRecord).dial
+	}
+	conn, err := dial(ctx, address)
 	return cabledConn{conn, c}, err
 }
 
@@ -73,10 +81,15 @@ type member struct {
 	seq atomic.Uint64
 }
 
-// join expects each payload to be the message's seq.
 func join(t *testing.T, c *cluster.Cluster, options shardline.Options, channel string) *member {
 	t.Helper()
-	m := &member{Peer: c.Open(options)}
+	return subscribeMember(t, c.Open(options), channel)
+}
+
+// subscribeMember expects each payload to be the message's seq.
+func subscribeMember(t *testing.T, peer *shardline.Peer, channel string) *member {
+	t.Helper()
+	m := &member{Peer: peer}
 	subscription, err := m.Subscribe(patient(t), map[string]shardline.Position{channel: shardline.Now()})
 	if err != nil {
 		t.Fatal(err)
@@ -167,19 +180,24 @@ func killRelays(members []*member, cables []cable) (survivors []*member) {
 	return survivors
 }
 
+// The share that bridges carry after a fault grows with every delay in finding a new parent. On the
+// real clock that would measure how busy the machine is.
 func TestALargeChannelFormsADeepMeshThatRepairsItself(t *testing.T) {
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, formAndRepairMesh)
+}
+
+func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	const size, posts, maxChildren, maxLinks = 300, 30, 16, 64
-	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
-	crier := &speaker{Peer: c.Open(c.Options("crier")), channel: "square"}
+	crier := &speaker{Peer: network.Peer(t), channel: "square"}
 	var members []*member
 	cables := make([]cable, size)
 	for i := range size {
-		options := c.Options(fmt.Sprint("user-", i))
-		if i%5 < 2 {
-			cables[i].Listener = cluster.Listen()
-			options.Listener, options.Dial, options.MaxChildren = &cables[i], cables[i].dial, maxChildren
-		}
-		members = append(members, join(t, c, options, crier.channel))
+		members = append(members, subscribeMember(t, network.Peer(t, func(options *shardline.Options) {
+			if i%5 < 2 {
+				cables[i].Listener, cables[i].over = network.Cables.Listen(testnet.Peers), options.Dial
+				options.Listener, options.Dial, options.MaxChildren = &cables[i], cables[i].dial, maxChildren
+			}
+		}), crier.channel))
 	}
 	crier.post(t, posts)
 	crier.awaitHeard(t, members)

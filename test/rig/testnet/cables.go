@@ -73,7 +73,8 @@ type listener struct {
 	close   context.CancelFunc
 }
 
-func (c *Cables) listen(host string) net.Listener {
+// Listen opens a port of a host.
+func (c *Cables) Listen(host string) net.Listener {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(len(c.listeners)+1))

@@ -116,7 +116,7 @@ func (n *Network) listen(t T, host string) net.Listener {
 	if n.Cables == nil {
 		return Listen(t)
 	}
-	return n.Cables.listen(host)
+	return n.Cables.Listen(host)
 }
 
 func (n *Network) dial(host string) link.DialFunc {
