@@ -21,7 +21,10 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-const folderFormat = 1
+const (
+	folderFormat = 1
+	networkFile  = "network.json"
+)
 
 // Folder is what a peer keeps between runs: its key, the map and its pass. An old or empty one
 // only costs time.
@@ -71,7 +74,10 @@ func (f *Folder) Key() (ed25519.PrivateKey, error) {
 	return keyfile.ReadOrCreate(filepath.Join(f.dir, "identity.pem"))
 }
 
-func (f *Folder) path() string { return filepath.Join(f.dir, "network.json") }
+func (f *Folder) path() string { return filepath.Join(f.dir, networkFile) }
+
+// ForgetMap makes the next peer of a folder begin with the addresses that it is given.
+func ForgetMap(dir string) error { return os.RemoveAll(filepath.Join(dir, networkFile)) }
 
 func (f *Folder) load(network, self identity.Key, logger *slog.Logger) (*netmap.Map, uplink.Membership, error) {
 	if f == nil {

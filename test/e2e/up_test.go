@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -72,6 +73,23 @@ func TestUpRemovesAnEarlierListOfNodes(t *testing.T) {
 	if _, err := os.Stat(list); !os.IsNotExist(err) {
 		t.Errorf("the list of an earlier run is still there: %v", err)
 	}
+}
+
+func TestUpKeepsItsPeersFromARunningCopyOfItsFolder(t *testing.T) {
+	t.Parallel()
+	size, dir := cluster.Size{Shards: 1, Bridges: 3, Peers: 1}, filepath.Join(t.TempDir(), "copy")
+	original := cluster.Up(t, size)
+	original.Stop()
+	must(exec.Command("cp", "-a", original.Dir, dir).Run())
+	original.Start()
+	duplicate := cluster.UpIn(t, dir, size)
+	ledger := cluster.NewLedger(t)
+	ledger.Post(duplicate.Peers[0], "club")
+	if heads := cluster.Must(original.Peers[0].Client.Heads(patient(t), "club")); heads[0].Seq != 0 {
+		t.Error("the copy's peer has posted in the original")
+	}
+	original.Stop()
+	ledger.Check(duplicate.Peers[0])
 }
 
 func containing(text, part string) error {

@@ -11,10 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -165,7 +167,20 @@ func (p *plan) openNetwork(bridges []netmap.Bridge) (err error) {
 	if slices.Equal(known, bridges) {
 		return nil
 	}
-	// Another program has taken a port since the last run.
+	// Another program has taken a port since the last run. It may be a copy of this network, whose bridges
+	// would answer the peers with the right keys.
+	folders, err := os.ReadDir(p.dir)
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
+		if folder.IsDir() && strings.HasPrefix(folder.Name(), RolePeer+"-") {
+			p.note(peer.ForgetMap(p.path(folder.Name())))
+		}
+	}
+	if p.err != nil {
+		return p.err
+	}
 	return p.network.Sign(operate.Add(bridges))
 }
 

@@ -35,7 +35,13 @@ type Cluster struct {
 // Up starts a network.
 func Up(t testing.TB, size Size) *Cluster {
 	t.Helper()
-	c := &Cluster{Dir: t.TempDir(), t: t, size: size}
+	return UpIn(t, t.TempDir(), size)
+}
+
+// UpIn starts the network of a folder.
+func UpIn(t testing.TB, dir string, size Size) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: dir, t: t, size: size}
 	t.Cleanup(func() {
 		c.Stop()
 		if t.Failed() {
