@@ -25,6 +25,7 @@ export class Room {
   /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
   private readonly deleted = new Set<string>();
   private caughtUp = false;
+  private resetTo = 0;
   private resubscribe?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -36,7 +37,12 @@ export class Room {
   ) {}
 
   get head(): number {
-    return this.messages.at(-1)?.seq ?? 0;
+    return this.messages.at(-1)?.seq ?? this.resetTo;
+  }
+
+  /** The seq of the first record that is loaded, or would be. */
+  private get start(): number {
+    return this.messages[0]?.seq ?? this.resetTo + 1;
   }
 
   /** A deletion has a seq too, but is nothing to show. */
@@ -52,7 +58,7 @@ export class Room {
 
   /** Whether any record after this seq is not loaded, so that a count from there is only a lower bound. */
   lacksAfter(seq: number): boolean {
-    return (this.messages[0]?.seq ?? 0) > Math.max(seq, this.expiredThrough) + 1;
+    return this.start > Math.max(seq, this.expiredThrough) + 1;
   }
 
   /** Until then, having no messages does not mean that the channel has none. */
@@ -90,19 +96,25 @@ export class Room {
     if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
+      this.resetTo = event.cursor.seq;
       this.readSeq = Math.min(this.readSeq, event.cursor.seq);
     }
     this.changed();
   }
 
   track(post: Post): void {
-    if (post.state === "queued" || this.posts.has(post.key)) this.posts.set(post.key, post);
+    if (post.state !== "saved" && !this.shows(post)) this.posts.set(post.key, post);
     if (post.state !== "saved") return;
     void post.saved.then(({ seq, savedBy }) => {
       this.savedBy.set(post.key, savedBy);
       if (seq <= this.head) this.posts.delete(post.key);
       this.changed();
     });
+  }
+
+  /** Its message can come ahead of its acknowledgment. */
+  private shows(post: Post): boolean {
+    return this.messages.some(({ sender, key }) => key === post.key && sender === this.client.identity);
   }
 
   /** The newest screenful can arrive before the catch-up that leads to it, and then the newer stretch wins. */
@@ -113,8 +125,8 @@ export class Room {
     const undone = batch.find(({ seq, id }) => (this.at(seq)?.id ?? id) !== id);
     // A force sends no reset for messages that were shown ahead of the subscription's cursor.
     if (undone) this.messages = this.messages.filter(({ seq }) => seq < undone.seq);
-    const start = this.messages[0]?.seq ?? first;
-    if (first > this.head + 1) this.messages = [...batch];
+    const { start } = this;
+    if (this.messages.length === 0 || first > this.head + 1) this.messages = [...batch];
     else if (last >= start - 1) {
       const newer = batch.filter(({ seq }) => seq > this.head);
       this.messages = [...batch.filter(({ seq }) => seq < start), ...this.messages, ...newer];
@@ -156,7 +168,7 @@ export class Room {
 
   private async fetchEarlier(): Promise<void> {
     const page = await this.client.history(this.name, { before: this.messages[0]?.id, limit: SCREENFUL });
-    if (!page.more) this.expiredThrough = (page.messages[0] ?? this.messages[0] ?? { seq: 1 }).seq - 1;
+    if (!page.more) this.expiredThrough = (page.messages[0]?.seq ?? this.start) - 1;
     this.merge(page.messages);
   }
 

@@ -53,7 +53,7 @@ async function connect(name: string): Promise<Connection> {
   const [db, witness] = await Promise.all([opening, Witness.open(name)]);
   try {
     const { count, hasGap } = await readTally(db.transaction(STORE).store);
-    witness.record(count);
+    void witness.record(count);
     return { db, emptied, witness, count, lostWrites: hasGap || count < witness.count };
   } catch (error) {
     db.close();
@@ -72,12 +72,24 @@ async function writeOff({ db, witness, count }: Connection): Promise<void> {
   await Promise.all([done, ...resetTally(store, Math.max(count, witness.count))]);
 }
 
+async function transact({ db }: Connection, changes: readonly Change[], sync: boolean, count?: number): Promise<void> {
+  const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+  const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
+  const requests = effective.map((change) =>
+    "put" in change
+      ? store.put(change.value, change.put)
+      : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+  );
+  await Promise.all([done, ...requests, ...(count ? extendTally(store, count) : [])]);
+}
+
 const emptiedError = () => damagedError("this site's databases, which the browser has emptied");
 
 /** Storage for browsers. One tab at a time can have a database open. */
 export class IndexedDbStorage implements Storage {
   private reconnecting?: Promise<void>;
   private closed = false;
+  private readonly retained: Change[] = [];
 
   private constructor(
     private connection: Connection,
@@ -130,23 +142,23 @@ export class IndexedDbStorage implements Storage {
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {
     return this.use(async (connection) => {
-      const { db, witness, lostWrites } = connection;
-      const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
-      const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
-      const requests = effective.map((change) =>
-        "put" in change
-          ? store.put(change.value, change.put)
-          : store.delete("clear" in change ? bounds(change.clear) : change.remove),
-      );
-      // A full quota refuses any put, and must not refuse a write that only makes room.
-      const counted = sync && !lostWrites && changes.some((change) => "put" in change);
+      if (!sync || connection.lostWrites) return transact(connection, changes, sync);
       // Writes that overlap share a number, so one that fails leaves no gap.
       const count = connection.count + 1;
-      await Promise.all([done, ...requests, ...(counted ? extendTally(store, count) : [])]);
-      if (!counted) return;
+      try {
+        await transact(connection, changes, sync, count);
+      } catch (error) {
+        // A full quota refuses the tally's put, and must not refuse a write that only makes room.
+        if ((error as Error).name !== "QuotaExceededError" || changes.some((change) => "put" in change)) throw error;
+        return transact(connection, changes, sync);
+      }
       connection.count = count;
-      witness.record(count);
+      await connection.witness.record(count);
     });
+  }
+
+  retain(put: string, value: Uint8Array): void {
+    this.retained.push({ put, value });
   }
 
   async close(): Promise<void> {
@@ -184,7 +196,14 @@ export class IndexedDbStorage implements Storage {
       // `reconnecting` keeps the error, since a second try would find the emptied database sound.
       throw emptiedError();
     }
-    this.connection = connection;
-    this.reconnecting = undefined;
+    try {
+      await transact(connection, this.retained, true);
+      this.connection = connection;
+    } catch (error) {
+      await disconnect(connection);
+      throw error;
+    } finally {
+      this.reconnecting = undefined;
+    }
   }
 }

@@ -38,6 +38,7 @@ export class Owner {
     if (user !== this.user) {
       return new ShardlineError("incompatible", `the storage belongs to another user than ${JSON.stringify(user)}`);
     }
+    if (!this.confirmed) this.writer.storage.retain?.(KEY, utf8(user));
     this.confirmed = true;
     if (this.recorded) return undefined;
     this.recorded = true;

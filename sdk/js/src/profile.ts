@@ -37,6 +37,7 @@ export class Profile {
       { put: "network", value: network.bytes },
     ];
     if (!stored || !known) await writer.write(fresh, true);
+    for (const { put, value } of fresh) storage.retain?.(put, value);
     const profile = new Profile(writer, await Identity.fromSeed(seed));
     profile.map = map;
     profile.shard = pass && ifSound(() => view(pass).getUint32(0));

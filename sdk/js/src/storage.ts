@@ -26,6 +26,8 @@ export interface Storage {
   write(changes: readonly Change[], sync: boolean): Promise<void>;
   /** Leaves no trace of the values that have been replaced or removed so far. Other calls may overlap it. */
   purge?(): Promise<void>;
+  /** For a storage that can be emptied while it is open: it puts this entry back before it takes another write. */
+  retain?(key: string, value: Uint8Array): void;
   close(): Promise<void>;
 }
 

@@ -1,8 +1,6 @@
 import { ifSound } from "./errors.js";
 
 const FILE = "count";
-/** A record costs the browser more than the write that it tells of, so a burst of writes shares one. */
-const REST_MS = 50;
 
 const folderName = (database: string) => `shardline-witness-${encodeURIComponent(database)}`;
 
@@ -24,7 +22,7 @@ async function removeDrafts(folder: FileSystemDirectoryHandle): Promise<void> {
 /**
  * How many synced writes a database has had. It is kept in two places that the browser clears along with IndexedDB,
  * but does not lose with it: localStorage has it at once, which outlasts the page, and a file in the origin's private
- * file system a moment later, which outlasts the browser. It is told of a write only afterwards, so it never leads.
+ * file system before the write returns, which outlasts the browser. It is told of a write only afterwards, so it never leads.
  * A copy that is missing, damaged or unwritable stops nothing, and a worker has only the file.
  */
 export class Witness {
@@ -32,14 +30,12 @@ export class Witness {
   readonly count: number;
   private latest: number;
   private recording = Promise.resolve();
-  private closing = false;
-  private endRest?: () => void;
 
   private constructor(
     private readonly database: string,
     /** It has a folder of its own, without which a late record would bring it back after site data was cleared. */
     private readonly file: FileSystemFileHandle | undefined,
-    inFile: number,
+    private inFile: number,
   ) {
     const noted = ifSound(() => countIn(localStorage.getItem(folderName(database)) ?? "", database)) ?? 0;
     this.latest = inFile;
@@ -72,19 +68,18 @@ export class Witness {
     }
   }
 
-  /** Returns at once. Of the counts that come during one record and its rest, only the last is written. */
-  record(count: number): void {
-    if (count <= this.latest) return;
+  /** Resolves when the file has it, or has failed. Of the counts that come during one record, only the last is written. */
+  record(count: number): Promise<void> {
+    if (count <= this.latest) return this.recording;
     this.latest = count;
     // A note that is gone went with the site's data, and must not come back.
     if (count > this.count && ifSound(() => localStorage.getItem(folderName(this.database)))) this.note(count);
-    this.recording = this.recording.then(() => (count === this.latest ? this.write(count) : undefined)).catch(() => {});
+    this.recording = this.recording.then(() => this.writeLatest()).catch(() => {});
+    return this.recording;
   }
 
   /** Waits for every record so far. */
   close(): Promise<void> {
-    this.closing = true;
-    this.endRest?.();
     return this.recording;
   }
 
@@ -92,14 +87,12 @@ export class Witness {
     ifSound(() => localStorage.setItem(folderName(this.database), testimony(this.database, count)));
   }
 
-  private async write(count: number): Promise<void> {
+  private async writeLatest(): Promise<void> {
+    const count = this.latest;
+    if (count === this.inFile) return;
     const stream = await this.file?.createWritable();
     await stream?.write(testimony(this.database, count));
     await stream?.close();
-    if (this.closing) return;
-    await new Promise<void>((resolve) => {
-      this.endRest = resolve;
-      setTimeout(resolve, REST_MS);
-    });
+    this.inFile = count;
   }
 }

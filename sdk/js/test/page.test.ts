@@ -159,6 +159,22 @@ test("talk goes on after the browser has closed the database", async () => {
   await shown(page, '[data-state="saved"] .text').toEqual(["awake"]);
 });
 
+test("a post that is written after the site's data was cleared under the page is still its user's", async () => {
+  const page = await visit("tidy");
+  await page.click("#toggle");
+  const session = await browser.newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: network.page, storageTypes: "all" });
+  await type(page, "afterwards");
+  await shown(page, '[data-state="queued"] .text').toEqual(["afterwards"]);
+  const keys = await page.evaluate(async () => {
+    const result = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));
+    const db = await result(indexedDB.open((await indexedDB.databases())[0]?.name ?? ""));
+    return result(db.transaction("entries").objectStore("entries").getAllKeys()).finally(() => db.close());
+  });
+  expect(keys).toEqual(expect.arrayContaining(["network", "seed", "user"]));
+});
+
 test("a database that is found corrupt while it is open takes no more posts", async () => {
   const page = await visit("unlucky");
   await page.evaluate(() => Object.defineProperty(IDBVersionChangeEvent.prototype, "dataLoss", { value: "total" }));

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { Room } from "../../../web/src/room.js";
-import type { Client, Message } from "../src/index.js";
+import type { Client, Message, Post } from "../src/index.js";
 
 const stretch = (chain: string, first: number, last: number) =>
   Array.from({ length: last - first + 1 }, (_, i) => ({ id: `${chain}${first + i}`, seq: first + i }) as Message);
@@ -11,4 +11,21 @@ test("messages that the page showed ahead of its cursor give way when a force ha
   // The subscription had come only as far as 2, so it has no reset to tell of.
   room.take({ kind: "messages", messages: [...stretch("a", 3, 3), ...stretch("b", 4, 4)] });
   expect(room.messages.map(({ id }) => id)).toEqual(["a1", "a2", "a3", "b4"]);
+});
+
+test("a post is shown whatever its first state is", () => {
+  const room = new Room("club", 0, { identity: "me" } as Client, () => {});
+  room.track({ key: "k", state: "waiting" } as Post);
+  expect([...room.posts.keys()]).toEqual(["k"]);
+});
+
+test("a reset to before all that is loaded brings back the messages that survived", async () => {
+  const survivors = stretch("a", 1, 30);
+  const history = async () => ({ messages: survivors, more: false });
+  const room = new Room("club", 0, { status: { state: "connected" }, history } as unknown as Client, () => {});
+  room.merge(stretch("a", 41, 90));
+  room.take({ kind: "reset", cursor: { seq: 30, epoch: 1, time: 1 } });
+  expect([room.head, room.hasEarlier]).toEqual([30, true]);
+  await room.loadEarlier();
+  expect([room.messages, room.hasEarlier]).toEqual([survivors, false]);
 });

@@ -1,4 +1,6 @@
 // What IndexedDbStorage makes of losses that Chromium does not report, with harm done to a real profile's files.
+import { cp, rename, rm } from "node:fs/promises";
+import { join } from "node:path";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { cutInHalf, DATABASE_LOG, type Harm, harmFiles, WITNESSES, zeroSector } from "./support/browser-files.js";
 import { Sandbox } from "./support/sandbox.js";
@@ -38,6 +40,27 @@ test("a database that has lost older writes and kept the newest says so once", a
   await sandbox.call("store", "a", 250, true, 40_000);
   await restartAfter(/IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
   expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 250)]);
+});
+
+test("a database that has lost a synced removal, such as a cancel, says so", async () => {
+  await sandbox.call("store", "a", 1);
+  const [databases, before] = [join(sandbox.dir, "Default", "IndexedDB"), join(sandbox.dir, "before")];
+  sandbox = await sandbox.restart(() => cp(databases, before, { recursive: true }));
+  await sandbox.load(1);
+  await sandbox.call("empty", "a");
+  sandbox = await sandbox.restart(() => rm(databases, { recursive: true }).then(() => rename(before, databases)));
+  await sandbox.load(1);
+  expect(await countTwice("a")).toEqual(["damaged", 1]);
+});
+
+test("a loss is reported though the browser was killed as soon as the post had returned", async () => {
+  await sandbox.call("keepOpen", "a");
+  await sandbox.call("slowRecords", 1000);
+  await sandbox.call("storeInKept", 2);
+  sandbox = await sandbox.crash();
+  await sandbox.load(1);
+  await clear(ALL_BUT_THE_FILE);
+  expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
 
 test("a worker is told too", async () => {
@@ -133,8 +156,7 @@ test("cleared site data is a first start, also under an open storage", async () 
 
 test("a record that is under way does not outlive cleared site data", async () => {
   await sandbox.call("keepOpen", "a");
-  await sandbox.call("holdRecords");
-  await sandbox.call("storeInKept", 1);
+  await sandbox.call("storeAndHoldRecord");
   await clear("all");
   await sandbox.call("releaseRecords");
   await sandbox.call("closeKept");
@@ -204,8 +226,7 @@ test("a witness that cannot be written reports a loss only once", async () => {
 test("a loss is reported though the page ended before the witness's file had heard of the post", async () => {
   await sandbox.call("store", "a", 5);
   await sandbox.call("keepOpen", "a");
-  await sandbox.call("holdRecords");
-  await sandbox.call("storeInKept", 1);
+  await sandbox.call("storeAndHoldRecord");
   await restartAfter(DATABASE_LOG, cutLastPost);
   expect(await countTwice("a")).toEqual(["damaged", 5]);
 });

@@ -84,11 +84,24 @@ export function barWitnesses(how: "reading" | "writing"): void {
 
 const release = new Deferred<void>();
 export const releaseRecords = () => release.resolve();
-export function holdRecords(): void {
+function beforeRecords(wait: () => Promise<unknown>): void {
   const { createWritable } = FileSystemFileHandle.prototype;
   FileSystemFileHandle.prototype.createWritable = function (options) {
-    return release.promise.then(() => createWritable.call(this, options));
+    return wait().then(() => createWritable.call(this, options));
   };
+}
+
+export const slowRecords = (ms: number) => beforeRecords(() => new Promise((resolve) => setTimeout(resolve, ms)));
+
+/** Returns when a post is in the kept database, and its record in the witness's file has yet to begin. */
+export function storeAndHoldRecord(): Promise<void> {
+  const held = new Deferred<void>();
+  beforeRecords(() => {
+    held.resolve();
+    return release.promise;
+  });
+  void add(kept, 1);
+  return held.promise;
 }
 
 const unfinished: FileSystemWritableFileStream[] = [];
