@@ -138,6 +138,8 @@ type Batch struct {
 	// As in Progress, while retention is on.
 	Aged          uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
 	SlowSince     uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
+	Lag           uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
+	LagSince      uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,20 @@ func (x *Batch) GetSlowSince() uint64 {
 	return 0
 }
 
+func (x *Batch) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *Batch) GetLagSince() uint64 {
+	if x != nil {
+		return x.LagSince
+	}
+	return 0
+}
+
 // How far the log has been applied.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,6 +242,9 @@ type Progress struct {
 	Aged uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
 	// The stamp since which group time has been ahead of the wall clocks and run at half speed, or zero.
 	SlowSince uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
+	// Every message since aged was lag_since has a stamp at least this far ahead of its aged.
+	Lag      uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
+	LagSince uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
 	// Where the latest forces cut their epochs off, oldest first.
 	Ends          []*End `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -300,6 +319,20 @@ func (x *Progress) GetAged() uint64 {
 func (x *Progress) GetSlowSince() uint64 {
 	if x != nil {
 		return x.SlowSince
+	}
+	return 0
+}
+
+func (x *Progress) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *Progress) GetLagSince() uint64 {
+	if x != nil {
+		return x.LagSince
 	}
 	return 0
 }
@@ -901,10 +934,14 @@ type Envelope struct {
 	// Group time, from the leader.
 	Stamp uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The wall time that the leader trusts.
-	Trusted uint64  `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Cleared bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	Fitness Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
-	Space   Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
+	Trusted uint64 `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// The sender's wall clock when it last heard the receiver, less the wall in that envelope. Releases up to 0.3.0 leave it out.
+	WallLead *int64 `protobuf:"zigzag64,26,opt,name=wall_lead,json=wallLead,proto3,oneof" json:"wall_lead,omitempty"`
+	// The retention in the sender's map, or -1 if that keeps messages for ever. Releases up to 0.3.0 leave it out.
+	RetentionSeconds int64   `protobuf:"zigzag64,27,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	Cleared          bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Fitness          Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`
+	Space            Space   `protobuf:"varint,9,opt,name=space,proto3,enum=shardline.save.v1.Space" json:"space,omitempty"`
 	// It is reluctant only for a slow write that is some seconds past.
 	Recovered bool `protobuf:"varint,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The bytes that the leader lets its log hold unapplied, or 0 if the shard is not overloaded.
@@ -999,6 +1036,20 @@ func (x *Envelope) GetStamp() uint64 {
 func (x *Envelope) GetTrusted() uint64 {
 	if x != nil {
 		return x.Trusted
+	}
+	return 0
+}
+
+func (x *Envelope) GetWallLead() int64 {
+	if x != nil && x.WallLead != nil {
+		return *x.WallLead
+	}
+	return 0
+}
+
+func (x *Envelope) GetRetentionSeconds() int64 {
+	if x != nil {
+		return x.RetentionSeconds
 	}
 	return 0
 }
@@ -1605,7 +1656,7 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\x9f\x01\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xce\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
@@ -1614,7 +1665,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"keysUnused\x12\x12\n" +
 	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
 	"\n" +
-	"slow_since\x18\x06 \x01(\x06R\tslowSince\"\xc1\x01\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12\x10\n" +
+	"\x03lag\x18\n" +
+	" \x01(\x06R\x03lag\x12\x1b\n" +
+	"\tlag_since\x18\v \x01(\x06R\blagSince\"\xf0\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1622,7 +1676,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06cutoff\x18\x04 \x01(\x06R\x06cutoff\x12\x12\n" +
 	"\x04aged\x18\x05 \x01(\x06R\x04aged\x12\x1d\n" +
 	"\n" +
-	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12*\n" +
+	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12\x10\n" +
+	"\x03lag\x18\n" +
+	" \x01(\x06R\x03lag\x12\x1b\n" +
+	"\tlag_since\x18\v \x01(\x06R\blagSince\x12*\n" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\"1\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1670,7 +1727,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xed\x04\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xca\x05\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -1680,7 +1737,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x12\x18\n" +
-	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12\x18\n" +
+	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12 \n" +
+	"\twall_lead\x18\x1a \x01(\x12H\x01R\bwallLead\x88\x01\x01\x12+\n" +
+	"\x11retention_seconds\x18\x1b \x01(\x12R\x10retentionSeconds\x12\x18\n" +
 	"\acleared\x18\a \x01(\bR\acleared\x124\n" +
 	"\afitness\x18\b \x01(\x0e2\x1a.shardline.save.v1.FitnessR\afitness\x12.\n" +
 	"\x05space\x18\t \x01(\x0e2\x18.shardline.save.v1.SpaceR\x05space\x12\x1c\n" +
@@ -1696,7 +1755,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\fwant_time_ms\x18\x0f \x01(\x03H\x00R\n" +
 	"wantTimeMs\x12\x16\n" +
 	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulseB\x06\n" +
-	"\x04kind\"l\n" +
+	"\x04kindB\f\n" +
+	"\n" +
+	"_wall_lead\"l\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
