@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -141,4 +142,30 @@ func returnPastAGrant(t *testing.T, failures int) {
 		}
 	}
 	t.Error("the subscription ended")
+}
+
+func TestRevokedGrantsGiveTheirPlacesToNewOnes(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	peer := network.Peer(t, func(o *shardline.Options) { o.Grant = network.Grant("ada", access.Scope{}, time.Hour) })
+	add := func(channel string, issued time.Time) error {
+		grant := access.Grant{Identity: must(identity.Parse(peer.Status().Identity.String()))(t), Post: access.Scope{Channels: []string{channel}}}
+		return peer.AddGrant(must(access.Issue(network.Issuer, "ada", grant, issued, time.Hour))(t))
+	}
+	earlier := time.Now().Add(-time.Minute)
+	for i := range 60 {
+		must(0, add(fmt.Sprint("club-", i), earlier))(t)
+	}
+	post(t, peer, "club-59", 1, 1)
+	must(peer.Revoke(t.Context(), must(access.Revoke(network.Issuer, "ada", nil, earlier, 0))(t)))(t)
+	if _, err := peer.Send(t.Context(), "club-59", nil); err == nil {
+		t.Fatal("a revoked grant still posts")
+	}
+	for i := range 60 {
+		must(0, add(fmt.Sprint("club-", i), time.Now()))(t)
+	}
+	post(t, peer, "club-59", 2, 2)
+	if add("one more", time.Now()) == nil {
+		t.Error("a grant that is in force has lost its place")
+	}
 }

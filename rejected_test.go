@@ -207,3 +207,30 @@ func TestASendOfAPeerThatIsLockedOutIsDenied(t *testing.T) {
 		}
 	})
 }
+
+// Many a backend answers a banned user with an error.
+func TestARevokedUsersPostIsDeniedThoughItsBackendFails(t *testing.T) {
+	t.Parallel()
+	for _, channel := range []*string{nil, new("club")} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+			var banned atomic.Bool
+			peer := network.Peer(t, func(o *shardline.Options) {
+				o.Grant = func(ctx context.Context, device string) (string, error) {
+					if banned.Load() {
+						return "", errors.New("403")
+					}
+					return network.Grant("eve", access.Everything(), time.Hour)(ctx, device)
+				}
+			})
+			banned.Store(true)
+			must(peer.Revoke(t.Context(), must(access.Revoke(network.Issuer, "eve", channel, time.Now(), 0))(t)))(t)
+			for range 3 {
+				_, err := peer.Send(t.Context(), "club", nil)
+				if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+					t.Errorf("a post gave %v", err)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		})
+	}
+}

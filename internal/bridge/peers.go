@@ -29,6 +29,7 @@ type session struct {
 	*Bridge
 	link *link.Link
 	ctx  context.Context
+	user string
 	// standby is whether sends on this link are hedges.
 	standby bool
 	strange strangeGrants
@@ -54,7 +55,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 	}
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()
-	s.ctx, s.budget = ctx, b.budgets.of(arrival.Rights.User)
+	s.ctx, s.user, s.budget = ctx, arrival.Rights.User, b.budgets.of(arrival.Rights.User)
 	now := b.hub.LockBehind()
 	rights, revoked := b.roster.InForce(arrival.Rights)
 	if arrival.Rights, rejected = rights, append(rejected, revoked...); len(revoked) > 0 && rights.Until() == 0 {

@@ -39,7 +39,7 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 		s.link.Send(&wire.ReadEnd{Id: read.Id, Problem: problem})
 		return
 	}
-	request := history.Request{Read: read, To: reader{s.link}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
+	request := history.Request{Read: read, User: s.user, To: reader{s.link}, Share: s.share, Credit: r.credit, Allowed: func(channel string) *wire.Problem {
 		if err := chain.CheckChannel(channel); err != nil {
 			return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
 		}

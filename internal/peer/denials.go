@@ -57,14 +57,21 @@ func (p *Peer) screen(now time.Duration, frame *wire.Frame) {
 
 func (p *Peer) denialEndsSend(now time.Duration, attempt uint64) bool {
 	channel := p.core.Outbox.ChannelOf(attempt)
-	return channel == "" || p.renewal.RequestDenied(now, p.grants.allow((*access.Grant).MayPost, channel, p.networkTime(now)))
+	return channel == "" || p.banned(now) || p.renewal.RequestDenied(now, p.grants.allow((*access.Grant).MayPost, channel, p.networkTime(now)))
+}
+
+// banned reports whether the backend has been asked to replace a revoked grant, and has failed. That is
+// how many a backend says no, so sends wait no longer. Channels do, since they lose nothing by it.
+func (p *Peer) banned(now time.Duration) bool {
+	return p.grants.renewed.unreplaced && p.grants.renewed.ExpiresAt.After(p.networkTime(now))
 }
 
 func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	held := p.grants.tagged(rejected.Grant)
-	if held.Grant == nil {
+	if held == nil {
 		return
 	}
+	held.void, held.revoked = held.void || !rejected.Partly, held.revoked || rejected.Revoked
 	if held.token == p.grants.renewed.token {
 		p.renewal.Rejected(now, rejected.Withdrawn)
 	}
@@ -76,7 +83,16 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 
 // lockedOut returns the bridges' denial of the peer, once its backend has had its say.
 func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
-	if refusal := p.core.Uplink.Refusal; refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() && p.renewal.Hopeless(now) {
+	return p.denialIf(p.renewal.Hopeless(now))
+}
+
+// denialOfSends is lockedOut for sends.
+func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
+	return p.denialIf(p.renewal.Hopeless(now) || p.banned(now))
+}
+
+func (p *Peer) denialIf(final bool) *wire.Problem {
+	if refusal := p.core.Uplink.Refusal; final && refusal.GetCode() == wire.Code_CODE_DENIED && !p.core.Uplink.Answering() {
 		return refusal
 	}
 	return nil

@@ -23,7 +23,7 @@ func (d driver) Tick(now time.Duration) {
 		d.setTrouble(refusal, true)
 	}
 	d.review(now)
-	if denial := d.lockedOut(now); denial != nil {
+	if denial := d.denialOfSends(now); denial != nil {
 		d.core.Outbox.Deny(denial)
 	}
 	d.renewal.Tick(now)

@@ -31,11 +31,15 @@ type grants struct {
 type grant struct {
 	token string
 	*access.Grant
+	// void is whether a bridge has turned all of it down. It is still shown, until its place is needed.
+	void bool
+	// revoked is whether a revocation touches it, and unreplaced whether the backend has failed since.
+	revoked, unreplaced bool
 }
 
 func readGrant(token string) (grant, error) {
 	claims, err := access.Peek(token)
-	return grant{token, claims}, err
+	return grant{token: token, Grant: claims}, err
 }
 
 // checkUser keeps the peer one user: a new link belongs to whomever its first grant names.
@@ -62,6 +66,17 @@ func (g *grants) dropVoid(at time.Time) {
 	g.added = slices.DeleteFunc(g.added, func(added grant) bool { return added.ExpiresAt.Before(at) || g.checkUser(added) != nil })
 }
 
+// makeRoom drops void grants while there is no room for another.
+func (g *grants) makeRoom(other grant, limit int) {
+	for len(g.added) >= maxAdded || g.checkSize(other, limit) != nil {
+		i := slices.IndexFunc(g.added, func(added grant) bool { return added.void })
+		if i < 0 {
+			return
+		}
+		g.added = slices.Delete(g.added, i, i+1)
+	}
+}
+
 // find returns the callback's grant if it matches, or else an added one, or the zero value.
 func (g *grants) find(matches func(grant) bool) grant {
 	if g.renewed.Grant != nil && matches(g.renewed) {
@@ -73,8 +88,15 @@ func (g *grants) find(matches func(grant) bool) grant {
 	return grant{}
 }
 
-func (g *grants) tagged(tag string) grant {
-	return g.find(func(one grant) bool { return one.Tag() == tag })
+// tagged returns the grant that a bridge has named, or nil.
+func (g *grants) tagged(tag string) *grant {
+	if g.renewed.Grant != nil && g.renewed.Tag() == tag {
+		return &g.renewed
+	}
+	if i := slices.IndexFunc(g.added, func(added grant) bool { return added.Tag() == tag }); i >= 0 {
+		return &g.added[i]
+	}
+	return nil
 }
 
 // allow reports whether an unexpired grant names a channel for a right.
@@ -104,13 +126,14 @@ func (p *Peer) AddGrant(token string) error {
 		err = p.grants.checkUser(added)
 	}
 	p.grants.dropVoid(p.networkTime(now))
-	switch {
-	case err != nil || slices.ContainsFunc(p.grants.added, func(g grant) bool { return g.token == token }):
+	if err != nil || slices.ContainsFunc(p.grants.added, func(g grant) bool { return g.token == token }) {
 		return err
-	case len(p.grants.added) >= maxAdded:
+	}
+	limit := min(maxAddedBytes, maxBytes-len(p.grants.renewed.token))
+	if p.grants.makeRoom(added, limit); len(p.grants.added) >= maxAdded {
 		return fmt.Errorf("a peer holds %d added grants at most: issue one for several channels", maxAdded)
 	}
-	if err := p.grants.checkSize(added, min(maxAddedBytes, maxBytes-len(p.grants.renewed.token))); err != nil {
+	if err := p.grants.checkSize(added, limit); err != nil {
 		return err
 	}
 	p.grants.added = append(p.grants.added, added)
@@ -143,6 +166,7 @@ func (p *Peer) callBackend(limit time.Duration) {
 		case wanted.Err() != nil:
 		case err != nil:
 			p.setTrouble(fmt.Errorf("getting a grant: %w", err), true)
+			p.grants.renewed.unreplaced = p.grants.renewed.revoked
 			p.renewal.Failed(now)
 		default:
 			p.renewal.Granted(now, renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)

@@ -174,7 +174,7 @@ func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) e
 	if !admit() {
 		return nil
 	}
-	if denial := p.lockedOut(now); denial != nil {
+	if denial := p.denialOfSends(now); denial != nil {
 		done(&wire.Ack{Problem: denial})
 	} else {
 		frame.Salt = p.salts.For(frame, p.networkTime(now).UnixMilli())

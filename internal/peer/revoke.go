@@ -157,7 +157,7 @@ func (r *revocation) take(answer revokeAnswer) {
 func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 	answer, half := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}, r.saved.Half(r.netmap)
 	go func() {
-		if err := r.call(target, &answer); err != nil {
+		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, &wire.Revoke{Token: r.token, OnlyHere: onlyHere}); err != nil {
 			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
 			answer.stopped = half && errors.Is(err, syscall.ECONNREFUSED)
 		}
@@ -168,24 +168,42 @@ func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
 	}()
 }
 
-func (r *revocation) call(target netmap.Bridge, answer *revokeAnswer) error {
-	l, err := r.endpoint.Dial(r.ctx, target.Address, target.Key)
+// Deposit has one bridge save some revocations, which it passes on ahead of any message. It needs no quorum.
+func Deposit(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, target netmap.Bridge, tokens []string) error {
+	ctx, cancel := context.WithTimeout(ctx, revokePatience)
+	defer cancel()
+	requests, answer := make([]*wire.Revoke, len(tokens)), &revokeAnswer{netmap: m}
+	for i, token := range tokens {
+		requests[i] = &wire.Revoke{Token: token, OnlyHere: true}
+	}
+	if err := askToRevoke(ctx, endpoint, target, answer, requests...); err != nil || len(answer.SavedBy) > 0 {
+		return err
+	}
+	return answer.Problem
+}
+
+// askToRevoke gives the last answer, or the first by which nobody has saved a revocation.
+func askToRevoke(ctx context.Context, endpoint *link.Endpoint, target netmap.Bridge, answer *revokeAnswer, requests ...*wire.Revoke) error {
+	l, err := endpoint.Dial(ctx, target.Address, target.Key)
 	if err != nil {
 		return err
 	}
 	defer l.Close()
-	defer context.AfterFunc(r.ctx, l.Close)()
+	defer context.AfterFunc(ctx, l.Close)()
 	m := answer.netmap
 	l.Queue(&wire.Hello{Version: wire.Version, Network: m.Network[:], Role: wire.Role_ROLE_GUEST, MapVersion: m.Version})
-	l.Send(&wire.Revoke{Token: r.token, OnlyHere: answer.onlyHere})
-	for answer.Revoked == nil {
+	for _, request := range requests {
+		l.Queue(request)
+	}
+	l.Flush()
+	for left := len(requests); left > 0 && (answer.Revoked == nil || len(answer.SavedBy) > 0); {
 		frame, err := l.Read()
 		if err != nil {
 			return err
 		}
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Revoked:
-			answer.Revoked = kind.Revoked
+			answer.Revoked, left = kind.Revoked, left-1
 		case *wire.Frame_Goodbye:
 			answer.Revoked = &wire.Revoked{Problem: kind.Goodbye}
 		case *wire.Frame_Map:

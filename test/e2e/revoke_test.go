@@ -191,7 +191,6 @@ func TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead(t *testing.T) {
 
 func TestARestoreKeepsTheRevocationsSinceItsBackup(t *testing.T) {
 	t.Parallel()
-	const beside = ".map.revocations.1"
 	for name, newHosts := range map[string]bool{"on the same hosts": false, "on new hosts": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -203,15 +202,19 @@ func TestARestoreKeepsTheRevocationsSinceItsBackup(t *testing.T) {
 			for _, bridge := range c.Bridges {
 				bridge.Kill()
 				if bridge.Wipe(); newHosts {
-					cluster.WriteFile(filepath.Join(c.Dir, "config", bridge.Name+beside), string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, "network"+beside)))))
+					must(os.RemoveAll(filepath.Join(c.Dir, "config", bridge.Name+".map.revocations.1")))
 				}
 			}
 			must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
-			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+			if !newHosts {
+				// As if a backend had revoked the user.
+				must(os.RemoveAll(filepath.Join(c.Dir, "network.map.revocations.1")))
+			}
 			for _, bridge := range c.Bridges {
-				c.CopyMapTo(bridge)
 				bridge.Launch()
 			}
+			awaitStall(t, c, "an operator")
+			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 			c.AwaitHealthy()
 			peer, err := shardline.Open(patient(t), eve)
 			if err == nil {

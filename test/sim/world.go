@@ -155,6 +155,8 @@ func (w *world) build() error {
 	w.rights = must(access.Rights{}.With(grant, zeroMs))
 
 	first := netmap.Map{Limits: netmap.DefaultLimits(), DialRanges: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
+	// Nobody has signed the grant, so its issuer is the zero key.
+	first.Issuers = []identity.Key{{}}
 	first.Limits.ShardPeers = max(min(first.Limits.ShardPeers, 5*w.Peers/(4*w.Shards)), w.Peers/w.Shards+1)
 	first.Limits.BridgeLinks = cmp.Or(w.LinkLimit, first.Limits.BridgeLinks)
 	for range w.Bridges {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,15 +14,25 @@ import (
 type answer struct {
 	*Server
 	Request
-	frames   []wire.Message
+	ranges plan
+	place  crowd.Place
+	confirmations
+
+	frames []wire.Message
+	// views are those of the pages among the frames.
+	views    []View
 	bytes    int
 	priority crowd.Priority
 }
 
-// flush sends the frames that have gathered, and the end if there is one.
+// flush sends the frames that have gathered, and the end if there is one. After a problem it has sent nothing.
 func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
-	frames, bytes := a.frames, a.bytes
-	send := func() {
+	frames, views, bytes := a.frames, a.views, a.bytes
+	write := func() *wire.Problem {
+		if slices.ContainsFunc(views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
+			// The peer asks again, and then hears which of its channels it was.
+			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
+		}
 		if end != nil {
 			a.Over()
 			frames = append(frames, end)
@@ -29,20 +40,29 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 		if len(frames) > 0 {
 			a.To.Send(frames...)
 		}
-	}
-	if a.frames, a.bytes = nil, 0; len(frames) == 0 {
-		send()
 		return nil
 	}
-	return a.inTurn(ctx, a.priority, func() *wire.Problem { return a.admit(ctx, a.To, bytes, a.priority, send) })
+	if a.frames, a.views, a.bytes = nil, nil, 0; len(frames) == 0 {
+		return write()
+	}
+	return a.inTurn(ctx, a.priority, func() (problem *wire.Problem) {
+		doubted := false
+		cancelled := a.admit(ctx, a.To, bytes, a.priority, func() {
+			if doubted = a.doubts(views); !doubted {
+				problem = write()
+			}
+		})
+		if doubted {
+			if problem = a.confirm(ctx, views); problem == nil {
+				problem = write()
+			}
+		}
+		return cmp.Or(cancelled, problem)
+	})
 }
 
 // sendPiece sends a piece as one page, or as several if its payloads are large.
 func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priority) *wire.Problem {
-	if a.Allowed(next.Channel) != nil {
-		// The peer asks again, and then hears which of its channels it was.
-		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
-	}
 	var held []follow.Sealed
 	for rest := next; rest.after < rest.through; {
 		run, problem := a.take(ctx, rest)
@@ -86,6 +106,7 @@ func (a *answer) awaitCredit(ctx context.Context) *wire.Problem {
 	if problem := a.flush(ctx, nil); problem != nil {
 		return problem
 	}
+	defer a.idle(&a.place)()
 	return a.Credit.await(ctx)
 }
 
@@ -103,6 +124,9 @@ func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, prior
 	}
 	a.Credit.bytes.Add(-int64(run.Bytes()))
 	a.frames = append(a.frames, &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)})
+	if !slices.Contains(a.views, of.View) {
+		a.views = append(a.views, of.View)
+	}
 	if a.bytes += run.Bytes(); !of.recent && priority != crowd.Live {
 		return a.flush(ctx, nil)
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -44,10 +45,11 @@ func (s *Server) LimitCache(bytes int) { s.cache.mostBytes = bytes }
 // Request is a read in progress.
 type Request struct {
 	*wire.Read
+	User   string
 	To     Reader
 	Share  Share
 	Credit *Credit
-	// Allowed is asked before each page, since a grant can end during a download.
+	// Allowed is asked just before pages are sent, since a grant can end during a download.
 	Allowed func(channel string) *wire.Problem
 	// Over is called once, before the ReadEnd is sent.
 	Over func()
@@ -55,12 +57,22 @@ type Request struct {
 
 // Serve sends the spans, the pages and the end.
 func (s *Server) Serve(ctx context.Context, request Request) {
+	reading, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	a := &answer{Server: s, Request: request}
-	problem := a.sendRanges(ctx)
+	a.place = crowd.Place{User: request.User, End: func(wait time.Duration) { end(crowdedOut(wait)) }}
+	problem := a.sendRanges(reading)
+	if lost, ok := errors.AsType[*wire.Problem](context.Cause(reading)); ok && problem != nil {
+		problem = lost
+	}
 	if last := a.flush(ctx, &wire.ReadEnd{Id: a.Id, Problem: problem}); last != nil {
 		a.Over()
 		a.To.Send(&wire.ReadEnd{Id: a.Id, Problem: cmp.Or(problem, last)})
 	}
+}
+
+func crowdedOut(wait time.Duration) *wire.Problem {
+	return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge is serving as many catch-ups as it can").WithRetry(wait)
 }
 
 func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
@@ -70,18 +82,20 @@ func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 		frame.Spans = append(frame.Spans, span.Span)
 	}
 	a.frames = append(a.frames, frame)
-	ranges := newPlan(a.Read, spans, s.cache.home)
+	a.ranges, a.locatedAt = newPlan(a.Read, spans, s.cache.home), time.Now()
+	ranges := &a.ranges
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
 	s.cache.readers.Add(1)
 	defer s.cache.readers.Add(-1)
-	entered := wire.Never
-	defer func() { s.leave(entered) }()
+	defer s.leave(&a.place)
 	for loading := 0; len(ranges.left) > 0; loading-- {
 		priority := crowd.PriorityOf(total, ranges.left[0].messages())
+		if ctx.Err() != nil {
+			return errCancelled
+		}
 		if priority == crowd.Large {
-			var wait time.Duration
-			if entered, wait = s.keepPlace(entered); wait > 0 {
-				return wire.Problemf(wire.Code_CODE_OVERLOADED, "the bridge is serving as many catch-ups as it can").WithRetry(wait)
+			if wait := s.keepPlace(&a.place); wait > 0 {
+				return crowdedOut(wait)
 			}
 		}
 		for depth := min(lookAhead, 2+sharedLookAhead/(s.places()+1)); loading < depth && len(ahead.left) > 0; loading++ {

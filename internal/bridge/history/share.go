@@ -17,17 +17,20 @@ func NewShare() Share {
 }
 
 // inTurn calls send once the read has its priority's turn, and the link has drained.
-func (r Request) inTurn(ctx context.Context, priority crowd.Priority, send func() *wire.Problem) *wire.Problem {
+func (a *answer) inTurn(ctx context.Context, priority crowd.Priority, send func() *wire.Problem) *wire.Problem {
+	ready := a.idle(&a.place)
+	defer ready()
 	select {
-	case r.Share[priority] <- struct{}{}:
-		defer func() { <-r.Share[priority] }()
+	case a.Share[priority] <- struct{}{}:
+		defer func() { <-a.Share[priority] }()
 	case <-ctx.Done():
 		return errCancelled
 	}
 	draining, cancel := context.WithTimeout(ctx, creditTime)
 	defer cancel()
-	if err := r.To.Drained(draining); err != nil {
+	if err := a.To.Drained(draining); err != nil {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the link has not taken the last page: %v", err)
 	}
+	ready()
 	return send()
 }

@@ -26,6 +26,7 @@ type traffic struct {
 
 	mu          sync.Mutex
 	gate        crowd.Gate
+	holders     crowd.Holders
 	pace        crowd.Pace
 	chasedUntil time.Duration
 }
@@ -65,27 +66,32 @@ func (t *traffic) chased() bool {
 	return now < t.chasedUntil
 }
 
-// keepPlace returns since when a read has had its place, which is wire.Never until it gets one.
-// If there is a wait, the read must end and come back after it.
-func (t *traffic) keepPlace(entered time.Duration) (since, wait time.Duration) {
+// keepPlace gets a read its place, or has it keep that. If there is a wait, the read must end and come back after it.
+func (t *traffic) keepPlace(place *crowd.Place) (wait time.Duration) {
 	now := t.lock()
 	defer t.mu.Unlock()
-	if entered != wire.Never {
-		wait, _ = t.gate.Yield(now, entered)
-		return entered, wait
+	if !t.holders.Has(place) {
+		return t.holders.Enter(now, &t.gate, place)
 	}
-	if wait, admitted := t.gate.Enter(now); !admitted {
-		return wire.Never, wait
-	}
-	return now, 0
+	wait, _ = t.gate.Yield(now, place.Entered)
+	return wait
 }
 
-func (t *traffic) leave(entered time.Duration) {
+// idle notes that a read waits for its reader, until the function that it returns is called.
+func (t *traffic) idle(place *crowd.Place) (over func()) {
+	set := func(idle bool) {
+		now := t.lock()
+		defer t.mu.Unlock()
+		place.Idle, place.IdleAt = idle, now
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+func (t *traffic) leave(place *crowd.Place) {
 	now := t.lock()
 	defer t.mu.Unlock()
-	if entered != wire.Never {
-		t.gate.Leave(now, entered)
-	}
+	t.holders.Leave(now, &t.gate, place)
 }
 
 // places returns how many reads have one.

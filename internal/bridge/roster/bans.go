@@ -83,6 +83,10 @@ func (r *Roster) tellBans(peer *member) {
 		banned := &wire.Banned{}
 		for _, ban := range bans {
 			banned.Users = append(banned.Users, access.UserHash(ban.User))
+			// A relay of release 0.3.0 compares all of a ticket's user.
+			for _, issuer := range r.netmap.Issuers {
+				banned.Users = append(banned.Users, access.TicketUser(ban.User, issuer))
+			}
 		}
 		r.Effects.Send(peer.link, banned)
 	}

@@ -136,7 +136,7 @@ func (r *Roster) renew(now time.Duration, m *membership) bool {
 		return false
 	}
 	half := (expiresMs - networkMs) / 2
-	user := access.UserHash(m.peer.Rights.User)
+	user := m.peer.Rights.TicketUser(m.topic.name)
 	m.ticket, m.renewMs = r.Notary.Ticket(m.topic.name, m.peer.Shard, access.Bearer(m.peer.Key, user), expiresMs), networkMs+half-r.Rand.Int64N(half/4+1)
 	m.ticket.User = user
 	return true

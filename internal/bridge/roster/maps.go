@@ -37,14 +37,15 @@ func (r *Roster) offerMap(old *netmap.Map) {
 	r.handOutMap()
 }
 
-// hinders reports whether a map has other seats for the peer's shard, or another epoch for one of its channels.
+// hinders reports whether a map has other seats for the peer's shard, another epoch for one of its channels
+// or, for a relay, other issuers.
 func (r *Roster) hinders(old *netmap.Map, peer *member) bool {
 	for joined := range peer.joined.All {
 		if home := joined.topic.home; old.Shards[home].Epoch != r.netmap.Shards[home].Epoch {
 			return true
 		}
 	}
-	return old.Shards[peer.Shard].Seats != r.netmap.Shards[peer.Shard].Seats
+	return old.Shards[peer.Shard].Seats != r.netmap.Shards[peer.Shard].Seats || peer.Address.Port() != 0 && !slices.Equal(old.Issuers, r.netmap.Issuers)
 }
 
 // failOver promotes a standby, whose last primary may not have got round to it with the map.

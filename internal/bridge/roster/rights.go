@@ -73,7 +73,9 @@ func (r *Roster) narrow(peer *member, networkMs int64) {
 		r.Reject(peer.link, one)
 	}
 	for m := range peer.joined.All {
-		m.untilMs = 0
+		if m.untilMs = 0; m.ticket != nil && m.ticket.User != rights.TicketUser(m.topic.name) {
+			m.ticket = nil
+		}
 		r.stillAllowed(m, networkMs)
 	}
 }

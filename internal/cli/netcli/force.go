@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -59,12 +61,27 @@ func forceCommand() *cobra.Command {
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
+		repeatRevocations(cmd.Context(), network, draft, shards)
 		if err := network.Impose(cmd.Context(), edit, say); err != nil {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")
 		return nil
 	})
+}
+
+// repeatRevocations comes before the force, since no shard goes on without its survivor.
+func repeatRevocations(ctx context.Context, network *operate.Network, draft *netmap.Map, shards []uint32) {
+	survivors := map[string]bool{}
+	for _, shard := range shards {
+		survivors[draft.Shards[shard].Survivor] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(survivors)) {
+		if err := network.RepeatRevocations(ctx, *draft.Named(name)); err != nil {
+			warn([]string{fmt.Sprintf("%s could not be given this folder's revocations (%v): if its host is new, put %s.%s beside its map before it starts",
+				name, err, operate.MapFile, banfile.Name)})
+		}
+	}
 }
 
 func parseShards(m *netmap.Map, survey operate.Survey, args []string) (shards []uint32, err error) {

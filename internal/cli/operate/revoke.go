@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -15,8 +16,12 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
+
+// revocationsALink are saved well within the time that a guest's link lasts.
+const revocationsALink = 100
 
 // Revoke voids the grants that a user has been issued until now, with the folder's issuer key. It returns the
 // latest iat that is void, which is later than now if the backend's clock is ahead of this machine's.
@@ -66,4 +71,36 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 	}
 	defer lock.Close()
 	return file.Add([]*wire.Ban{ban})
+}
+
+// RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.
+func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error {
+	bans, err := banfile.Beside(filepath.Join(n.Dir, MapFile)).Read()
+	// One that is about to end may have by the bridge's clock.
+	bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool {
+		return ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
+	})
+	if err != nil || len(bans) == 0 {
+		return err
+	}
+	issuer, err := n.issuer()
+	if err != nil {
+		return err
+	}
+	endpoint, err := link.NewEndpoint(identity.Generate(), nil)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(bans, revocationsALink) {
+		tokens := make([]string, len(some))
+		for i, ban := range some {
+			if tokens[i], err = access.SignBan(issuer, ban); err != nil {
+				return err
+			}
+		}
+		if err := peer.Deposit(ctx, endpoint, n.Map, to, tokens); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -11,18 +12,45 @@ import (
 // ban ends the edges of some users, and honours none of their tickets until all of today's have ended.
 // One who is let back in gets its messages from its bridge meanwhile.
 func (n *Node) ban(now time.Duration, users []uint64) {
-	if maps.DeleteFunc(n.bannedUntil, func(_ uint64, until time.Duration) bool { return until <= now }); n.bannedUntil == nil {
-		n.bannedUntil = map[uint64]time.Duration{}
+	if maps.DeleteFunc(n.bannedUntil, func(_ uint32, until time.Duration) bool { return until <= now }); n.bannedUntil == nil {
+		n.bannedUntil = map[uint32]time.Duration{}
 	}
 	for _, user := range users {
-		n.bannedUntil[user] = now + wire.BanLife
+		n.bannedUntil[uint32(user)] = now + wire.BanLife
 	}
+	n.pruneShutOut(now)
+}
+
+func (n *Node) shutOut(now time.Duration, user uint64) bool {
+	return now < n.bannedUntil[uint32(user)] || access.IssuerDropped(n.netmap, user)
+}
+
+func (n *Node) pruneShutOut(now time.Duration) {
 	for ch := range n.channels.All {
-		n.pruneWhere(now, ch, func(e *edge) bool { return now < n.bannedUntil[e.user] })
+		n.pruneWhere(now, ch, func(e *edge) bool { return n.shutOut(now, e.user) })
 	}
 }
 
 func (n *Node) honours(now time.Duration, from *neighbour, channel string, ticket *wire.Ticket) bool {
-	return ticket.GetExpiresMs() > n.Uplink.NetworkMs(now) && now >= n.bannedUntil[ticket.User] &&
+	return ticket.GetExpiresMs() > n.Uplink.NetworkMs(now) && !n.shutOut(now, ticket.User) &&
 		n.Checker.Ticket(n.netmap, channel, n.shard, access.Bearer(from.key, ticket.User), ticket)
+}
+
+// noteInTouch takes a beat, which comes behind the bridge's bans. Those are current for the homes that it does
+// not call stale. A channel that has been held back for want of that word goes on.
+func (n *Node) noteInTouch(now time.Duration, beat *wire.Beat) {
+	resumed := false
+	for ch := range n.channels.All {
+		if slices.Contains(beat.Stale, ch.home) {
+			continue
+		}
+		if now >= ch.inTouchUntil && len(ch.served) > 0 {
+			resumed = true
+			n.moved.Put(ch, ch)
+		}
+		ch.inTouchUntil = now + exileTime + time.Duration(beat.SlackMs)*time.Millisecond
+	}
+	if resumed {
+		n.passOn(now)
+	}
 }

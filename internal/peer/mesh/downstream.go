@@ -14,7 +14,7 @@ type edge struct {
 	// has is the highest seq that the child holds or has been sent.
 	has       uint64
 	expiresMs int64
-	// user is the hash in its ticket.
+	// user is its ticket's.
 	user uint64
 }
 
@@ -74,7 +74,7 @@ func (n *Node) answerPull(now time.Duration, from *neighbour, heads []*wire.Head
 		n.expireEdges(now, ch)
 		if e := ch.edgeTo(from); e != nil {
 			e.has = max(e.has, head.Seq)
-			n.push(ch, e)
+			n.push(now, ch, e)
 			have.Heads = append(have.Heads, &wire.Head{Channel: ch.name, Seq: ch.window.Head.Seq})
 		}
 	}
@@ -105,7 +105,7 @@ func (n *Node) considerGraft(now time.Duration, from *neighbour, graft *wire.Gra
 	ch.served = append(ch.served, e)
 	from.edges++
 	n.children++
-	n.push(ch, e)
+	n.push(now, ch, e)
 }
 
 func (n *Node) fits(ch *channel, e *edge) bool {
@@ -130,7 +130,10 @@ func (n *Node) setPath(ch *channel, path []uint64) {
 }
 
 // push sends an edge what it lacks, if the window reaches back that far.
-func (n *Node) push(ch *channel, e *edge) {
+func (n *Node) push(now time.Duration, ch *channel, e *edge) {
+	if now >= ch.inTouchUntil {
+		return
+	}
 	for _, run := range ch.window.Since(e.has) {
 		if e.to.train.Add(n.Effects, e.to.link, run.Frame(ch.name, run.Seal)) {
 			n.writing = append(n.writing, e.to)

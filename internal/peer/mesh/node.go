@@ -100,8 +100,8 @@ type Node struct {
 	neighbours ordered.Map[wire.LinkID, *neighbour]
 	// shunned holds peers that failed this one, by hop, and until when.
 	shunned map[uint64]time.Duration
-	// bannedUntil holds users, by their hashes.
-	bannedUntil       map[uint64]time.Duration
+	// bannedUntil holds users, by the ends of their hashes.
+	bannedUntil       map[uint32]time.Duration
 	inbound, children int
 	memory            follow.Budget
 	// answerBy is the earliest of the neighbours'.
@@ -123,6 +123,8 @@ type channel struct {
 	// served are its children.
 	served   []*edge
 	reported standing
+	// inTouchUntil is when it stops serving them, unless its bridge shows again that no ban has been missed.
+	inTouchUntil time.Duration
 	// newsFrom is when it last started afresh, or else a window's age before it last joined. Only
 	// the bridge may bring what is older.
 	newsFrom time.Duration
@@ -150,6 +152,7 @@ func (n *Node) SetMap(now time.Duration, m *netmap.Map) {
 		}
 	}
 	n.announce(now, restarted)
+	n.pruneShutOut(now)
 }
 
 func (n *Node) restart(now time.Duration, ch *channel) {
@@ -268,6 +271,7 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		if kind.Beat.Echo == 0 {
 			n.reviewRest(now, kind.Beat)
 		}
+		n.noteInTouch(now, kind.Beat)
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 		n.checkDoubts(now)

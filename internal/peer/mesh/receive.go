@@ -39,6 +39,9 @@ func (n *Node) receive(now time.Duration, from *neighbour, frame *wire.Run) {
 		n.reject(now, from)
 		return
 	}
+	if from == nil {
+		ch.inTouchUntil = max(ch.inTouchUntil, now+exileTime)
+	}
 	ch.doubted = from != nil && n.predates(run, ch.joinedAt)
 	news := run.Since(ch.window.Head.Seq)
 	n.count(ch, from, run.Len(), news.Len())
@@ -64,7 +67,7 @@ func (n *Node) passOn(now time.Duration) {
 	}
 	for ch := range n.moved.All {
 		for _, e := range ch.served {
-			n.push(ch, e)
+			n.push(now, ch, e)
 		}
 		n.memory.Trim(now, &ch.window)
 		n.moved.Delete(ch)

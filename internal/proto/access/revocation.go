@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -28,11 +29,28 @@ type revocation struct {
 // Revoke signs a revocation of a user's grants until now, in one channel or, with nil, in all. None of
 // them may last longer than lifetime, unless that is 0.
 func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
-	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Revoke: true, Channel: channel}
+	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Channel: channel}
 	if lifetime != 0 {
 		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(issuer)
+	return claims.sign(issuer)
+}
+
+// SignBan signs the revocation that a ban was made from.
+func SignBan(issuer ed25519.PrivateKey, ban *wire.Ban) (string, error) {
+	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: ban.User, IssuedAt: jwt.NewNumericDate(time.UnixMilli(ban.ThroughMs))}}
+	if ban.Channel != "" {
+		claims.Channel = &ban.Channel
+	}
+	if ban.UntilMs != 0 {
+		claims.ExpiresAt = jwt.NewNumericDate(time.UnixMilli(ban.UntilMs))
+	}
+	return claims.sign(issuer)
+}
+
+func (r revocation) sign(issuer ed25519.PrivateKey) (string, error) {
+	r.Revoke = true
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, r).SignedString(issuer)
 }
 
 // ParseRevocation checks that one of the map's issuers signed a revocation.
@@ -64,10 +82,25 @@ func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, err
 	return ban, nil
 }
 
-// UserHash is the name of a user in tickets.
+// UserHash is the name of a user in bans for relays.
 func UserHash(user string) uint64 {
 	sum := sha256.Sum256([]byte("shardline user\x00" + user))
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// A ticket's user has a mark (12 bits), the start of the key of its grant's issuer (20), and the end of
+// the UserHash (32). To release 0.3.0 it is an opaque hash, and that release's own is a plain UserHash.
+const issuerMark = 0xa5c
+
+// TicketUser names a user in a ticket that rests on a grant of the issuer's.
+func TicketUser(user string, issuer identity.Key) uint64 {
+	return issuerMark<<52 | uint64(issuer.Signer()>>12)<<32 | uint64(uint32(UserHash(user)))
+}
+
+// IssuerDropped reports whether a ticket's user rests on an issuer that a map lacks.
+func IssuerDropped(m *netmap.Map, ticketUser uint64) bool {
+	return ticketUser>>52 == issuerMark &&
+		!slices.ContainsFunc(m.Issuers, func(issuer identity.Key) bool { return uint64(issuer.Signer()>>12) == ticketUser>>32&(1<<20-1) })
 }
 
 // Bearer is whom a channel's ticket is made out to: a device that acts as a user.

@@ -61,10 +61,10 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 		}
 		whole := r.voids(g, "")
 		if whole {
-			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Problem: wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")})
+			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Problem: wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")})
 		} else if i := slices.IndexFunc(bans, touches); i >= 0 {
 			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked in %q", bans[i].Channel)
-			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Problem: problem})
+			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Partly: true, Problem: problem})
 		}
 		return whole
 	})
@@ -128,6 +128,17 @@ func (r Rights) Until() int64 { return r.until(func(*Grant) bool { return true }
 // ReadUntil returns when the right to read a channel ends.
 func (r Rights) ReadUntil(channel string) int64 {
 	return r.untilIn(channel, (*Grant).MayRead)
+}
+
+// TicketUser names the user in a ticket for a channel, with the issuer of the grant that lets it read there longest.
+func (r Rights) TicketUser(channel string) uint64 {
+	untilMs, issuer := r.ReadUntil(channel), identity.Key{}
+	for _, g := range r.grants {
+		if g.ExpiresAt.UnixMilli() == untilMs && g.MayRead(channel) && !r.voids(g, channel) {
+			issuer = g.signer
+		}
+	}
+	return TicketUser(r.User, issuer)
 }
 
 // CheckRead returns nil if the channel may be read at the given time.

@@ -1591,7 +1591,10 @@ type Rejected struct {
 	Grant   string   `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	Problem *Problem `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The bridge had taken the grant, so the backend may well give a good one.
-	Withdrawn     bool `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The cause is a revocation. With partly, that is of one channel, and the rest of the grant holds.
+	Revoked       bool `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Partly        bool `protobuf:"varint,5,opt,name=partly,proto3" json:"partly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1646,20 @@ func (x *Rejected) GetProblem() *Problem {
 func (x *Rejected) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Rejected) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *Rejected) GetPartly() bool {
+	if x != nil {
+		return x.Partly
 	}
 	return false
 }
@@ -5417,11 +5434,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\bHandover\x12\x16\n" +
 	"\x06bridge\x18\x01 \x01(\tR\x06bridge\"4\n" +
 	"\bProgress\x12(\n" +
-	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"o\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\rR\x0ebytesPerSecond\"\xa1\x01\n" +
 	"\bRejected\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12/\n" +
 	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"h\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x16\n" +
+	"\x06partly\x18\x05 \x01(\bR\x06partly\"h\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\aR\x06signer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +

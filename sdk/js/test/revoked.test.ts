@@ -31,3 +31,16 @@ test("a banned user is shut out, and told why", async () => {
   await expect.poll(() => client.status.error?.message).toContain("revoked");
   expect(await network.texts("square")).toEqual(["hello"]);
 });
+
+// A known issue: see journal/bugs/K17.md.
+test.fails("a banned user's post is denied though its backend fails", async () => {
+  let banned = false;
+  const grant = (key: string) => (banned ? Promise.reject(new Error("403")) : network.grant("dan", key));
+  const client = await network.client("dan", { grant });
+  await say(client, "den", ["hello"]);
+  banned = true;
+  await network.command("revoke", "dan", "--channel=den");
+  const outcome = say(client, "den", ["no"]).catch((error: unknown) => error);
+  const waited = new Promise((resolve) => setTimeout(resolve, 3000, "still waiting"));
+  expect(await Promise.race([outcome, waited])).toMatchObject({ code: "denied" });
+});
