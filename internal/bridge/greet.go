@@ -28,6 +28,7 @@ func (b *Bridge) WebHandler() http.Handler {
 // greet reads a link's Hello, and serves it in the role that it names.
 func (b *Bridge) greet(l *link.Link) {
 	l.Restrict(b.strangers)
+	l.Suspect()
 	hello := l.ReadHello(b.notary.Network)
 	if hello == nil {
 		return
@@ -35,7 +36,7 @@ func (b *Bridge) greet(l *link.Link) {
 	m := b.netmap.Load()
 	isBridge := m.WithKey(l.Remote) != nil
 	if isBridge {
-		l.Restrict(nil)
+		l.Trust()
 	}
 	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
 		b.host.Accept(l, hello)
@@ -74,6 +75,9 @@ func (b *Bridge) inForce(rights access.Rights) access.Rights {
 func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	now := b.guestClock()
 	rights, _ := b.rightsOf(l.Remote, hello.Grants, now, new(strangeGrants))
+	if b.inForce(rights).OperateUntil() > now.UnixMilli() {
+		l.Trust()
+	}
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	// The Hello may be large, so it is not kept.
 	onlyGuest := hello.Role == wire.Role_ROLE_GUEST

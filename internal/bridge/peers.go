@@ -64,7 +64,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 		refuse(l, revoked[0].Problem, rejected)
 		return
 	}
-	l.Restrict(nil)
+	l.Trust()
 	id := b.hub.Add(l)
 	if m := b.netmap.Load(); m != greeted {
 		b.hub.Send(id, wire.SignedMap(m.Signed))

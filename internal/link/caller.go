@@ -102,6 +102,23 @@ func (c *caller) proved() {
 	}
 }
 
+// Suspect lets the door close the link for another caller, once it has had its time, unless Trust comes first.
+func (l *Link) Suspect() {
+	if c := callerOf(l.socket.Conn); c != nil {
+		c.door.mu.Lock()
+		defer c.door.mu.Unlock()
+		if !c.closed {
+			c.moveTo(&c.door.unproved)
+		}
+	}
+}
+
+// Trust ends Suspect and Restrict, for a link that has shown its right to stay.
+func (l *Link) Trust() {
+	l.Restrict(nil)
+	callerOf(l.socket.Conn).proved()
+}
+
 func (c *caller) Close() error {
 	err := c.Conn.Close()
 	d := c.door

@@ -61,7 +61,7 @@ type Door struct {
 	// open counts all connections, and inside those that were let in as peers.
 	open, inside int
 	lines        [Lanes]list.List
-	// unproved are the callers that wait in no line and have shown no key yet, oldest first.
+	// unproved are the callers that wait in no line and have shown no key yet, or no right to stay, oldest first.
 	unproved list.List
 	calling  bool
 	calls    int
@@ -113,10 +113,7 @@ func (d *Door) makeRoom() bool {
 		d.mu.Unlock()
 		return true
 	}
-	least := callerAt(d.unproved.Front())
-	if least != nil && time.Since(least.since) < dawdleTime {
-		least = nil
-	}
+	least := d.dawdler(func(*caller) bool { return true })
 	for lane := Lanes - 1; least == nil && lane >= 0; lane-- {
 		least = callerAt(d.lines[lane].Back())
 	}
@@ -128,6 +125,29 @@ func (d *Door) makeRoom() bool {
 		_ = least.Close()
 	}
 	return least != nil
+}
+
+// dawdler returns the oldest of some unproved callers, if it has had its time. It needs the lock.
+func (d *Door) dawdler(among func(*caller) bool) *caller {
+	for place := d.unproved.Front(); place != nil && time.Since(callerAt(place).since) >= dawdleTime; place = place.Next() {
+		if among(callerAt(place)) {
+			return callerAt(place)
+		}
+	}
+	return nil
+}
+
+// makeRoomInside closes a dawdler if the peers' connections are all taken.
+func (d *Door) makeRoomInside() {
+	d.mu.Lock()
+	var least *caller
+	if d.inside >= d.limits.Connections-d.limits.ForBridges {
+		least = d.dawdler(func(c *caller) bool { return c.inside })
+	}
+	d.mu.Unlock()
+	if least != nil {
+		d.turnAway(least, &d.counts.TurnedAway)
+	}
 }
 
 func (d *Door) arrive(conn net.Conn) *caller {
@@ -173,7 +193,7 @@ func (d *Door) call() {
 		if d.calls++; d.calls%c.lane.turn() == 0 && d.limits.Behind != nil {
 			d.limits.Behind()
 		}
-		if !d.letIn(c) {
+		if d.makeRoomInside(); !d.letIn(c) {
 			d.turnAway(c, &d.counts.TurnedAway)
 		}
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -90,5 +93,33 @@ func TestABridgeRunsWithTimerSlack(t *testing.T) {
 		if strings.TrimSpace(string(slack)) != "1000000" {
 			t.Errorf("thread %s has %q ns: %v", thread.Name(), slack, err)
 		}
+	}
+}
+
+func TestStrangersThatSitInEveryConnectionKeepNoPeerOut(t *testing.T) {
+	t.Parallel()
+	const descriptors = 150
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	m, endpoint := c.Map(), cluster.Must(link.NewEndpoint(identity.Generate(), nil))
+	for _, bridge := range c.Bridges {
+		bridge.Terminate()
+		bridge.Argv = append([]string{"/bin/sh", "-c", fmt.Sprintf(`ulimit -n %d; exec "$@"`, descriptors), "sh"}, bridge.Argv...)
+		bridge.Start()
+	}
+	for _, bridge := range m.Bridges {
+		for range descriptors {
+			l, err := endpoint.Dial(patient(t), bridge.Address, bridge.Key)
+			if err != nil {
+				break
+			}
+			t.Cleanup(l.Close)
+			l.Send(&wire.Hello{Version: wire.Version, Network: m.Network[:], MapVersion: m.Version})
+		}
+	}
+	// A guest's link lasts 30 s.
+	began := time.Now()
+	cluster.Must(c.Open(c.Options("ada")).Send(patient(t), "room", nil))
+	if took := time.Since(began); took > 20*time.Second {
+		t.Errorf("a peer got in after %v", took)
 	}
 }
