@@ -3,8 +3,7 @@ package shardline
 // EventKind says which fields of an [Event] are set.
 type EventKind string
 
-// The kinds of event. All but progress and status have a Channel. All but those have a Cursor to store for it,
-// unless the channel was stalled or denied before it had one: [Subscription.Positions] then has its place.
+// The kinds of event. All but progress and status have a Channel. All but those have a Cursor to store for it.
 const (
 	// EventMessage has the channel's next Message.
 	EventMessage EventKind = "message"

@@ -76,10 +76,15 @@ type Cursor struct {
 	// TimeMs is when it was saved, in Unix milliseconds. It does the same after hosts were rolled back
 	// with no new epoch. Only the channel's start has none.
 	TimeMs int64 `json:"time_ms,omitempty"`
+	// Start is set, in place of the rest, for a channel that was stalled or denied before it had found its place.
+	// It says where the channel was to begin.
+	Start string `json:"start,omitempty"`
 }
 
 func (c Cursor) check() error {
 	switch {
+	case c.Start != "":
+		return fmt.Errorf("%.40q is not the start of an event's cursor", c.Start)
 	case c.Seq > chain.MaxSeq || c.Epoch > chain.MaxEpoch || c.TimeMs < 0:
 		return fmt.Errorf("no message has seq %d, epoch %d and time %d", c.Seq, c.Epoch, c.TimeMs)
 	case c.Seq > 0 && c.TimeMs == 0:

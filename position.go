@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -40,7 +41,13 @@ func Now() Position { return Position{} }
 func Start() Position { return At(Cursor{}) }
 
 // At starts just after a cursor, which must be whole.
-func At(cursor Cursor) Position { return Position{kind: fromCursor, cursor: cursor} }
+func At(cursor Cursor) Position {
+	var start Position
+	if data, err := base64.RawURLEncoding.DecodeString(cursor.Start); err == nil && start.UnmarshalBinary(data) == nil {
+		return start
+	}
+	return Position{kind: fromCursor, cursor: cursor}
+}
 
 // AfterID starts just after the channel's newest message whose ID is not greater. If the channel's shard has
 // lost what it saved at that time, it begins with a reset. The ID may be another channel's. For one of the
@@ -117,6 +124,15 @@ func (p *Position) UnmarshalBinary(data []byte) error {
 	}
 	*p = read
 	return nil
+}
+
+// asCursor returns the cursor from which At makes the position again.
+func (p Position) asCursor() Cursor {
+	if p.kind == fromCursor {
+		return p.cursor
+	}
+	data, _ := p.Newest(0).MarshalBinary()
+	return Cursor{Start: base64.RawURLEncoding.EncodeToString(data)}
 }
 
 // floats reports whether its meaning moves on with the channel.

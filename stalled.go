@@ -19,7 +19,7 @@ func (s *Subscription) setAside(live *peer.Live, l *lane, cause error) (stalled 
 	if l.removed.Load() {
 		return false
 	}
-	event := Event{Kind: EventStalled, Channel: l.channel, Cursor: l.from.cursor, Err: cause}
+	event := Event{Kind: EventStalled, Channel: l.channel, Cursor: l.from.asCursor(), Err: cause}
 	if isDenial(cause) {
 		event.Kind = EventDenied
 		s.deny(live, l)

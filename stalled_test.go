@@ -1,6 +1,7 @@
 package shardline_test
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -157,5 +158,27 @@ func TestAStalledChannelGetsAPostThatWasLoggedLongBeforeTheCall(t *testing.T) {
 		next(t, first, shardline.EventResumed)
 		expect(t, first, stalled, 3, 4)
 		expect(t, subscribe(t, sender, stalled, stored), stalled, 3, 4)
+	})
+}
+
+func TestTheCursorOfAChannelThatIsDeniedAtItsStartStandsForThatStart(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		allowed, narrow := n.Peer(t), n.Peer(t, func(o *shardline.Options) {
+			o.Grant = n.Grant("ada", access.Scope{Channels: []string{"open"}}, time.Hour)
+		})
+		acks := post(t, allowed, "private", 1, 5)
+		time.Sleep(time.Minute)
+		cursors := map[int][]byte{}
+		for first, from := range map[int]shardline.Position{3: shardline.AfterID(acks[1].ID), 5: shardline.Last(1), 6: shardline.Now()} {
+			s := must(narrow.Subscribe(t.Context(), map[string]shardline.Position{"open": shardline.Now(), "private": from}))(t)
+			cursors[first] = must(json.Marshal(next(t, s, shardline.EventDenied).Cursor))(t)
+		}
+		post(t, allowed, "private", 6, 7)
+		for first, stored := range cursors {
+			var cursor shardline.Cursor
+			must(0, json.Unmarshal(stored, &cursor))(t)
+			expect(t, subscribe(t, allowed, "private", shardline.At(cursor)), "private", first, 7)
+		}
 	})
 }

@@ -326,7 +326,7 @@ components:
         more: { type: boolean, description: The limit left some of the range out. }
         complete_until: { type: string, format: date-time, description: No message saved later will have an earlier time. }
         expired_through: { type: integer, format: int64, description: Retention has removed the messages up to this seq. }
-        reset: { $ref: "#/components/schemas/Cursor", description: The shard has lost the message that after names. Discard what you hold beyond this. }
+        reset: { $ref: "#/components/schemas/Cursor", description: "The shard has lost the message that after names. Discard what you held beyond this, where the answer begins." }
     Head:
       type: object
       additionalProperties: false

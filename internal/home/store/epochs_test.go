@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -98,4 +99,24 @@ func TestAReaderThatTheShardCannotPlaceGetsNothingAgain(t *testing.T) {
 		t.Skipf("expected to fail (K8): got %s", got)
 	}
 	t.Error("the reset is exact, so this is no longer a known issue")
+}
+
+func TestAReaderAfterALostIDGetsWhatOnlyTheSurvivorHad(t *testing.T) {
+	for _, endIsKnown := range []bool{true, false} {
+		s := open(t, vfs.NewMem(), "/data")
+		s.saveInTerm()
+		s.saveInTerm()
+		// The survivor's entry is earlier than what the reader has had in its place, and than the ID.
+		tail, lost := []*raftpb.Entry{s.entry(1, s.last+1, "club", "unseen", nil)}, chain.NewID(stampOf(s.last+2), 7, 0, 1)
+		must(s.Rebuild(&replica.Write{
+			Hard: &savepb.Hard{Epoch: 1, BaseIndex: s.last + 2, BaseTerm: 2}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
+		}))
+		if !endIsKnown {
+			s.progress.Ends = nil
+		}
+		s.commit(s.entry(3, s.last+1, "club", "new", nil))
+		if got := s.locate(t, after(lost)); got != "reset to 2" {
+			t.Errorf("with the end known (%v): got %s", endIsKnown, got)
+		}
+	}
 }

@@ -60,7 +60,8 @@ func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
 		}
 	}
 	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
-		return before, true
+		// A survivor's last messages keep their times, in the next epoch.
+		return min(before, f.count(func(kept chain.ID) bool { return kept.Epoch() <= id.Epoch() })), true
 	}
 	// The shard has yet to reach that time, so its clocks went back too, and nothing says how far.
 	return 0, id.Stamp() > f.now
