@@ -12,6 +12,8 @@ Holding a new run's first sends until the old attempts have lapsed would have br
 
 **Cost.** A second device that lives repeats the attempts that it had under way when the other began: one round trip. An attempt has about 20 more bytes.
 
-**What is left.** The time of an attempt is its sender's estimate from the network's time. If most clocks of the channel's home are behind the other shards' by more than the restart took, the old attempt can still look new. Senders, bridges and leaders of release 0.3.0 do not take part.
+**The first version** dated a run by the home's time alone. Senders go by the network's, so at a home with slow clocks the old attempt still looked new. A run is dated by the later of the two.
 
-**Tests.** `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.
+**What is left.** The old attempt passes only if its sender's time was ahead of both the home's and the next run's, by more than the restart took. Senders, bridges and leaders of release 0.3.0 do not take part.
+
+**Tests.** `TestAnEarlierRunsAttemptIsNotSavedBehindTheNextRunsSend`, `TestEveryLeaderTurnsAwayAnEarlierRunsAttempt`, `TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt`, and `keys.test.ts`.

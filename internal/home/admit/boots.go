@@ -63,8 +63,8 @@ func (b *boots) overtaken(send *wire.Send, nowMs int64) apply.Outcome {
 			}
 		}
 	}
-	if send.Boot == 0 || send.MadeMs >= min(sinceMs, nowMs) {
+	if send.Boot == 0 || send.MadeMs >= sinceMs {
 		return apply.Outcome{}
 	}
-	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "the attempt may be older than the user's latest sends"), TimeMs: nowMs}
+	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "the attempt may be older than the user's latest sends"), TimeMs: max(nowMs, sinceMs)}
 }

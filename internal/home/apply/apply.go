@@ -63,7 +63,9 @@ type Boot struct {
 
 // BootOf returns the boot of a send that the home has by now, if an attempt from before that boot could still be saved.
 func BootOf(send *wire.Send, now chain.Stamp) (Boot, bool) {
-	boot := Boot{Channel: send.Channel, User: send.User, ID: send.Boot, BeganMs: now.UnixMilli() - int64(send.AgeMs)}
+	// Senders go by network time, which is ahead of a home whose clocks are slow.
+	madeByMs := max(now.UnixMilli(), min(send.MadeMs, send.ExpiresMs))
+	boot := Boot{Channel: send.Channel, User: send.User, ID: send.Boot, BeganMs: madeByMs - int64(send.AgeMs)}
 	return boot, send.Boot != 0 && send.AgeMs <= uint64(MaxLifetime.Milliseconds())
 }
 

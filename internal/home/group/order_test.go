@@ -7,14 +7,33 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+func made(key string, boot uint64, ago time.Duration) *wire.Send {
+	send := newSend("club", key, nil)
+	send.Boot, send.MadeMs = boot, time.Now().Add(-ago).UnixMilli()
+	return send
+}
+
+func TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	const behind = 15 * time.Second
+	stray := made("stray", 1, time.Second-behind)
+	if ack := c.send(made("later", 2, -behind)); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	c.stop(c.awaitLeader())
+	refusal := c.send(stray)
+	if refusal.Problem.GetCode() != wire.Code_CODE_EXPIRED {
+		t.Fatal(refusal)
+	}
+	if stray.MadeMs, stray.ExpiresMs = refusal.TimeMs, refusal.TimeMs+10_000; c.send(stray).Problem != nil {
+		t.Error("a run that lives gets no further with the time that it was told")
+	}
+}
+
 func TestEveryLeaderTurnsAwayAnEarlierRunsAttempt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	made := func(key string, boot uint64, ago time.Duration) *wire.Send {
-		send := newSend("club", key, nil)
-		send.Boot, send.MadeMs = boot, time.Now().Add(-ago).UnixMilli()
-		return send
-	}
 	stray := made("stray", 1, time.Second)
 	if ack := c.send(made("later", 2, 0)); ack.Problem != nil {
 		t.Fatal(ack)

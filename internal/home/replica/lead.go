@@ -35,7 +35,8 @@ func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
 	for i, s := range sends {
 		batch.Sends[i] = savepb.Encode(&wire.Send{
 			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
-			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates, Boot: s.Boot, AgeMs: s.AgeMs,
+			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates,
+			Boot: s.Boot, AgeMs: s.AgeMs, MadeMs: s.MadeMs,
 		})
 	}
 	r.clock.date(batch, r.layout.Retention)
