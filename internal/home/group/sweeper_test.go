@@ -2,12 +2,14 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -65,10 +67,17 @@ func TestSendsAreSavedWhileASweepWaitsForTheDisk(t *testing.T) {
 		c.save("club", fmt.Sprint(i), nil)
 		time.Sleep(100 * time.Millisecond)
 	}
-	expired := func() bool { return c.locate(c.nodes[0], &wire.Query{Channel: "old"}).ExpiredThrough == 8 }
-	if expired() {
+	swept := func() bool {
+		view := must(c.nodes[0].host.Load().seat(0).disk.View())
+		defer view.Close()
+		return slices.ContainsFunc(must(view.Marks()), func(m *savepb.Mark) bool { return m.Channel == "old" && chain.ID(m.Gone).Seq() == 8 })
+	}
+	if swept() {
 		t.Fatal("the sends waited until the disk had let the sweep through")
 	}
 	release()
-	c.await("the sweep to end", expired)
+	c.await("the sweep to end", swept)
+	if span := c.locate(c.nodes[0], &wire.Query{Channel: "old"}); span.ExpiredThrough != 8 {
+		t.Errorf("the channel has %v", span)
+	}
 }

@@ -43,6 +43,8 @@ func (s *seat) wantKept(t *testing.T, name string, all []chain.ID) {
 	}
 	view := must(s.View())
 	defer view.Close()
+	// So the searches also reach what has expired, and has yet to be swept.
+	view.Progress.Cutoff = 0
 	whole := must(s.Page(name, gone, head))
 	for seq := gone + 1; seq <= head; seq++ {
 		id := all[seq-1]

@@ -89,7 +89,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 			return nil, err
 		}
 		f := &finder{channel: c, name: query.Channel, epoch: v.Epoch, now: chain.Stamp(v.Progress.Stamp), gaps: gaps, view: v, iterator: iterator}
-		if spans[i] = f.span(query); f.err != nil {
+		if spans[i] = f.keptSpan(query); f.err != nil {
 			return nil, v.shard.store.events.check(f.err)
 		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
@@ -110,6 +110,22 @@ type finder struct {
 	// stretches are the newest, as far back as has been needed.
 	stretches []stretch
 	err       error
+}
+
+// keptSpan leaves out what lies before the logged cutoff, swept or not: its send keys are free, and nothing can delete it.
+// The channel's oldest records are read only for a range that reaches them.
+func (f *finder) keptSpan(query *wire.Query) *wire.Span {
+	span, cutoff := f.span(query), chain.Stamp(f.view.Progress.Cutoff)
+	if cutoff == 0 || span.After.Seq >= span.Through || f.idAt(span.After.Seq+1).Stamp() >= cutoff {
+		return span
+	}
+	f.gone.ID = f.lastBefore(cutoff)
+	return f.span(query)
+}
+
+// lastBefore returns the last message that is gone, or stamped before the cutoff.
+func (f *finder) lastBefore(cutoff chain.Stamp) chain.ID {
+	return f.idAt(max(f.count(func(id chain.ID) bool { return id.Stamp() < cutoff }), f.gone.ID.Seq()))
 }
 
 func (f *finder) span(query *wire.Query) *wire.Span {

@@ -163,7 +163,8 @@ func (v tailView) tail(request *wire.Tail, w *walk, resumed bool) (*wire.Tailed,
 		return &wire.Tailed{Next: v.place(shared), More: true, Undone: true}, err
 	}
 	size := int(min(request.Bytes, wire.MaxTailBytes))
-	if w != nil {
+	// Under retention only a survey finds where the start is.
+	if w != nil && (resumed || request.After.Stamp > 0 || v.Progress.Cutoff == 0) {
 		if answer, err := v.answer(w, size, resumed); !errors.Is(err, errExpired) {
 			return answer, err
 		}
@@ -254,6 +255,14 @@ func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
 		return nil, opening
 	}
 	defer iterator.Close()
+	// A tail that is under way gets what has yet to be swept. It could never catch up with a cutoff that moves between its requests.
+	if cutoff := chain.Stamp(v.Progress.Cutoff); after == 0 && cutoff > 0 {
+		for _, f := range finders {
+			f.iterator = iterator
+			w.at = max(w.at, f.lastBefore(cutoff).Stamp())
+			err = cmp.Or(err, f.err)
+		}
+	}
 	for _, f := range finders {
 		if err != nil || f.head.ID.Stamp() <= w.at {
 			continue
