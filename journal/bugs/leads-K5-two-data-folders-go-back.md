@@ -10,5 +10,5 @@ syncs it first. A line has the entry's term too, since a deposed leader's log co
 A sync before every ack was rejected: the third seat's answer nearly always comes after the commit, so every batch would wait for two syncs in a row. What is left takes a power cut on the leader
 as well as two old folders, and reaches only entries that a third seat in touch had yet to sync, for up to 0.4 s.
 
-It costs one unsynced write for each applied batch, and a second sync before each ack while a seat is down or behind.
+It costs one unsynced write for each applied batch, and a second sync before each ack while a seat is down or behind. On one busy machine, in two runs of 400 posts each, the median post with a seat down went from 6.0 and 7.0 ms to 7.0 and 7.3 ms. With all three up it did not rise.
 Tests: `TestTwoDataFoldersThatGoBackByOneMessageWaitToBeForced`, `TestALeaderSyncsItsWitnessOnlyWhileTheThirdSeatLags`, `TestTheWitnessHasEachEntryAtOnceAndNeverGoesBack` and `TestALongLogOfAnEarlierTermDoesNotHideWhatTheWitnessesKnow`.
