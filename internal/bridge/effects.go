@@ -56,6 +56,7 @@ func (e effects) Members(channel string) int { return e.bridge.roster.Audience(c
 func (e effects) Peers() int { return e.bridge.roster.Peers() }
 
 func (e effects) Deliver(now time.Duration, channel string, run chain.Run, held bool) {
+	e.bridge.history.NoteRun(channel, run)
 	e.bridge.roster.Deliver(now, channel, run, held)
 }
 

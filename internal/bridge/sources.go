@@ -139,6 +139,9 @@ func (s seat) Confirm(check *feed.Check) {
 }
 
 func (b *Bridge) applied(shard, epoch uint32, runs []group.ChannelRun) {
+	for _, saved := range runs {
+		b.history.NoteRun(saved.Channel, saved.Run)
+	}
 	b.sources.with(shard, func(now time.Duration, s *feed.Source) {
 		for _, saved := range runs {
 			s.Applied(now, saved.Channel, epoch, saved.Run)

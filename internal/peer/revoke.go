@@ -146,10 +146,7 @@ func (r *revocation) take(answer revokeAnswer) {
 	if answer.onlyHere {
 		r.open[answer.from], r.stopped[answer.from] = false, answer.stopped
 	}
-	if r.issuedMs == 0 {
-		r.issuedMs = answer.IssuedMs
-	}
-	if answer.netmap.Follows(r.netmap) {
+	if r.issuedMs = max(r.issuedMs, answer.IssuedMs); answer.netmap.Follows(r.netmap) {
 		r.netmap = answer.netmap
 	}
 }

@@ -4,8 +4,8 @@
 
 A model-run tester of access found it. The right was asked once for each 128 messages, before waits of up to 30 s, and a read kept the pages of the revision that it began with.
 
-The right is asked after every wait, just before pages are written. Once the home's word on a channel is 2 s old the read asks again, and ends if anything there has been deleted. The peer goes on from its cursor, and gets the erased form.
-So a read that began before a deletion can have its payload for up to 2 s after it. Asking before every page would cost a quorum check for each.
+The right is asked after every wait, just before pages are written. Once the bridge hears of a deletion in the channel, or the home's word on it is 2 s old, the read asks again, and ends if anything there has been deleted. The peer goes on from its cursor, and gets the erased form.
+So only at a bridge that does not have the deletion can a read that began before it get the payload, for up to 2 s. Asking before every page would cost a quorum check for each.
 The cost: a long read pauses for a round trip to the home every 2 s, and starts again after a deletion in its channel.
 
-Test: `TestASlowReadGetsNothingThatWasDeletedOrRevokedMeanwhile`, which failed first.
+Tests: `TestASlowReadGetsNothingThatWasDeletedOrRevokedMeanwhile` and `TestAReadInProgressGetsNoPayloadThatItsBridgeHasDeleted`, which failed first.

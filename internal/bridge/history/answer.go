@@ -14,9 +14,9 @@ import (
 type answer struct {
 	*Server
 	Request
-	ranges plan
-	place  crowd.Place
-	confirmations
+	ranges             plan
+	place              crowd.Place
+	located, confirmed word
 
 	frames []wire.Message
 	// views are those of the pages among the frames.

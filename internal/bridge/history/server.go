@@ -34,10 +34,11 @@ type Reader interface {
 type Server struct {
 	cache *cache
 	*traffic
+	deletions deletions
 }
 
 // NewServer returns a server with an empty cache.
-func NewServer(home Home) *Server { return &Server{newCache(home), newTraffic()} }
+func NewServer(home Home) *Server { return &Server{cache: newCache(home), traffic: newTraffic()} }
 
 // LimitCache bounds the shared pages. Call it before the first read.
 func (s *Server) LimitCache(bytes int) { s.cache.mostBytes = bytes }
@@ -77,12 +78,13 @@ func crowdedOut(wait time.Duration) *wire.Problem {
 
 func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 	s := a.Server
+	a.located.askedAt = time.Now()
 	spans, frame := s.locate(ctx, a.Request), &wire.Spans{Id: a.Id}
 	for _, span := range spans {
 		frame.Spans = append(frame.Spans, span.Span)
 	}
 	a.frames = append(a.frames, frame)
-	a.ranges, a.locatedAt = newPlan(a.Read, spans, s.cache.home), time.Now()
+	a.ranges, a.located.cameAt = newPlan(a.Read, spans, s.cache.home), time.Now()
 	ranges := &a.ranges
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
 	s.cache.readers.Add(1)
