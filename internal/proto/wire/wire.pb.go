@@ -1392,7 +1392,10 @@ type Welcome struct {
 	TimeMs int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	User   string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Set on a primary link: a ticket for the empty channel name.
-	Pass          *Ticket `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass *Ticket `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`
+	// On a primary link, in the bridge's first seconds: the network time at which it started. Its hosts may have been
+	// rolled back then, so the peer takes nothing older from a relay.
+	StartedMs     int64 `protobuf:"varint,10,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1449,13 @@ func (x *Welcome) GetPass() *Ticket {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Welcome) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
 }
 
 type Promote struct {
@@ -5423,11 +5433,14 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06urgent\x18\t \x01(\bR\x06urgent\x12\x19\n" +
 	"\bdrawn_by\x18\x14 \x01(\tR\adrawnBy\x12\x18\n" +
 	"\aprimary\x18\x0f \x01(\aR\aprimary\x12*\n" +
-	"\x04bans\x18F \x01(\v2\x16.shardline.v1.BanQueryR\x04bans\"`\n" +
+	"\x04bans\x18F \x01(\v2\x16.shardline.v1.BanQueryR\x04bans\"\x7f\n" +
 	"\aWelcome\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12(\n" +
-	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\"*\n" +
+	"\x04pass\x18\x03 \x01(\v2\x14.shardline.v1.TicketR\x04pass\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\n" +
+	" \x01(\x03R\tstartedMs\"*\n" +
 	"\aPromote\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\"\"\n" +
