@@ -8,6 +8,11 @@
 
 **Fix.** The check was wrong, and is replaced. The same 9 s keep their limits, less 12 frames for each handover. A run with any handover then goes on until they have ended, which must be within two minutes of the last post, and is judged again with no allowance.
 
+Peers that come back to their meshes after a rest of 30 to 60 s are the same case, with 4 frames for each mesh. They failed `starved-peers` as soon as other fixes had reshuffled its run.
+
+The new bound found a fault in the product. In a shard whose links are all taken, a member without a standby cannot move, and its seat asked it again for ever, ten frames a second.
+A seat now asks each member once for each return of the lighter seat. Such a shard still stays uneven: 365, 296 and 239 members in `TestPeersWithoutAStandbyOutliveASilentBridge`, which is the test.
+
 Of seeds 1 to 40 at both round trips, two still fail it, and rightly: with few relays, peers keep asking parents that prune them (2 ms, seed 40; 300 ms, seed 25). That costs a few frames and delays nothing, and is not mended. Twelve of the 80 runs are late, which is [K29](K29.md).
 
 **Cost.** Up to 11 more simulated seconds in those runs.

@@ -31,6 +31,8 @@ type peer struct {
 	liar *liar
 	// handovers counts this life's moves that a bridge asked for.
 	handovers uint64
+	// resting is what it last told its bridge.
+	resting bool
 	// offline is set while the trace has it away, and queued are the posts that wait for its return.
 	offline bool
 	queued  []trace.Event
@@ -143,6 +145,12 @@ func (p *peer) Send(id wire.LinkID, message wire.Message) {
 		} else {
 			p.handovers = asked
 		}
+	}
+	if standing, told := message.(*wire.Standing); told {
+		if p.resting && !standing.Resting {
+			p.region.count().Rejoins += uint64(len(p.lanes))
+		}
+		p.resting = standing.Resting
 	}
 	switch e := p.ends.Get(id); {
 	case e == nil:

@@ -29,6 +29,8 @@ type Figures struct {
 	// bridges' moves to another seat.
 	Failovers, Handovers, FeedMoves uint64
 	ReadsTurnedAway                 uint64
+	// Rejoins counts the meshes that peers have come back to after a rest.
+	Rejoins uint64
 	// Displaced counts the peers that a full shard turned away although they held its pass.
 	Displaced uint64
 	// The queues are how far the fullest machine of each kind was behind.
@@ -39,7 +41,7 @@ func (f *Figures) counters() []*uint64 {
 	return []*uint64{
 		&f.Copies, &f.Pushes, &f.FromPeers, &f.FromBridge, &f.Repairs, &f.FromHistory, &f.FeedIntake, &f.FeedDuplicates,
 		&f.Frames, &f.Beats, &f.WakeUps, &f.Dials, &f.Failovers, &f.Handovers, &f.FeedMoves, &f.ReadsTurnedAway, &f.Displaced,
-		&f.Writes, &f.BridgeWrites, &f.TrunkWrites,
+		&f.Writes, &f.BridgeWrites, &f.TrunkWrites, &f.Rejoins,
 	}
 }
 

@@ -26,23 +26,30 @@ func (r *Roster) atEase(now time.Duration, count *headcount) bool {
 	return !r.draining && !crowded && r.slack == 0 && len(r.stale) == 0 && len(r.members) < r.netmap.Limits.BridgeLinks*15/16
 }
 
+// lighter is a seat that can take members, and since when it has been at ease.
+type lighter struct {
+	name  string
+	since time.Duration
+}
+
 // lighterSeat returns the lightest seat that is steady, if it has far fewer members than this one.
-func (r *Roster) lighterSeat(now time.Duration, shard uint32) (name string) {
+func (r *Roster) lighterSeat(now time.Duration, shard uint32) (to lighter) {
 	count := r.count(shard)
 	_, total := r.Members(now, shard)
 	fewest := count.present() - total/10 - unevenMembers
 	for seat, other := range count.others {
 		if !other.cutOff && now-other.at < seatSilence && now-other.uneasyAt >= steadyTime && other.members < fewest {
-			name, fewest = r.netmap.Shards[shard].Seats[seat], other.members
+			to, fewest = lighter{r.netmap.Shards[shard].Seats[seat], other.uneasyAt}, other.members
 		}
 	}
-	return name
+	return to
 }
 
-// handOver asks one census's share of members to move.
+// handOver asks one census's share of members to move. Each is asked once, since one that has no room
+// for a second link would never go.
 func (r *Roster) handOver(now time.Duration, shard uint32) {
 	to := r.lighterSeat(now, shard)
-	if to == "" || len(r.stale) > 0 {
+	if to.name == "" || len(r.stale) > 0 {
 		return
 	}
 	_, total := r.Members(now, shard)
@@ -52,8 +59,9 @@ func (r *Roster) handOver(now time.Duration, shard uint32) {
 		if len(links) == 0 {
 			continue
 		}
-		if peer := links[r.Rand.IntN(len(links))]; peer.primary && peer.Shard == shard {
-			r.Effects.Send(peer.link, &wire.Handover{Bridge: to})
+		if peer := links[r.Rand.IntN(len(links))]; peer.primary && peer.Shard == shard && peer.asked != to {
+			peer.asked = to
+			r.Effects.Send(peer.link, &wire.Handover{Bridge: to.name})
 			if asks--; asks == 0 {
 				return
 			}

@@ -131,6 +131,8 @@ type member struct {
 	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
 	toldBans int
 	untold   bool
+	// asked is the seat that it was last asked to move to.
+	asked lighter
 }
 
 // answerTime is the longest that a peer in good health goes without a ping.
