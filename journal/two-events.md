@@ -48,7 +48,7 @@ tried only in the simulator's model:
 | The snapshot uses the seats' link, in one round trip for three | 5.9–6.4 s |
 | Both | 5.7–6.3 s |
 
-Neither was built. The rest is the roll call, which guards saved messages. `BenchmarkAFarForceKeepsThePromise` keeps the strict form and fails, as does
+Neither was built. The rest is the roll call, which guards saved messages. `TestKnownLateness/K32` keeps the strict form and is expected to fail, as does
 `simulate --scenario epoch-forced --round-trip 300ms`. `TestScenarios` still excuses the outage, and bounds it.
 
 ## The sweep

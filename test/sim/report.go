@@ -17,6 +17,8 @@ type Report struct {
 	// Violations are the broken promises and missed targets.
 	Violations              []string
 	Saved, Refused, Unknown int
+	// Wrong counts the violations in what was saved and delivered, and Late those of a time limit.
+	Wrong, Late int
 	Shape
 	// seconds count from the cold start.
 	seconds tally
@@ -35,7 +37,9 @@ func (w *world) report() *Report {
 		}
 	}
 	w.checkSends(r)
+	r.Wrong = len(r.Violations)
 	w.checkWaits(r)
+	r.Late = len(r.Violations) - r.Wrong
 	w.checkCosts(r)
 	w.checkReaders(r)
 	return r

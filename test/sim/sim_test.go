@@ -44,17 +44,6 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-// The product misses this, which is why TestScenarios excuses the force's own outage (journal/two-events.md).
-func BenchmarkAFarForceKeepsThePromise(b *testing.B) {
-	report, err := sim.Run(b.Context(), sim.Config{
-		Scenario: "epoch-forced", Seed: *firstSeed, Peers: *peers, Shards: 2, Bridges: 4,
-		RoundTrip: 300 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
-	})
-	if err != nil || len(report.Violations) > 0 {
-		b.Error(report, err)
-	}
-}
-
 func TestASeedReplays(t *testing.T) {
 	config := sim.Config{Scenario: "chaos", Seed: 3, Peers: 100, RoundTrip: 2 * time.Millisecond, Duration: 20 * time.Second, Regions: 3}
 	first, second := run(t, config), run(t, config)
