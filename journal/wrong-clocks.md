@@ -33,3 +33,5 @@ I expected clocks that are behind to delete nothing early. Messages that are sta
 Group time first waited the same 10 s before it slowed down. An older test showed that this changed a behaviour for no gain: slowing down is harmless, so it begins at once.
 
 Giving a confirmation two times broke the bridges for five minutes on main. One caller rebuilt a confirmation from its public fields, and so had a group time of zero.
+
+Twice the speed did expire messages early, also with no wrong clock. [What replaced it](bugs/core-posts-after-sleep-expire-early.md) never does.

@@ -93,6 +93,7 @@ type overlay struct {
 	shard, epoch    uint32
 	stamp, cutoff   chain.Stamp
 	aged, slowSince uint64
+	lag, lagSince   uint64
 	order           []*growth
 	channels        map[string]*growth
 	added           map[Name]chain.Record
@@ -118,6 +119,7 @@ func walk(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*
 	o := &overlay{
 		Ledger: ledger, shard: shard, epoch: epoch, replays: replays,
 		stamp: chain.Stamp(from.Stamp), cutoff: chain.Stamp(from.Cutoff), aged: from.Aged, slowSince: from.SlowSince,
+		lag: from.Lag, lagSince: from.LagSince,
 		channels: map[string]*growth{}, added: map[Name]chain.Record{},
 	}
 	progress := &savepb.Progress{Index: from.Index, Term: from.Term, Ends: from.Ends}
@@ -137,6 +139,7 @@ func walk(ledger Ledger, shard, epoch uint32, from *savepb.Progress, entries []*
 	}
 	progress.Stamp, progress.Cutoff, changes.Steps = uint64(o.stamp), uint64(o.cutoff), o.steps
 	progress.Aged, progress.SlowSince, changes.Boots = o.aged, o.slowSince, o.boots
+	progress.Lag, progress.LagSince = o.lag, o.lagSince
 	for _, g := range o.order {
 		run, err := chain.NewRun(g.from.ID.Seq(), g.from.Hash, g.records)
 		if err != nil {
@@ -154,7 +157,7 @@ func (o *overlay) batch(data []byte, beginsTerm bool) ([]Outcome, error) {
 	}
 	step := Step{From: o.stamp, To: max(o.stamp, chain.Stamp(batch.Stamp)), BeginsTerm: beginsTerm}
 	if batch.Stamp != 0 {
-		o.aged, o.slowSince = batch.Aged, batch.SlowSince
+		o.aged, o.slowSince, o.lag, o.lagSince = batch.Aged, batch.SlowSince, batch.Lag, batch.LagSince
 	}
 	o.stamp, o.cutoff = step.To, max(o.cutoff, chain.Stamp(batch.Cutoff))
 	outcomes := make([]Outcome, len(batch.Sends))

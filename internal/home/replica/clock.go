@@ -1,9 +1,10 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -40,50 +41,57 @@ type clock struct {
 	// proposed is the last stamp that this seat put in the log.
 	proposed chain.Stamp
 
-	// aged is what retention goes by. It never leaps, and runs at half to twice the monotonic clock's speed.
-	aged chain.Stamp
+	aging
 }
 
-// sample is another seat's wall clock, and when it was heard.
+// sample is another seat's wall clock, and when it was heard. By then it had gone on by up to a round trip.
 type sample struct {
-	wall chain.Stamp
-	at   time.Duration
+	wall, roundTrip chain.Stamp
+	at              time.Duration
+	// lead is how far this seat's clock was ahead of wall.
+	lead int64
 }
 
 func span(d time.Duration) chain.Stamp {
 	return chain.Stamp(d/time.Millisecond)<<16 + chain.Stamp(d%time.Millisecond)<<16/1e6
 }
 
-func (c *clock) sample(seat int, wall chain.Stamp) { c.samples[seat] = sample{wall, c.elapsed} }
+func (c *clock) sample(seat int, e *savepb.Envelope) {
+	s := sample{wall: chain.Stamp(e.Wall), roundTrip: span(agreement), at: c.elapsed, lead: int64(c.wall) - int64(e.Wall)}
+	if e.WallLead != nil {
+		// The clocks' difference is in both leads, and cancels out.
+		s.roundTrip = chain.Stamp(max(s.lead+*e.WallLead, 0))
+	}
+	c.samples[seat] = s
+}
+
+// tell gives an envelope this seat's times.
+func (c *clock) tell(seat int, e *savepb.Envelope) {
+	e.Wall, e.Stamp, e.Trusted = uint64(c.wall), uint64(c.now), uint64(c.trusted)
+	if s := c.samples[seat]; s.wall != 0 {
+		e.WallLead = proto.Int64(s.lead)
+	}
+}
 
 func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
 
 // passed takes in what the log says.
 func (c *clock) passed(progress *savepb.Progress, leading bool) {
-	c.now, c.aged = max(c.now, chain.Stamp(progress.Stamp)), max(c.aged, chain.Stamp(progress.Aged))
+	c.now = max(c.now, chain.Stamp(progress.Stamp))
 	if !leading {
 		c.slowSince = chain.Stamp(progress.SlowSince)
 	}
+	c.aging.passed(progress)
 }
 
-// prepareAging gives aged a start where the log has none. Only a seat that has run without retention
-// takes that from its clocks, since at a start they may be wrong.
-func (c *clock) prepareAging(progress *savepb.Progress, retention time.Duration) {
-	if retention == 0 {
-		c.aged = min(c.now, c.trusted)
-	} else if c.aged == 0 {
-		c.aged = chain.Stamp(progress.Stamp)
-	}
-}
-
-// told takes in the leader's times.
+// told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
 	if c.now = chain.Stamp(e.Stamp); e.Trusted != 0 {
-		c.consider(chain.Stamp(e.Trusted))
+		c.trusted, c.doubting = chain.Stamp(e.Trusted), false
 	}
 }
 
-// consider takes a wall time that two seats or the leader vouch for.
+// consider takes a wall time that two seats vouch for.
 func (c *clock) consider(wall chain.Stamp) {
 	switch {
 	case c.trusted == 0 || agree(wall, c.trusted) || c.doubting && c.elapsed-c.doubtedAt >= doubtTime:
@@ -101,10 +109,19 @@ func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 			*t += step
 		}
 	}
-	if !leading {
-		c.levelAt = elapsed
-		return
+	if leading {
+		c.followWalls(step)
+	} else {
+		c.levelAt, c.dating = elapsed, false
+		if c.slowSince != 0 {
+			// Retention counts on that speed, also while the shard has no leader.
+			c.now -= step / 2
+		}
 	}
+	c.restrainAge(step)
+}
+
+func (c *clock) followWalls(step chain.Stamp) {
 	// Nothing says how long a group that has just started was down.
 	starting := c.trusted == 0
 	agreed, ok := c.agreed()
@@ -118,9 +135,6 @@ func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 		return
 	}
 	c.steer(min(agreed, c.trusted), step, starting)
-	if c.aged != 0 {
-		c.aged = min(max(min(c.now, c.trusted), c.aged-step/2), c.aged+step)
-	}
 }
 
 // steer moves group time, which has just gone on by step, towards a goal.
@@ -138,41 +152,27 @@ func (c *clock) steer(goal, step chain.Stamp, starting bool) {
 	}
 }
 
-// date gives an entry its times.
-func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
-	batch.Stamp = uint64(c.now)
-	keep := span(retention)
-	if keep == 0 {
-		return
-	}
-	// It has no start only while the log is empty.
-	c.aged = cmp.Or(c.aged, min(c.now, c.trusted))
-	batch.Aged, batch.SlowSince = uint64(c.aged), uint64(c.slowSince)
-	switch reached := min(c.aged, c.now, cmp.Or(c.trusted, c.now)); {
-	case c.slowSince != 0 && c.now-c.slowSince >= keep/2:
-		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
-		batch.Cutoff = uint64(c.now - keep/2)
-	case keep < reached:
-		batch.Cutoff = uint64(reached - keep)
-	}
-}
-
-// agreed returns a wall time that two seats hold, this seat's if it can. A group that has no time
-// yet takes the middle of the three.
+// agreed returns the middle of the seats' wall clocks, and whether two of them vouch for it. A seat that
+// trusts no time yet takes it however far apart they are, since any other time would be further off.
 func (c *clock) agreed() (chain.Stamp, bool) {
 	walls := append(make([]chain.Stamp, 0, netmap.Seats), c.wall)
 	for _, s := range c.samples {
-		if age := c.elapsed - s.at; s.wall != 0 && (age <= sampleAge || c.now == 0) {
-			walls = append(walls, s.wall+span(age))
-		}
-	}
-	for i, wall := range walls {
-		for _, other := range walls[i+1:] {
-			if agree(wall, other) {
-				return wall, true
+		if age := c.elapsed - s.at; s.wall != 0 && (age <= sampleAge || c.trusted == 0) {
+			wall := s.wall + span(age)
+			if agree(wall, c.wall) {
+				// As much of the difference as the network can explain is no difference.
+				wall = min(max(c.wall, wall), wall+s.roundTrip)
 			}
+			walls = append(walls, wall)
 		}
 	}
 	slices.Sort(walls)
-	return walls[(len(walls)-1)/2], c.now == 0
+	switch {
+	case len(walls) == netmap.Seats:
+		return walls[1], c.trusted == 0 || agree(walls[0], walls[1]) || agree(walls[1], walls[2])
+	case len(walls) == 2 && agree(walls[0], walls[1]):
+		// The time so far stands in for the third.
+		return min(max(c.trusted, walls[0]), walls[1]), true
+	}
+	return walls[0], c.now == 0
 }

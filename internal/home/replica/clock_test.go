@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -35,13 +37,14 @@ func (k *keeper) run(d, step time.Duration) {
 	for end := k.real + d; k.real < end; {
 		k.real += step
 		wall := chain.StampAt(dawn.Add(k.real + k.off))
-		k.samples[1] = sample{wall, k.elapsed + step}
+		k.samples[1] = sample{wall: wall, at: k.elapsed + step}
 		k.advance(k.elapsed+step, wall, true)
 		batch := new(savepb.Batch)
 		if k.date(batch, k.retention); batch.Stamp < k.progress.Stamp {
 			k.t.Fatalf("group time went back at %v", k.real)
 		}
 		k.progress = &savepb.Progress{Stamp: batch.Stamp, Cutoff: max(k.progress.Cutoff, batch.Cutoff), Aged: batch.Aged, SlowSince: batch.SlowSince}
+		k.progress.Lag, k.progress.LagSince = batch.Lag, batch.LagSince
 		for k.kept = append(k.kept, keptMessage{batch.Stamp, k.real}); k.kept[0].stamp < k.progress.Cutoff; k.kept = k.kept[1:] {
 			k.early = max(k.early, k.kept[0].saved+k.retention-k.real)
 		}
@@ -114,4 +117,67 @@ func TestGroupTimeFollowsHostsThatHaveSlept(t *testing.T) {
 	if k.run(time.Minute, time.Second); !agree(k.now, chain.StampAt(dawn.Add(k.real))) {
 		t.Errorf("group time is %v behind", dawn.Add(k.real).Sub(k.now.Time()))
 	}
+}
+
+func TestAPostJustAfterTheHostsWakeIsKeptForTheWholeRetention(t *testing.T) {
+	k := &keeper{t: t, retention: time.Hour, progress: new(savepb.Progress)}
+	k.run(time.Minute, time.Second)
+	k.real += 8 * time.Hour
+	if k.run(3*time.Hour, time.Second); k.early > time.Second {
+		t.Errorf("messages expired up to %v early", k.early)
+	}
+	k.late = 0
+	if k.run(time.Minute, time.Second); k.late > 2*time.Second {
+		t.Errorf("messages still expire %v late", k.late)
+	}
+}
+
+func TestNoClocksExpireAMessageEarly(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		k := &keeper{t: t, retention: time.Hour, progress: new(savepb.Progress)}
+		spans := rapid.SampledFrom([]time.Duration{0, 15 * time.Second, 20 * time.Minute, 50 * time.Minute, 3 * time.Hour})
+		for range 8 {
+			k.off = rapid.SampledFrom([]time.Duration{0, 0, -year, -day, -10 * time.Minute, 10 * time.Minute, day, year}).Draw(r, "off")
+			switch rapid.IntRange(0, 3).Draw(r, "fault") {
+			case 0:
+				k.restart(spans.Draw(r, "down"))
+			case 1:
+				k.real += spans.Draw(r, "asleep")
+			case 2:
+				k.waitForAQuorum(spans.Draw(r, "leaderless"))
+			}
+			k.run(spans.Draw(r, "running"), 5*time.Second)
+		}
+		if k.early > 10*time.Second {
+			r.Fatalf("a message expired %v early", k.early)
+		}
+	})
+}
+
+func (k *keeper) waitForAQuorum(d time.Duration) {
+	k.real += d
+	k.advance(k.elapsed+d, chain.StampAt(dawn.Add(k.real+k.off)), false)
+	k.passed(k.progress, false)
+}
+
+func TestAFollowerThatHasSleptTakesItsLeadersTimeAtOnce(t *testing.T) {
+	before, after := chain.StampAt(dawn), chain.StampAt(dawn.Add(time.Hour))
+	c := clock{trusted: before, now: before}
+	if c.told(&savepb.Envelope{Stamp: uint64(after), Trusted: uint64(after)}); c.trusted != after {
+		t.Errorf("it judges grants by a time that is %v behind", after.Time().Sub(c.trusted.Time()))
+	}
+}
+
+// This is expected to fail: see journal/bugs/K9.md.
+func TestTwoClocksThatAreAheadAtAStartLeaveNoTimeAhead(t *testing.T) {
+	k := &keeper{t: t, progress: new(savepb.Progress)}
+	k.run(time.Minute, time.Second)
+	k.restart(0)
+	k.off, k.samples[2] = 12*time.Hour, sample{wall: chain.StampAt(dawn.Add(k.real))}
+	k.run(time.Second, time.Second)
+	k.off = 0
+	if k.run(time.Minute, time.Second); !agree(k.now, chain.StampAt(dawn.Add(k.real))) {
+		t.Skipf("expected to fail (K9): messages are stamped %v ahead", k.now.Time().Sub(dawn.Add(k.real)))
+	}
+	t.Error("this holds: close K9")
 }

@@ -31,7 +31,6 @@ type Layout struct {
 
 // LayoutOf reads a shard's Layout from the map.
 func LayoutOf(m *netmap.Map, shard uint32) Layout {
-	const century = 100 * 365 * 24 * 3600
 	layout := Layout{
 		Version:   m.Version,
 		Epoch:     m.Shards[shard].Epoch,

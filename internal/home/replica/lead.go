@@ -39,7 +39,7 @@ func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
 			Boot: s.Boot, AgeMs: s.AgeMs, MadeMs: s.MadeMs,
 		})
 	}
-	r.clock.date(batch, r.layout.Retention)
+	r.clock.date(batch, r.retention())
 	if err := r.node.Propose(savepb.Encode(batch)); err != nil {
 		return 0, err
 	}

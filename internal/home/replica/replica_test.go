@@ -23,7 +23,7 @@ func TestGroupTimeSlowsWhenEveryClockStepsBack(t *testing.T) {
 		{50 * time.Second, -15 * time.Second, 35 * time.Second},
 	} {
 		wall := chain.StampAt(noon.Add(step.elapsed + step.off))
-		c.samples[1] = sample{wall, step.elapsed}
+		c.samples[1] = sample{wall: wall, at: step.elapsed}
 		c.advance(step.elapsed, wall, true)
 		if got := c.now.Time().Sub(noon); got != step.want {
 			t.Errorf("after %v, group time is %v past noon, not %v", step.elapsed, got, step.want)

@@ -1,17 +1,20 @@
 package replica
 
 import (
+	"cmp"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
-	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 func (r *Replica) address(to int, boot uint64, e *savepb.Envelope) Message {
 	e.Assignment, e.Boot, e.ToBoot, e.Displaced = r.assignment, r.roll.boot, boot, r.hard.Seats[to].Displaced
-	e.Wall, e.Stamp, e.Trusted = uint64(r.clock.wall), uint64(r.clock.now), uint64(r.clock.trusted)
+	r.clock.tell(to, e)
+	e.RetentionSeconds = cmp.Or(int64(r.layout.Retention/time.Second), keepsAll)
 	e.Cleared, e.Fitness, e.Space = r.roll.cleared, r.fitness(), r.space
 	e.Recovered, e.Budget = r.recovered(), uint32(r.Budget())
 	if r.Leads() {
@@ -115,7 +118,7 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 
 func (r *Replica) hear(from int, e *savepb.Envelope) {
 	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
-	r.clock.sample(from, chain.Stamp(e.Wall))
+	r.clock.sample(from, e)
 	if r.hard.Epoch == r.layout.Epoch {
 		r.everywhere = max(r.everywhere, e.Everywhere)
 	}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+const (
+	century = 100 * 365 * 24 * 3600
+	// keepsAll is what an envelope says of a map without retention.
+	keepsAll = -1
+)
+
+// retention is the longest in the maps of this seat and those in touch. These differ while the map
+// has forked or is on its way, and every seat deletes by the leader's cutoff.
+func (r *Replica) retention() time.Duration {
+	if r.layout.Retention == 0 {
+		return 0
+	}
+	var longest int64
+	inTouch := false
+	for _, seat := range r.others() {
+		if p := r.peers[seat]; p.last != nil && r.ticks-p.heardAt < quorumTicks {
+			if longest, inTouch = max(longest, p.last.RetentionSeconds), true; p.last.RetentionSeconds == keepsAll {
+				longest = century
+			}
+		}
+	}
+	if !inTouch {
+		longest = century
+	}
+	return max(r.layout.Retention, time.Duration(min(longest, century))*time.Second)
+}
+
+// aging is the time that retention goes by. Whatever the wall clocks do, no message expires early:
+// its stamp is never behind aged, and aged never runs faster than the monotonic clock.
+//
+// So a sleep, an outage or a step of the clocks leaves aged behind. It makes that up in one leap, once
+// the messages from before have had their whole time, since the later ones are all stamped that far ahead of it.
+type aging struct {
+	aged chain.Stamp
+	// lag is the least that aged has been behind since it was lagSince.
+	lag, lagSince chain.Stamp
+	// dating is set on a leader that has dated an entry, and so is ahead of the log.
+	dating bool
+}
+
+func (a *aging) passed(progress *savepb.Progress) {
+	a.aged = max(a.aged, chain.Stamp(progress.Aged))
+	if !a.dating {
+		a.lag, a.lagSince = chain.Stamp(progress.Lag), chain.Stamp(progress.LagSince)
+	}
+}
+
+// prepareAging gives aged a start where the log has none. Only a seat that has run without retention
+// takes that from its clocks, since at a start they may be wrong.
+func (c *clock) prepareAging(progress *savepb.Progress, retention time.Duration) {
+	if retention == 0 {
+		c.aging = aging{aged: min(c.now, c.trusted)}
+	} else if c.aged == 0 {
+		c.aged = chain.Stamp(progress.Stamp)
+	}
+}
+
+// present is the earlier of group time and the trusted time.
+func (c *clock) present() chain.Stamp { return min(c.now, cmp.Or(c.trusted, c.now)) }
+
+// restrainAge takes back up to half of the step by which aged has just gone on, if it is ahead.
+func (c *clock) restrainAge(step chain.Stamp) {
+	if c.aged > c.present() {
+		c.aged = max(c.present(), c.aged-step/2)
+	}
+}
+
+func (c *clock) makeUpLag(keep chain.Stamp) {
+	behind := c.present() - min(c.aged, c.present())
+	switch c.lag = min(c.lag, behind); {
+	case c.lag <= span(agreement):
+		c.lag, c.lagSince = behind, c.aged
+	case c.aged >= c.lagSince+keep:
+		c.aged += c.lag
+		c.lag, c.lagSince = behind-c.lag, c.aged
+	}
+}
+
+// date gives an entry its times.
+func (c *clock) date(batch *savepb.Batch, retention time.Duration) {
+	batch.Stamp = uint64(c.now)
+	keep := span(retention)
+	if keep == 0 {
+		return
+	}
+	// It has no start only while the log is empty.
+	c.aged, c.dating = cmp.Or(c.aged, min(c.now, c.trusted)), true
+	c.makeUpLag(keep)
+	batch.Aged, batch.Lag, batch.LagSince, batch.SlowSince = uint64(c.aged), uint64(c.lag), uint64(c.lagSince), uint64(c.slowSince)
+	switch reached := min(c.aged, c.present()); {
+	case c.slowSince != 0 && c.now >= c.slowSince+keep/2:
+		// These messages are stamped ahead of any true time. Half as much group time has passed as real.
+		batch.Cutoff = uint64(c.now - keep/2)
+	case keep < reached:
+		batch.Cutoff = uint64(reached - keep)
+	}
+}

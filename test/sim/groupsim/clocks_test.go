@@ -1,0 +1,43 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+)
+
+func (w *world) wantStampWithin(limit time.Duration) {
+	before := dawn.Add(w.now)
+	stamp := w.save().id.Time()
+	if off := max(before.Sub(stamp), stamp.Sub(dawn.Add(w.now))); off > limit {
+		broken("a message is stamped %v from true time", off)
+	}
+}
+
+func TestALeadersClockThatIsOffByUnderASecondDoesNotMoveGroupTime(t *testing.T) {
+	script(t, fair, func(w *world, a, _, c *bridge) {
+		for _, a.skew = range []time.Duration{-900 * ms, 0, 900 * ms, 0} {
+			w.run(3 * time.Second)
+			w.wantStampWithin(50 * ms)
+			w.isolate(c)
+			w.run(3 * time.Second)
+			w.wantStampWithin(50 * ms)
+			w.reconnect()
+		}
+	})
+}
+
+func TestClocksThatAllDisagreeAfterAnOutageGiveTheMiddleTime(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.save()
+		for _, seat := range w.seated() {
+			seat.crash()
+		}
+		w.run(time.Minute)
+		a.skew, b.skew, c.skew = -1200*ms, 0, 1200*ms
+		for _, seat := range w.seated() {
+			seat.start()
+		}
+		w.must(time.Minute, "a leader", func() bool { return w.leader() != nil })
+		w.wantStampWithin(100 * ms)
+	})
+}
