@@ -124,9 +124,12 @@ func (r *Roster) promote(now time.Duration, peer *member, failedOver bool) {
 	r.standbys.Delete(peer)
 	r.countIn(now, peer)
 	peer.held = r.mustHold(peer.Shard)
-	r.Effects.Send(peer.link, &wire.Welcome{
-		TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0),
-	})
+	welcome := &wire.Welcome{TimeMs: r.Feeds.NetworkMs(now), User: peer.Rights.User, Pass: r.Notary.Ticket("", peer.Shard, peer.Key, 0)}
+	if now < windowAge {
+		// The driver's clock began with the bridge. Later, a peer's own join shuts out all that is older.
+		welcome.StartedMs = r.Feeds.NetworkMs(0)
+	}
+	r.Effects.Send(peer.link, welcome)
 	r.bookSettling(now, peer, failedOver)
 	r.callBack(now, peer)
 }

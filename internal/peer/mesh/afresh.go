@@ -24,11 +24,15 @@ func (n *Node) startAfresh(now time.Duration, ch *channel) {
 // mayBeLost reports whether a run is too old to take from a neighbour. The seals on lost messages
 // still verify, and a neighbour may not have heard, or may have kept them back to replay.
 func (n *Node) mayBeLost(ch *channel, run chain.Run) bool {
-	return n.predates(run, ch.newsFrom)
+	return n.predates(run, ch.newsFrom) || endsBefore(run, n.bridgeStartedMs)
 }
 
 func (n *Node) predates(run chain.Run, moment time.Duration) bool {
-	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < n.Uplink.NetworkMs(moment)
+	return endsBefore(run, n.Uplink.NetworkMs(moment))
+}
+
+func endsBefore(run chain.Run, ms int64) bool {
+	return run.Len() > 0 && run.Record(run.Through()).ID().Stamp().UnixMilli() < ms
 }
 
 // checkDoubts joins the doubted channels again, which has the bridge compare their heads with its

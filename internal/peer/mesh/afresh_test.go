@@ -63,6 +63,35 @@ func TestOnlyTheBridgeBringsWhatIsFromLongBeforeAJoin(t *testing.T) {
 	}
 }
 
+func TestOnlyTheBridgeBringsWhatIsFromBeforeItStarted(t *testing.T) {
+	const joined, started = time.Minute, time.Minute - time.Second
+	for savedAt, taken := range map[time.Duration]bool{started - time.Millisecond: false, started + time.Millisecond: true} {
+		r := newRig()
+		r.Checker = trusting{}
+		r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+		r.SetBridge(joined, r.bridge+100, r.shard)
+		r.FromBridge(joined, wire.Wrap(&wire.Welcome{StartedMs: started.Milliseconds()}))
+		window, _ := r.Window("club")
+		if r.FromNeighbour(joined, parent, wire.Wrap(twoSavedAt(t, savedAt).Frame("club", nil))); (window.Head.Seq == 2) != taken {
+			t.Errorf("after a relay's run from %v after the start, the window is at %+v", savedAt-started, window.Head)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/K7.md.
+func TestNoRelayBringsWhatIsFromBeforeAJoinAtABridgeThatKeptRunning(t *testing.T) {
+	const joined = time.Minute
+	r := newRig()
+	r.Checker = trusting{}
+	r.FromBridge(joined, wire.Wrap(&wire.Beat{}))
+	r.SetBridge(joined, r.bridge+100, r.shard)
+	window, _ := r.Window("club")
+	if r.FromNeighbour(joined, parent, wire.Wrap(twoSavedAt(t, joined-time.Second).Frame("club", nil))); window.Head.Seq == 2 {
+		t.Skip("expected to fail (K7): the run was taken, though a rollback may have lost it")
+	}
+	t.Error("it was not taken, so this is no longer a known issue")
+}
+
 func TestTheBridgeIsShownAHeadThatARelayBroughtFromJustBeforeAJoin(t *testing.T) {
 	const joined = time.Minute
 	for savedAt, shown := range map[time.Duration]int{joined - time.Second: 1, joined + time.Second: 0} {

@@ -108,6 +108,8 @@ type Node struct {
 	answerBy time.Duration
 	// dialAt is set while contacts wait because of congestion.
 	dialAt time.Duration
+	// bridgeStartedMs is when the primary started, if that was just before it welcomed the node.
+	bridgeStartedMs int64
 	// starts counts the windows that have been begun.
 	starts uint64
 	lag    deliveryLag
@@ -275,6 +277,8 @@ func (n *Node) FromBridge(now time.Duration, frame *wire.Frame) {
 		n.learnHeads(now, kind.Beat.Heads)
 		n.tidy(now)
 		n.checkDoubts(now)
+	case *wire.Frame_Welcome:
+		n.bridgeStartedMs = kind.Welcome.StartedMs
 	case *wire.Frame_Banned:
 		n.ban(now, kind.Banned.Users)
 	case *wire.Frame_Introduce:
