@@ -123,8 +123,12 @@ func (b *Bridge) userStatus(user string) *UserStatus {
 	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
 	status.Links = b.roster.LinksOf(now, user)
-	for _, ban := range b.roster.Bans.Of(user) {
-		status.Revocations = append(status.Revocations, Revocation{ban.Channel, time.UnixMilli(ban.ThroughMs).UTC()})
+	bans := b.roster.Bans.Of(user)
+	for _, ban := range bans {
+		// One command can make two, of which the later says all.
+		if !slices.ContainsFunc(bans, func(other *wire.Ban) bool { return other.Channel == ban.Channel && other.ThroughMs > ban.ThroughMs }) {
+			status.Revocations = append(status.Revocations, Revocation{ban.Channel, time.UnixMilli(ban.ThroughMs).UTC()})
+		}
 	}
 	return status
 }

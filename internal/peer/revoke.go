@@ -80,7 +80,7 @@ type revokeAnswer struct {
 	onlyHere bool
 	// netmap is the later of the caller's and the bridge's.
 	netmap *netmap.Map
-	// stopped is whether its host refused the connection, after half of the bridges had saved the revocation.
+	// stopped is whether its host refused the connection, after most bridges had saved the revocation.
 	stopped bool
 }
 
@@ -152,11 +152,11 @@ func (r *revocation) take(answer revokeAnswer) {
 }
 
 func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
-	answer, half := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}, r.saved.Half(r.netmap)
+	answer, most := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}, r.saved.Most(r.netmap)
 	go func() {
 		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, &wire.Revoke{Token: r.token, OnlyHere: onlyHere}); err != nil {
 			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
-			answer.stopped = half && errors.Is(err, syscall.ECONNREFUSED)
+			answer.stopped = most && errors.Is(err, syscall.ECONNREFUSED)
 		}
 		select {
 		case r.answers <- answer:

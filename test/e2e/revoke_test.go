@@ -177,6 +177,9 @@ func TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead(t *testing.T) {
 	peer, absent := c.Open(withOneGrant(c, "eve", 4*time.Minute)), withOneGrant(c, "mallory", 3*time.Minute)
 	c.Operate("revoke", "eve")
 	c.Operate("revoke", "mallory")
+	if listed := strings.Count(c.Operate("status", "--user", "eve", "--json"), "issued_until"); listed != len(c.Bridges) {
+		t.Errorf("the bridges list %d revocations", listed)
+	}
 	_, postErr := peer.Send(patient(t), "club", nil)
 	late, openErr := shardline.Open(patient(t), absent)
 	if openErr == nil {
