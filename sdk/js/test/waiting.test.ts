@@ -3,6 +3,7 @@ import { afterEach, beforeAll, expect, test, vi } from "vitest";
 import type { Outgoing } from "../src/frames.js";
 import { type Ack, AckSchema, Code } from "../src/gen/wire_pb.js";
 import { Outbox, type Post } from "../src/outbox.js";
+import { Salts } from "../src/salts.js";
 import { loadSha256 } from "../src/sha256.js";
 import { numbered } from "./support/talk.js";
 
@@ -30,10 +31,13 @@ class Rig {
     const uplink = {
       primary: this.primary,
       standby: this.link(() => this.standbyFrozen),
-      networkMs: () => 0,
+      steadyMs: () => 0,
       grants: {},
     };
-    const signer = { identity: { sign: async () => new Uint8Array() }, network: { bytes: new Uint8Array(32) } };
+    const signer = {
+      identity: { sign: async () => new Uint8Array(), salts: new Salts(new Uint8Array(32)) },
+      network: { bytes: new Uint8Array(32) },
+    };
     this.outbox = new Outbox(uplink as never, { write: async () => {} } as never, signer as never, (post) => {
       this.changes.push({ key: post.key, state: post.state, hintMs: post.error?.retryAfterMs, at: performance.now() });
     });
