@@ -1,16 +1,18 @@
 import { base64url } from "jose";
 import { bigEndian, concat, equal, fromUtf8, view } from "./bytes.js";
-import { HASH_BYTES, type Message, Records, type Run } from "./chain.js";
+import { HASH_BYTES, type Message, Records } from "./chain.js";
 import { damagedError, ifSound, isDamage } from "./errors.js";
-import type { Cursor } from "./id.js";
+import { type Cursor, parseId, seqAt } from "./id.js";
 import { Purger } from "./purger.js";
 import { type Change, type Entry, getSpare, type KeyRange, sortable, under } from "./storage.js";
+import { type Step, Unstored } from "./unstored.js";
 import type { Series, Writer } from "./writer.js";
 
 /** Old runs are removed when this many more messages have come, since a range costs more than a put. */
 const PRUNE_EVERY = 64;
 const CURSOR_BYTES = 12;
 const TIME_BYTES = 8;
+const STAMP_BYTES = 8;
 const RUNS_PER_LOOKUP = 8;
 /** Chromium takes three times as long for each byte of a value over 64 KiB. */
 const ENTRY_BYTES = 60_000;
@@ -23,7 +25,16 @@ export interface Place extends Cursor {
   readonly hash?: Uint8Array;
 }
 
+/** What "now" means in a channel that gave no answer, until it has a cursor: all that is stamped from then on. */
+export interface Anchor {
+  readonly stamp: bigint;
+  /** No bridge knew how far the home had committed. */
+  readonly guessed: boolean;
+}
+
 const PLACES = "cursor/";
+const ANCHORS = "anchor/";
+const anchorKey = (channel: string) => ANCHORS + base64url.encode(channel);
 const placeKey = (channel: string) => PLACES + base64url.encode(channel);
 const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
@@ -46,6 +57,9 @@ function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Chang
  */
 export class Archive {
   readonly purger: Purger;
+  readonly unstored = new Unstored();
+  /** By channel, the work that reads entries to write them again. */
+  private readonly rewriting = new Map<string, Promise<void>>();
 
   constructor(
     private readonly writer: Writer,
@@ -55,7 +69,9 @@ export class Archive {
   }
 
   async place(channel: string): Promise<Place | undefined> {
-    await this.writer.idle();
+    await this.idle(channel);
+    const last = this.unstored.of(channel).at(-1);
+    if (last) return last.place;
     const stored = await this.writer.storage.get(placeKey(channel));
     if (!stored) return undefined;
     const hash = stored.length > CURSOR_BYTES ? stored.subarray(CURSOR_BYTES) : undefined;
@@ -83,39 +99,106 @@ export class Archive {
     return undefined;
   }
 
-  /**
-   * Moves the cursor elsewhere, and drops the messages that no longer lead up to it. It syncs, since a
-   * subscription that lost its first place would start afresh and skip what had come since.
-   */
-  jump(channel: string, place: Place, series?: Series): Promise<void> {
-    return this.writer.write([{ clear: under(runsPrefix(channel)) }, ...putPlace(channel, place)], true, series);
+  async anchor(channel: string): Promise<Anchor | undefined> {
+    const stored = await this.writer.storage.get(anchorKey(channel));
+    if (stored && stored.length !== STAMP_BYTES + 1) throw damagedCursor(channel);
+    return stored && { stamp: view(stored).getBigUint64(0), guessed: stored[STAMP_BYTES] === 1 };
+  }
+
+  putAnchor(channel: string, { stamp, guessed }: Anchor): Promise<void> {
+    const value = concat(new Uint8Array(STAMP_BYTES), [Number(guessed)]);
+    view(value).setBigUint64(0, stamp);
+    return this.inTurn(channel, () => this.writer.write([{ put: anchorKey(channel), value }], true));
+  }
+
+  /** Stores a step that the application has taken, or keeps it for `mend`. The channel is known to go to `head`. */
+  async take(channel: string, step: Step, head: number, series: Series): Promise<void> {
+    this.unstored.add(channel, step);
+    await this.inTurn(channel, () => this.put(channel, step, head, series));
+    if (!series.broken) this.unstored.removeThrough(channel, step);
+  }
+
+  /** Moves the cursor elsewhere, in place of any steps that the storage lacks. */
+  async jump(channel: string, place: Place): Promise<void> {
+    await this.inTurn(channel, () => this.put(channel, { place }));
+    this.unstored.clear(channel);
+  }
+
+  /** Stores the steps whose writes have failed. No handler of the channel may be running. */
+  async mend(channel: string): Promise<void> {
+    if (this.unstored.of(channel).length === 0) return;
+    await this.rewrite(channel, async () => {
+      for (const step of this.unstored.of(channel)) {
+        await this.dropPayloads(channel, step.over?.records.deleted ?? []);
+        await this.put(channel, step);
+        this.unstored.remove(channel, step);
+      }
+    });
   }
 
   /** Removes the cursor and the messages. */
-  forget(channel: string): Promise<void> {
-    const keys = [placeKey(channel), timeKey(channel)];
-    return this.writer.write([{ clear: under(runsPrefix(channel)) }, ...keys.map((remove) => ({ remove }))], true);
+  async forget(channel: string): Promise<void> {
+    const keys = [placeKey(channel), timeKey(channel), anchorKey(channel)];
+    const changes = [{ clear: under(runsPrefix(channel)) }, ...keys.map((remove) => ({ remove }))];
+    await this.inTurn(channel, () => this.writer.write([...changes, ...this.purger.owe()], true));
+    this.unstored.clear(channel);
   }
 
-  /** Those that have a cursor. */
+  /** Those that have a cursor or an anchor. */
   async channels(): Promise<string[]> {
     await this.writer.idle();
-    const places = await this.writer.storage.last(under(PLACES), Infinity);
-    return places.map(([key]) => fromUtf8(base64url.decode(key.slice(PLACES.length)))).sort();
+    const names = new Set<string>();
+    for (const prefix of [PLACES, ANCHORS]) {
+      const entries = await this.writer.storage.last(under(prefix), Infinity);
+      for (const [key] of entries) names.add(fromUtf8(base64url.decode(key.slice(prefix.length))));
+    }
+    return [...names].sort();
   }
 
-  /** Moves the cursor from `after` to the run's end. `head` is how far the channel is known to go. */
-  append(run: Run, after: number, place: Place, head: number, series: Series): Promise<void> {
-    const prefix = runsPrefix(run.channel);
+  /** Drops the payloads of stored messages. */
+  erase(channel: string, seqs: readonly number[], series: Series): Promise<void> {
+    return this.rewrite(channel, () => this.dropPayloads(channel, seqs, series));
+  }
+
+  /** Drops the payload of a message that this client has deleted, wherever it has a copy. */
+  eraseOwn(channel: string, id: string): Promise<void> {
+    const seq = seqAt(view(parseId(id)), 0);
+    // Another message may have had its number, or have taken it.
+    const has = (records?: Records) => records?.messagesSince(seq - 1)[0]?.id === id;
+    return this.rewrite(channel, async () => {
+      for (const { over } of this.unstored.of(channel)) {
+        if (over && has(over.records)) over.records = over.records.erase([seq]);
+      }
+      // The post's copy in the outbox may linger in the files.
+      void this.writer.write(this.purger.owe());
+      const [key, bytes] = (await this.entryFrom(channel, seq)) ?? [];
+      if (!key || !bytes || !has(ifSound(() => new Records(channel, afterIn(key), bytes)))) return;
+      await this.dropPayloads(channel, [seq]);
+    });
+  }
+
+  /** Does what it can of the work that is left. No handler may be running. */
+  async finish(): Promise<void> {
+    await Promise.allSettled([...this.rewriting.values(), ...this.unstored.channels.map((name) => this.mend(name))]);
+    await this.purger.finish();
+  }
+
+  private put(channel: string, { place, over }: Step, head = place.seq, series?: Series): Promise<void> {
+    const prefix = runsPrefix(channel);
+    const changes = putPlace(channel, place);
+    // A jump syncs, since a subscription that lost its first place would start afresh and skip what had come since.
+    if (!over) {
+      return this.writer.write([{ clear: under(prefix) }, { remove: anchorKey(channel) }, ...changes], true, series);
+    }
+    const { records, after } = over;
     const oldest = head - this.keep;
-    const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(run.through / PRUNE_EVERY);
-    const changes = putPlace(run.channel, place);
+    const due = Math.floor(after / PRUNE_EVERY) !== Math.floor(records.through / PRUNE_EVERY);
     if (oldest > 0 && (due || after < oldest))
       changes.push({ clear: { from: prefix, to: prefix + sortable(oldest + 1) } });
-    const { deleted } = run;
+    const { deleted } = records;
     // The sender's own copy may linger from its outbox, whatever is kept here.
     if (deleted.length > 0) changes.push(...this.purger.owe());
-    for (const piece of run.erase(deleted).piecesSince(after, ENTRY_BYTES)) {
+    for (const piece of records.erase(deleted).piecesSince(after, ENTRY_BYTES)) {
       if (piece.through <= oldest) continue;
       // A copy, because IndexedDB would store the whole of the frame that the piece is a view of.
       changes.push({ put: `${prefix}${sortable(piece.through)}/${piece.after}`, value: piece.bytes.slice() });
@@ -123,14 +206,29 @@ export class Archive {
     return this.writer.write(changes, false, series);
   }
 
-  /** Drops the payloads of stored messages. No other write of the channel may begin meanwhile. */
-  async erase(channel: string, seqs: readonly number[], series: Series): Promise<void> {
-    await this.writer.idle();
+  private inTurn(channel: string, work: () => Promise<void>): Promise<void> {
+    return this.rewriting.get(channel)?.then(work) ?? work();
+  }
+
+  private idle(channel: string): Promise<void> {
+    return this.inTurn(channel, () => this.writer.idle());
+  }
+
+  /** Runs after the channel's writes so far, and before any later one. */
+  private rewrite(channel: string, work: () => Promise<void>): Promise<void> {
+    const done = this.idle(channel).then(work);
+    const over = done.catch(() => {});
+    this.rewriting.set(channel, over);
+    void over.then(() => this.rewriting.get(channel) === over && this.rewriting.delete(channel));
+    return done;
+  }
+
+  private async dropPayloads(channel: string, seqs: readonly number[], series?: Series): Promise<void> {
     const changes = await this.erasures(channel, seqs).catch((error) => {
       if (isDamage(error)) return [{ clear: under(runsPrefix(channel)) }];
       throw error;
     });
-    await this.writer.write(changes, false, series);
+    if (changes.length > 0) await this.writer.write([...changes, ...this.purger.owe()], false, series);
   }
 
   private async erasures(channel: string, seqs: readonly number[]): Promise<Change[]> {
@@ -158,13 +256,17 @@ export class Archive {
     return undefined;
   }
 
-  /** The newest `limit` stored messages, oldest first, back to any entry that is damaged or missing. */
-  async newest(channel: string, limit: number): Promise<Message[]> {
-    await this.writer.idle();
+  /** The newest `most` stored messages, oldest first, back to any entry that is damaged or missing. */
+  async newest(channel: string, most: number): Promise<Message[]> {
+    await this.idle(channel);
+    const steps = this.unstored.of(channel);
+    for (const step of steps) step.shown = true;
+    const limit = steps.length > 0 ? Math.min(most, this.keep) : most;
+    const deleted = steps.flatMap(({ over }) => over?.records.deleted ?? []);
     const runs: Message[][] = [];
     let count = 0;
-    for await (const records of this.backward(channel)) {
-      const messages = records.messagesSince(records.through - (limit - count));
+    for await (const { records, after } of this.backwardFrom(channel, steps)) {
+      const messages = records.erase(deleted).messagesSince(Math.max(records.through - (limit - count), after));
       runs.push(messages);
       count += messages.length;
       if (count >= limit) break;
@@ -184,6 +286,23 @@ export class Archive {
       }
     }
     return [...users];
+  }
+
+  /** Goes back through the steps that the storage lacks, and on through what it has before them. */
+  private async *backwardFrom(channel: string, steps: Step[]): AsyncGenerator<Required<Step>["over"]> {
+    let reached: number | undefined;
+    for (const { over } of [...steps].reverse()) {
+      if (!over) return;
+      reached = over.after;
+      yield over;
+    }
+    for await (const records of this.backward(channel)) {
+      // A step may have been stored meanwhile.
+      if (reached !== undefined && records.after >= reached) continue;
+      if (reached !== undefined && records.through !== reached) return;
+      reached = records.after;
+      yield { records, after: reached };
+    }
   }
 
   private async *backward(channel: string, perLookup = RUNS_PER_LOOKUP): AsyncGenerator<Records> {

@@ -91,6 +91,7 @@ export class Client {
       followsHome: (shard) => this.subscriptions.followsHome(shard),
       awaitsHome: (shard) =>
         this.requests.lateChannels(performance.now()).some((name) => this.uplink.map?.home(name) === shard),
+      newsless: (homes) => this.subscriptions.noteNewsless(homes, performance.now()),
       ignoredSince: (link) => this.reads.ignoredSince(link),
       wake,
     });
@@ -98,6 +99,7 @@ export class Client {
     const progress = (value: Progress) => this.emit("progress", value);
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
     const changed = (post: Post) => {
+      if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
       this.emit("post", post);
       wake();
     };
@@ -217,12 +219,13 @@ export class Client {
     return typeof channels === "string" ? (await pages)[0] : pages;
   }
 
-  /** A channel's newest messages in the storage, oldest first. They end at its stored cursor. */
+  /** A channel's newest messages in the storage, oldest first. They end where its next subscription begins. */
   async stored(channel: string, limit = 50): Promise<Message[]> {
     this.checkOpen();
     if (limit !== Infinity) checkCount("the limit", limit);
     await this.awaitRights();
-    return this.owner.unclaimed.hides(channel) ? [] : this.archive.newest(channel, limit);
+    const hidden = this.owner.unclaimed.hides(channel) || this.subscriptions.forgets(channel);
+    return hidden ? [] : this.archive.newest(channel, limit);
   }
 
   /** The channels of which the storage has a cursor, and perhaps messages. */
@@ -255,6 +258,7 @@ export class Client {
   async forget(channel: string): Promise<void> {
     this.checkOpen();
     await this.subscriptions.forget(channel);
+    this.wake();
   }
 
   /** Calls `grant` now, as when the user has joined a private channel. What follows it has the new rights. */
@@ -314,7 +318,7 @@ export class Client {
     const handled = this.subscriptions.closeAll();
     this.posts.close();
     await handled;
-    await this.archive.purger.finish();
+    await this.archive.finish();
     await this.writer.close().finally(() => storagesInUse.delete(this.writer.storage));
     this.emit("status", this.status);
   }
@@ -400,7 +404,8 @@ export class Client {
     this.requests.tick(now, this.uplink);
     if (!this.duty.background) this.subscriptions.tick(now);
     this.reads.tick(now);
-    this.archive.purger.tick(now);
+    if (this.stopTicker) this.archive.purger.tick(now);
+    else void this.archive.purger.finish();
     const { status } = this;
     const summary = (of: Status) => JSON.stringify({ ...of, error: of.error?.message });
     if (summary(status) === summary(this.reported)) return;

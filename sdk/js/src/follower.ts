@@ -1,9 +1,9 @@
-import type { Place } from "./archive.js";
-import { equal } from "./bytes.js";
+import type { Anchor, Place } from "./archive.js";
+import { equal, view } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
 import { ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
-import { type Cursor, cursorFrame, toCursor } from "./id.js";
+import { type Cursor, cursorFrame, firstIdOf, seqAt, toCursor } from "./id.js";
 import type { Query } from "./reads.js";
 
 /** Live runs that wait for a read to close the gap before them, or for a slow handler. */
@@ -34,6 +34,12 @@ export class Follower {
   head = 0;
   /** The catch-up in progress: from where it began to the head that a quorum confirmed. */
   catchUp?: { from: number; through: number };
+  /** What "now" means, if it was fixed before a read could find the place. */
+  anchor?: Anchor;
+  /** The highest seq that live runs have named since the last query. */
+  private heard = 0;
+  /** The channel's silence may not mean that nothing is new. */
+  private suspected = false;
   /** A read has found the place on the present chain, since the last change of link or epoch. */
   private confirmed = false;
   /** One has done so in this epoch. */
@@ -62,13 +68,23 @@ export class Follower {
   }
 
   get needsRead(): boolean {
-    return !this.sink.congested && (!this.confirmed || this.head > this.seq);
+    return !this.sink.congested && (!this.confirmed || this.suspected || this.head > this.seq);
   }
 
+  /** Whether the start still moves with time. */
+  get floats(): boolean {
+    return !this.place && !this.anchor && this.start !== "beginning";
+  }
+
+  /** The answer will cover all that has been heard so far, but for what the home has lost. */
   query(): Query {
-    const { channel, place, start } = this;
-    if (!place && start !== "beginning")
-      return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last) };
+    const { channel, place, start, anchor } = this;
+    this.dropHeld();
+    this.heard = 0;
+    if (!place && start !== "beginning") {
+      const bound = anchor && { beforeId: firstIdOf(anchor.stamp), beforeIsGuess: anchor.guessed };
+      return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last), ...bound };
+    }
     const after = cursorFrame(place ?? toCursor());
     this.skipping = !this.confirmed && this.newest !== Infinity;
     return this.skipping ? { channel, after, newest: true, limit: BigInt(this.newest) } : { channel, after };
@@ -79,11 +95,16 @@ export class Follower {
     this.confirmed = false;
   }
 
+  /** Has a read find out whether the channel can be reached. */
+  suspect(): void {
+    this.suspected = true;
+  }
+
   /** The home's epoch rose, or it was rolled back: numbers may be reused, so nothing heard before counts. */
   forget(): void {
     this.confirmed = this.onChain = false;
-    this.head = this.heldBytes = 0;
-    this.held = [];
+    this.head = this.heard = 0;
+    this.dropHeld();
     this.catchUp = undefined;
     this.place &&= { seq: this.place.seq, epoch: this.place.epoch, time: this.place.time };
   }
@@ -97,14 +118,22 @@ export class Follower {
     const dated = !this.place.time && !this.place.hash && !span.resetTo && found.seq === this.seq && !!found.time;
     if (dated) this.place = found;
     this.sink.placed(this.place, fresh || dated);
-    if (span.resetTo) this.jump("reset", toCursor(span.resetTo));
+    if (span.resetTo) {
+      this.dropHeld();
+      this.catchUp = undefined;
+      this.jump("reset", toCursor(span.resetTo));
+    }
     if (this.skipping && found.seq > Math.max(this.seq, Number(span.expiredThrough))) this.skip(found);
     if (span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
     const through = Number(span.through);
-    this.head = Math.max(this.head, through);
-    if (!this.confirmed || span.resetTo)
-      this.catchUp = { from: Math.min(this.catchUp?.from ?? this.seq, this.seq), through };
-    this.confirmed = this.onChain = true;
+    this.head = Math.max(this.heard, through);
+    this.suspected = false;
+    this.onChain = true;
+    // A span that ends at the anchor only finds the place. The catch-up is the next read's.
+    if (fresh && this.anchor && span.headId.length > 0 && seqAt(view(span.headId), 0) > through) return;
+    if (!this.confirmed || span.resetTo || through < (this.catchUp?.through ?? 0))
+      this.catchUp = { from: Math.min(this.catchUp?.from ?? this.seq, this.seq, through), through };
+    this.confirmed = true;
     this.release();
   }
 
@@ -117,6 +146,7 @@ export class Follower {
 
   takeLive(run: Run): void {
     this.head = Math.max(this.head, run.through);
+    this.heard = Math.max(this.heard, run.through);
     if (run.through > run.after) this.held.push(run);
     this.heldBytes += run.bytes.length;
     this.release();
@@ -135,6 +165,11 @@ export class Follower {
       this.catchUp = undefined;
       this.sink.caughtUp();
     }
+  }
+
+  private dropHeld(): void {
+    this.held = [];
+    this.heldBytes = 0;
   }
 
   private advance(run: Run): boolean {

@@ -5,7 +5,7 @@ import { Deferred } from "./deferred.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Gathering, type HistoryPage } from "./gathering.js";
 import type { Span } from "./gen/wire_pb.js";
-import { type Cursor, checkCursor, cursorFrame, firstIdAt, parseId } from "./id.js";
+import { type Bound, type Cursor, checkCursor, cursorFrame, firstIdAt, parseId } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { Query, Reader, Reads } from "./reads.js";
@@ -25,7 +25,7 @@ export interface HistoryOptions {
   /** A message or its ID, which is left out, or a time, which is included. A cursor serves as a message. */
   after?: string | Date | Cursor;
   /** A message, its ID or a time. All are left out. */
-  before?: string | Date | { readonly seq: number };
+  before?: string | Date | Bound;
   /** 50 by default, and 10,000 at most. */
   limit?: number;
   /** Which end of the range the limit keeps. The default, "newest", pages backward. */
@@ -43,10 +43,14 @@ function toQuery(channel: string, { after, before, limit = 50, from = "newest" }
     checkCursor(after);
     query.after = cursorFrame(after);
   } else query.afterId = idOf(after);
-  if (before && typeof before === "object" && "seq" in before) {
+  if (!before || typeof before !== "object" || !("seq" in before)) query.beforeId = idOf(before);
+  else if ("id" in before && typeof before.id === "string") query.beforeId = parseId(before.id);
+  else {
     checkCount("the seq of before", before.seq);
+    checkCount("the time of before", before.time ?? 0);
     query.beforeSeq = BigInt(Math.max(before.seq, 1));
-  } else query.beforeId = idOf(before);
+    if (before.time) query.beforeId = firstIdAt(new Date(before.time + 1));
+  }
   return query;
 }
 

@@ -16,6 +16,12 @@ export interface Cursor {
   readonly time?: number;
 }
 
+/** The end of a range: it has only lower numbers, and no later time. A rollback gives numbers again, but not times. */
+export interface Bound {
+  readonly seq: number;
+  readonly time?: number;
+}
+
 export function checkCursor({ seq, epoch, time = 0 }: Cursor): void {
   checkCount("the cursor's seq", seq);
   checkCount("the cursor's epoch", epoch, 2 ** 32 - 1);
@@ -63,7 +69,14 @@ export function parseId(text: string): Bytes {
 /** Sorts before every message of that time or later, and after every earlier one. */
 export function firstIdAt(time: Date): Bytes {
   if (Number.isNaN(time.getTime())) throw new ShardlineError("invalid", "the date is invalid");
+  return firstIdOf(stampAt(time.getTime()));
+}
+
+/** A stamp is the first half of an ID. */
+export const stampAt = (ms: number) => BigInt(Math.min(Math.max(Math.floor(ms), 0), 2 ** 48 - 1)) << 16n;
+
+export function firstIdOf(stamp: bigint): Bytes {
   const id = new Uint8Array(ID_BYTES);
-  view(id).setBigUint64(0, BigInt(Math.min(Math.max(time.getTime(), 0), 2 ** 48 - 1)) << 16n);
+  view(id).setBigUint64(0, stamp);
   return id;
 }

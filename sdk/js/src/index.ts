@@ -4,7 +4,7 @@ export { type ErrorCode, ShardlineError } from "./errors.js";
 export type { Start } from "./follower.js";
 export type { HistoryPage } from "./gathering.js";
 export { type HistoryOptions, PartialHistoryError } from "./history.js";
-export type { Cursor } from "./id.js";
+export type { Bound, Cursor } from "./id.js";
 export { IndexedDbStorage } from "./indexeddb.js";
 export type { Socket, SocketClass } from "./link.js";
 export type { Options, State, Status } from "./options.js";

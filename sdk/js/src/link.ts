@@ -7,6 +7,8 @@ import { proofStatement } from "./statements.js";
 
 /** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
 const MAX_UNREAD_BYTES = 32 << 20;
+/** More than the gap between two beats, with all their slack. */
+const OLD_NEWS_MS = 3500;
 
 /** What the client needs of a WebSocket. The browser's and that of the `ws` package both fit. */
 export interface Socket {
@@ -67,6 +69,9 @@ export class Link {
   private renewal?: { grant: Grant; at: number };
   private unreadBytes = 0;
   private leastMs = Infinity;
+  private beats = false;
+  /** The ping whose answer will show that the bridge has outlived a silence. */
+  private proofPingedAt?: number;
 
   constructor(
     WebSocket: SocketClass,
@@ -81,6 +86,18 @@ export class Link {
     const end = () => this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}`)));
     this.socket.addEventListener("close", end);
     this.socket.addEventListener("error", end);
+  }
+
+  /** What comes may have been held up by a cut, and its bridge may have died since. */
+  get backlogged(): boolean {
+    return this.proofPingedAt !== undefined;
+  }
+
+  /** From now on its bridge sends beats. */
+  becomePrimary(): void {
+    this.beats = true;
+    this.heardAt = performance.now();
+    if (this.heardAt - (this.askedAt ?? Infinity) > OLD_NEWS_MS) this.askForProof();
   }
 
   send(frame: Outgoing): void {
@@ -115,12 +132,18 @@ export class Link {
     this.owner.closed(this, reason);
   }
 
+  private askForProof(): void {
+    this.ping();
+    this.proofPingedAt = this.pingedAt;
+  }
+
   private enqueue(step: () => void | Promise<void>): void {
     this.handling = this.handling.then(step).catch((thrown) => this.close(asError(thrown)));
   }
 
   private arrive(message: Uint8Array): void {
     const arrivedAt = performance.now();
+    if (this.beats && arrivedAt - this.heardAt > OLD_NEWS_MS) this.askForProof();
     this.heardAt = arrivedAt;
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
@@ -151,6 +174,7 @@ export class Link {
       this.askedAt = undefined;
       this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
       this.rttMs = this.leastMs;
+      if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;
       if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
     }
     if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);

@@ -29,9 +29,11 @@ export class Purger {
     if (this.owed && now >= this.restsUntil) this.running ??= this.purge();
   }
 
+  /** Purges with no rest first, as when no tick will follow. */
   async finish(): Promise<void> {
     await this.running;
-    if (this.owed) await this.purge();
+    if (this.owed) this.running ??= this.purge();
+    await this.running;
   }
 
   private async purge(): Promise<void> {

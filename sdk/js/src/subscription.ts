@@ -1,9 +1,10 @@
-import type { Archive, Place } from "./archive.js";
+import type { Anchor, Archive, Place } from "./archive.js";
 import type { Message, Run } from "./chain.js";
 import { Deferred } from "./deferred.js";
 import { asError, type ShardlineError } from "./errors.js";
 import type { Sink, Start } from "./follower.js";
-import type { Cursor } from "./id.js";
+import type { Bound, Cursor } from "./id.js";
+import type { Step } from "./unstored.js";
 import type { Series } from "./writer.js";
 
 /** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
@@ -22,7 +23,7 @@ export type ChannelEvent =
   /** Retention removed the messages up to the cursor before this device had them. */
   | { readonly kind: "expired"; readonly cursor: Cursor }
   /** `newest` has left out the messages between `after` and `before`. `history` takes the two as they are. */
-  | { readonly kind: "gap"; readonly cursor: Cursor; readonly after: Cursor; readonly before: { readonly seq: number } }
+  | { readonly kind: "gap"; readonly cursor: Cursor; readonly after: Cursor; readonly before: Bound }
   /** The channel's shard gives no answer, or its access awaits the backend. The client goes on trying. */
   | { readonly kind: "stalled"; readonly error: ShardlineError }
   /** It follows "stalled", and nothing has been missed. */
@@ -53,6 +54,8 @@ export interface DeliveryOwner {
   head(): number;
   /** Messages up to `seq` have been handled and stored. */
   stored(seq: number): void;
+  /** The application is about to be told that nothing is missed. */
+  stalled(): void;
   ended(): void;
 }
 
@@ -62,6 +65,8 @@ export class Delivery implements Sink, Subscription {
   readonly ready = this.fixed.promise;
   /** Resolves when everything so far has been handled and stored. */
   settled = Promise.resolve();
+  /** The event with which the handler is busy, by the step that it makes. */
+  inHand?: { step?: Step };
   private handled = Promise.resolve();
   private placeStored = Promise.resolve();
   private readonly writes: Series = { broken: false };
@@ -83,12 +88,17 @@ export class Delivery implements Sink, Subscription {
   }
 
   placed(place: Place, fresh: boolean): void {
-    if (fresh) {
-      this.enqueue(undefined, () => this.archive.jump(this.channel, place, this.writes));
-      this.placeStored = this.settled;
-    }
-    // It waits for no handler, which may itself be waiting for `ready`.
+    if (fresh) this.storeStart(this.store({ place }));
     void this.placeStored.then(this.fixed.resolve);
+  }
+
+  anchored(anchor: Anchor): void {
+    this.storeStart(this.archive.putAnchor(this.channel, anchor));
+  }
+
+  /** For a subscription that will go on from where the last one ends. */
+  inherited(): void {
+    this.fixed.resolve();
   }
 
   messages(run: Run, messages: Message[], place: Place): void {
@@ -98,8 +108,7 @@ export class Delivery implements Sink, Subscription {
     const { deleted } = run;
     // First, so that a handler that is told of a deletion finds no payload in the storage.
     if (deleted.length > 0) this.interpose(() => this.archive.erase(this.channel, deleted, this.writes));
-    this.enqueue({ kind: "messages", messages }, async () => {
-      await this.archive.append(run, after, place, this.owner.head(), this.writes);
+    this.enqueue({ kind: "messages", messages }, { place, over: { records: run, after } }, () => {
       this.backlogBytes -= run.bytes.length;
       this.movedAt = performance.now();
       this.owner.stored(place.seq);
@@ -111,7 +120,7 @@ export class Delivery implements Sink, Subscription {
   }
 
   skipped(after: Cursor, cursor: Place): void {
-    this.jump({ kind: "gap", cursor, after, before: { seq: cursor.seq + 1 } });
+    this.jump({ kind: "gap", cursor, after, before: { seq: cursor.seq + 1, time: cursor.time } });
   }
 
   caughtUp(): void {
@@ -128,6 +137,7 @@ export class Delivery implements Sink, Subscription {
     this.trouble ??= { since: performance.now() + electingMs, told: false };
     if (this.trouble.told || performance.now() - this.trouble.since < STALLED_MS) return;
     this.trouble.told = true;
+    this.owner.stalled();
     this.enqueue({ kind: "stalled", error });
   }
 
@@ -143,16 +153,26 @@ export class Delivery implements Sink, Subscription {
   }
 
   private jump(event: Extract<ChannelEvent, { cursor: Cursor }>): void {
-    this.enqueue(event, async () => {
-      await this.archive.jump(this.channel, event.cursor, this.writes);
-      this.owner.stored(event.cursor.seq);
-    });
+    this.enqueue(event, { place: event.cursor }, () => this.owner.stored(event.cursor.seq));
+  }
+
+  private store(step: Step): Promise<void> {
+    return this.archive.take(this.channel, step, this.owner.head(), this.writes);
+  }
+
+  /** It waits for no handler, which may itself be waiting for `ready`. Later events wait for it. */
+  private storeStart(write: Promise<void>): void {
+    const written = write.catch((thrown) => this.fail(thrown));
+    this.placeStored = written;
+    this.interpose(() => written);
+    this.settled = Promise.all([this.settled, written]).then(() => {});
   }
 
   private stop(error: Error): void {
     if (!this.open) return;
     this.open = false;
     this.fixed.reject(error);
+    if (this.inHand?.step) this.archive.unstored.add(this.channel, this.inHand.step);
     this.owner.ended();
   }
 
@@ -161,16 +181,22 @@ export class Delivery implements Sink, Subscription {
   }
 
   /** The next event waits for the handler but not for the write, so that writes can share a transaction. */
-  private enqueue(event: ChannelEvent | undefined, store?: () => Promise<void>): void {
-    const fail = (thrown: unknown) => this.fail(thrown);
+  private enqueue(event: ChannelEvent, step?: Step, stored?: () => void): void {
     let written: Promise<void> | undefined;
-    this.handled = this.handled
-      .then(async () => {
-        if (!this.open) return;
-        if (event) await this.handler(event);
-        written = store?.().catch(fail);
-      })
-      .catch(fail);
+    this.handled = this.handled.then(async () => {
+      if (!this.open) return;
+      this.inHand = { step };
+      try {
+        await this.handler(event);
+      } catch (thrown) {
+        this.fail(thrown);
+        // What `stored` has shown must not come again.
+        if (step && !step.shown) return this.archive.unstored.remove(this.channel, step);
+      } finally {
+        this.inHand = undefined;
+      }
+      written = step && this.store(step).then(stored, (thrown) => this.fail(thrown));
+    });
     this.settled = Promise.all([this.settled, this.handled.then(() => written)]).then(() => {});
   }
 }

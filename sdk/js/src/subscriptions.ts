@@ -5,13 +5,18 @@ import type { Run } from "./chain.js";
 import { fromProblem, ShardlineError } from "./errors.js";
 import { Follower } from "./follower.js";
 import { Code, type Joined, type Run as RunFrame, type Span } from "./gen/wire_pb.js";
-import { type Cursor, checkCursor } from "./id.js";
+import { type Cursor, checkCursor, stampAt } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
 import type { Reader, Reads } from "./reads.js";
 import { Delivery, type Handler, type SubscribeOptions, type Subscription } from "./subscription.js";
 import type { Uplink } from "./uplink.js";
+
+/** How long before a moment a message can have been stamped, if it is committed after it. As in the Go peer. */
+const COMMIT_REACH_MS = 15_000;
+/** A home of which there has been no news for longer than an election takes is asked. */
+const NEWSLESS_MS = 1900;
 
 /** Messages of the present catch-up, over all channels. It is over when the two are equal. */
 export interface Progress {
@@ -31,6 +36,8 @@ interface Channel {
   joined: boolean;
   /** The home's epoch when the channel was joined. */
   epoch?: number;
+  /** The network's time at the first answer that had a problem, and what the home had committed by those answers. */
+  unanswered?: { ms: number; committed: bigint };
   /** The read that is serving the channel, and how far it goes. */
   read?: { reader: Reader; through: number; review: Review };
   /** The read whose credit its last page holds. */
@@ -46,6 +53,11 @@ export class Subscriptions {
   private readonly channels = new Map<string, Channel>();
   /** Closed subscriptions whose handler may still be running, and will then store its cursor. */
   private readonly leaving = new Map<string, Promise<void>>();
+  /** Those of them whose handler is running, unless they are being forgotten. */
+  private readonly handling = new Set<string>();
+  private readonly forgetting = new Map<string, Promise<void>>();
+  /** Since when the primary has had no news of each home. */
+  private newslessSince = new Map<number, number>();
   private loading = 0;
   /** The primary was the standby a moment ago, so its memory has the little that was missed. */
   private promoted = false;
@@ -68,6 +80,7 @@ export class Subscriptions {
     const delivery: Delivery = new Delivery(name, handler, this.archive, {
       head: () => follower.head,
       stored: (seq) => this.stored(channel, seq),
+      stalled: () => this.anchor(channel),
       ended: () => this.remove(channel),
     });
     const follower = new Follower(name, undefined, start, delivery, newest);
@@ -86,7 +99,31 @@ export class Subscriptions {
       this.archive.forget(name),
     );
     this.holdSuccessor(name, forgotten);
-    return forgotten;
+    this.handling.delete(name);
+    this.forgetting.set(name, forgotten);
+    return forgotten.finally(() => this.forgetting.get(name) === forgotten && this.forgetting.delete(name));
+  }
+
+  forgets(name: string): boolean {
+    return this.forgetting.has(name);
+  }
+
+  /** Erases a message that this client has deleted, also if it is still on its way through a handler. */
+  async erase(name: string, id: string): Promise<void> {
+    const underWay = this.channels.get(name)?.delivery.settled ?? this.leaving.get(name);
+    const erase = () => this.archive.eraseOwn(name, id).finally(this.client.wake);
+    // A full disk is reported by the next post, and the channel's next subscription erases the message too.
+    await Promise.allSettled([erase(), underWay?.then(erase)]);
+  }
+
+  /** The primary has named the homes of which it has no news. Only a read can tell a channel that it is stalled. */
+  noteNewsless(homes: number[], now: number): void {
+    this.newslessSince = new Map(homes.map((home) => [home, this.newslessSince.get(home) ?? now]));
+    const overdue = homes.filter((home) => now - (this.newslessSince.get(home) ?? now) > NEWSLESS_MS);
+    if (overdue.length === 0) return;
+    for (const [name, { follower }] of this.channels) {
+      if (overdue.includes(this.uplink.map?.home(name) ?? -1)) follower.suspect();
+    }
   }
 
   followsHome(shard: number): boolean {
@@ -153,7 +190,11 @@ export class Subscriptions {
     if (!channel || !problem) return;
     channel.joined = false;
     if (problem.code === Code.UNAVAILABLE) this.startAfresh([channel]);
-    this.setBack(channel, fromProblem(channel.review?.(problem) ?? problem));
+    const error = fromProblem(channel.review?.(problem) ?? problem);
+    channel.follower.suspect();
+    // Nothing says which join this answers, so only the denial of a read is final.
+    if (error.code === "denied") channel.backoff.fail(performance.now());
+    else this.setBack(channel, error);
   }
 
   /** Waits for the handlers that are running, so that their cursors are stored. */
@@ -165,6 +206,8 @@ export class Subscriptions {
   private async load(channel: Channel, after: SubscribeOptions["after"]): Promise<void> {
     const { follower, delivery } = channel;
     const predecessor = this.leaving.get(follower.channel);
+    // That handler may be waiting for `ready`.
+    if (this.handling.has(follower.channel)) delivery.inherited();
     if (predecessor) await predecessor;
     this.loading++;
     try {
@@ -173,11 +216,12 @@ export class Subscriptions {
         if (after) return undefined;
         throw error;
       });
+      if (!follower.place && !after) follower.anchor = await this.archive.anchor(follower.channel);
       const open = this.channels.get(follower.channel) === channel;
       if (open && after && !isAt(follower.place, after)) {
         follower.place = { seq: after.seq, epoch: after.epoch, time: after.time };
         await this.archive.jump(follower.channel, follower.place);
-      }
+      } else if (open) await this.archive.mend(follower.channel);
       channel.loaded = true;
     } catch (thrown) {
       delivery.fail(thrown);
@@ -189,11 +233,22 @@ export class Subscriptions {
   private remove(channel: Channel): void {
     const name = channel.follower.channel;
     this.channels.delete(name);
-    this.holdSuccessor(name, channel.delivery.settled);
-    if (channel.joined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
+    const { settled, inHand } = channel.delivery;
+    if (inHand) this.handling.add(name);
+    this.holdSuccessor(name, inHand ? settled.then(() => void this.handling.delete(name)) : settled);
+    // The refusal of an earlier join may have hidden that the last one holds.
+    if (channel.epoch !== undefined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
     channel.joined = false;
     this.cancelReads(channel);
     if (channel.progress) this.reportProgress();
+  }
+
+  /** Fixes a start that no read has placed, so that it does not move on while the channel gives no answer. */
+  private anchor({ follower, delivery, unanswered }: Channel): void {
+    if (!follower.floats || !unanswered) return;
+    const { ms, committed } = unanswered;
+    follower.anchor = { stamp: committed ? committed + 1n : stampAt(ms - COMMIT_REACH_MS), guessed: !committed };
+    delivery.anchored(follower.anchor);
   }
 
   private holdSuccessor(name: string, work: Promise<void>): void {
@@ -258,6 +313,10 @@ export class Subscriptions {
       channel.read = undefined;
       const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
       const error = span.problem ? fromProblem(review(span.problem)) : otherEpoch;
+      follower.suspect();
+      channel.unanswered ??= { ms: this.uplink.networkMs(), committed: 0n };
+      const committed = span.problem?.committed ?? 0n;
+      if (committed > channel.unanswered.committed) channel.unanswered.committed = committed;
       if (error.transient) channel.delivery.answered(error, span.problem?.electingMs);
       this.setBack(channel, error);
       return;
@@ -268,7 +327,10 @@ export class Subscriptions {
     follower.takeSpan(span);
     if (follower.catchUp) {
       const { from, through } = follower.catchUp;
-      channel.progress = { from, at: Math.max(channel.progress?.at ?? from, from), through };
+      const at = span.resetTo ? from : Math.max(channel.progress?.at ?? from, from);
+      channel.progress = { from, at: Math.min(at, through), through };
+    } else if (channel.progress) {
+      channel.progress.through = Math.max(Math.min(channel.progress.through, follower.seq), channel.progress.at);
     }
     this.freeIfServed(channel);
   }

@@ -31,6 +31,8 @@ export interface UplinkUser {
   followsHome(shard: number): boolean;
   /** Whether a request has waited for this home for longer than an election takes. */
   awaitsHome(shard: number): boolean;
+  /** The homes of this client's channels and requests of which the primary has no news. */
+  newsless(homes: number[]): void;
   ignoredSince(link: Link): number | undefined;
   /** Something happened that may let other work go on. */
   wake(): void;
@@ -91,7 +93,7 @@ export class Uplink implements LinkOwner {
   state(now: number): State {
     if (!this.enabled) return "offline";
     if (!this.primary?.welcomed) return "connecting";
-    return this.watchdog.newsless || !this.served(now) ? "stale" : "connected";
+    return this.primary.backlogged || this.watchdog.newsless || !this.served(now) ? "stale" : "connected";
   }
 
   /** Why a bridge has lately turned down the grant, or the device's key. */
@@ -222,7 +224,7 @@ export class Uplink implements LinkOwner {
 
   private attach(link: Link, promoted: boolean): void {
     this.primary = link;
-    link.heardAt = performance.now();
+    link.becomePrimary();
     this.watchdog.newPrimary();
     this.client.attached(promoted);
   }
@@ -301,7 +303,8 @@ export class Uplink implements LinkOwner {
       link === primary ? this.client.awaitsHome(home) : watchdog.staleHomes.includes(home);
     const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
     if (link === primary) {
-      this.setClock(beat.timeMs);
+      if (!link.backlogged) this.setClock(beat.timeMs);
+      this.client.newsless(stale);
       watchdog.primaryReported(stale, now, beat.everywhere);
       watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
       if (beat.echo === 0n) this.dialler.noteHold(beat.hold);

@@ -125,7 +125,7 @@ test("a damaged cursor ends its subscription, until the app says where to go on"
     await storage.write([{ put: await keyAt(storage, "cursor/"), value: GARBAGE }]);
     const client = await model.client("owner", { storage });
     await expect(listen(client, "club").ready).rejects.toMatchObject({ code: "damaged" });
-    const heard = listen(client, "club", { after: { seq: 2, epoch: 0, time: 1 } });
+    const heard = listen(client, "club", { after: model.log("club").saved[1] });
     await until(() => heard.texts.length === 3);
     expect(heard.texts).toEqual(["m 2", ...numbered("unsent", 2)]);
   }));

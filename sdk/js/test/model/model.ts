@@ -5,6 +5,7 @@ import type { Run } from "../../src/chain.js";
 import type { Send } from "../../src/gen/wire_pb.js";
 import { PublicKey } from "../../src/identity.js";
 import { Client, type Options, type SocketClass } from "../../src/index.js";
+import { SALT_BYTES } from "../../src/limits.js";
 import { NetworkMap } from "../../src/netmap.js";
 import { sealStatement } from "../../src/statements.js";
 import type { Fault, Stage } from "../support/one-fault.js";
@@ -25,12 +26,23 @@ function jwt(claims: object): string {
   return `${signed}.${base64url.encode(sign(null, utf8(signed), privateKey))}`;
 }
 
+function mapOf(epoch: number): Promise<NetworkMap> {
+  const bridges = BRIDGES.map((name) => ({ name, key: key.text, web: urlOf(name) }));
+  const map = { format: 1, version: epoch + 1, bridges, shards: SEATS.map((seats) => ({ seats, epoch })) };
+  return NetworkMap.parse(jwt({ map }), key);
+}
+
 /** Four shards on four bridges, as a client sees them. The clients are the real ones, and no socket is. */
 export class Model implements Stage {
   attempts = 0;
   pings = 0;
   /** How far the devices' clock is ahead of the network's. */
   clockErrorMs = 0;
+  /** The grants up to this number let nobody read. */
+  revokedThrough = 0;
+  /** Bridges of release 0.3.0 do not say what a silent home had committed. */
+  tellsCommitted = true;
+  private grants = 0;
   private readonly logs = new Map<string, Log>();
   private readonly sockets: ModelSocket[] = [];
   private readonly bridgeOf = new Map<ModelSocket, string>();
@@ -43,16 +55,14 @@ export class Model implements Stage {
   private tunnel = { up: false, down: false };
 
   private constructor(
-    readonly map: NetworkMap,
+    public map: NetworkMap,
     readonly rttMs: number,
   ) {}
 
   /** `rttMs` is the round trip of every link. */
   static play<T>({ seed = 0, rttMs = 2 }, scene: (model: Model) => Promise<T>): Promise<T> {
     return inVirtualTime(seed, async () => {
-      const bridges = BRIDGES.map((name) => ({ name, key: key.text, web: urlOf(name) }));
-      const map = { format: 1, version: 1, bridges, shards: SEATS.map((seats) => ({ seats, epoch: 0 })) };
-      const model = new Model(await NetworkMap.parse(jwt({ map }), key), rttMs);
+      const model = new Model(await mapOf(0), rttMs);
       return scene(model).finally(() => Promise.all(model.clients.map((client) => client.close())));
     });
   }
@@ -63,7 +73,7 @@ export class Model implements Stage {
 
   grant(seconds = 3600): string {
     const iat = Math.floor(this.networkMs / 1000);
-    return jwt({ sub: "user", iat, exp: iat + seconds, jti: Math.random() });
+    return jwt({ sub: "user", iat, exp: iat + seconds, jti: Math.random(), number: ++this.grants });
   }
 
   async client(_user: string, options: Partial<Options> = {}): Promise<Client> {
@@ -86,6 +96,32 @@ export class Model implements Stage {
   /** One home has no leader for this long. */
   elect(home: number, ms: number): void {
     this.election = { home, at: performance.now(), ms };
+  }
+
+  /** Takes the right to read from every grant so far. */
+  revoke(): void {
+    this.revokedThrough = this.grants;
+    for (const session of this.sessions) session.dropUnallowed();
+  }
+
+  /** The hosts restart from snapshots, in which a channel ends at `seq`. */
+  rollBack(channel: string, seq: number): void {
+    this.log(channel).cut(seq);
+    for (const session of this.sessions) session.hangUp();
+  }
+
+  /** Every shard begins a new epoch, in which a channel ends at `seq`. */
+  async force(channel: string, seq: number): Promise<void> {
+    this.map = await mapOf(this.map.version);
+    this.log(channel).cut(seq);
+    for (const session of this.sessions) session.giveMap();
+  }
+
+  /** Saves another user's posts. */
+  post(channel: string, ...texts: string[]): void {
+    for (const text of texts) {
+      this.save({ channel, key: `${Math.random()}`, salt: new Uint8Array(SALT_BYTES), payload: utf8(text) } as Send);
+    }
   }
 
   /** Whether beats say that no seat has the home. They do so only for as long as an election takes. */
@@ -128,21 +164,24 @@ export class Model implements Stage {
   }
 
   log(channel: string): Log {
-    const log = this.logs.get(channel) ?? new Log(channel);
+    const home = () => ({ shard: this.map.home(channel), epoch: this.map.epochOf(channel), time: this.networkMs });
+    const log = this.logs.get(channel) ?? new Log(channel, home);
     this.logs.set(channel, log);
     return log;
   }
 
-  save(send: Send): number {
-    const seq = this.log(send.channel).save(send);
+  save(send: Send): Uint8Array | undefined {
+    const id = this.log(send.channel).save(send);
     for (const session of this.sessions) session.push(send.channel);
-    return seq;
+    return id;
   }
 
   seal(run: Run) {
+    const epoch = this.map.epochOf(run.channel);
     const seal = {
+      epoch,
       signer: view(key.bytes).getUint32(0),
-      signature: sign(null, sealStatement(key, 0, run), privateKey),
+      signature: sign(null, sealStatement(key, epoch, run), privateKey),
     };
     return {
       channel: run.channel,

@@ -1,7 +1,6 @@
 import { decodeJwt } from "jose";
 import type { Incoming } from "../../src/frames.js";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
-import { idOf } from "./log.js";
 import type { Model } from "./model.js";
 import { SEATS } from "./outages.js";
 import type { FarEnd, ModelSocket } from "./socket.js";
@@ -12,6 +11,8 @@ const STALE_MS = 900;
 const CONFIRM_MS = 1000;
 const CALL_MS = 2500;
 const DENIED = { code: Code.DENIED, detail: "the grant has expired" };
+const REVOKED = { code: Code.DENIED, detail: "the grant has been revoked" };
+const ROLLED_BACK = { code: Code.UNAVAILABLE, detail: "the channel's home has been rolled back" };
 
 /** A bridge's end of one client's link. An attempt that meets an outage gets no answer. */
 export class Session implements FarEnd {
@@ -20,6 +21,7 @@ export class Session implements FarEnd {
   private readonly beats: ReturnType<typeof setInterval>;
   private role = Role.GUEST;
   private grantEndMs = 0;
+  private newestGrant = 0;
 
   constructor(
     private readonly model: Model,
@@ -33,7 +35,7 @@ export class Session implements FarEnd {
 
   take(frame: Incoming): void {
     if (frame.case === "hello") {
-      if (frame.value.mapVersion === 0n) this.socket.give({ case: "map", value: this.model.map.signed });
+      if (frame.value.mapVersion < this.model.map.version) this.giveMap();
       this.role = frame.value.role;
       for (const token of frame.value.grants) this.takeGrant(token);
       if (this.role !== Role.GUEST && this.expired) this.dismiss();
@@ -50,7 +52,22 @@ export class Session implements FarEnd {
         this.joined.set(channel, after === undefined ? undefined : Number(after));
         this.push(channel);
       }
+      this.dropUnallowed();
     }
+  }
+
+  giveMap(): void {
+    this.joined.clear();
+    this.socket.give({ case: "map", value: this.model.map.signed });
+  }
+
+  dropUnallowed(): void {
+    if (this.revoked) for (const channel of this.joined.keys()) this.drop(channel, REVOKED);
+  }
+
+  hangUp(): void {
+    this.socket.hangUp();
+    this.end();
   }
 
   end(): void {
@@ -66,11 +83,21 @@ export class Session implements FarEnd {
       () => {
         const [log, after] = [this.model.log(channel), this.joined.get(channel)];
         if (!this.joined.has(channel) || after === log.head) return;
+        if (after !== undefined && after > log.head) return this.drop(channel, ROLLED_BACK);
         this.socket.give({ case: "run", value: this.model.seal(log.since(after ?? log.head)) });
         this.joined.set(channel, log.head);
       },
       waitMs + this.model.rttMs / 2,
     );
+  }
+
+  private drop(channel: string, problem: typeof REVOKED): void {
+    this.joined.delete(channel);
+    this.socket.give({ case: "joined", value: { channel, problem } });
+  }
+
+  private get revoked(): boolean {
+    return this.model.revokedThrough > 0 && this.newestGrant <= this.model.revokedThrough;
   }
 
   private get expired(): boolean {
@@ -83,6 +110,7 @@ export class Session implements FarEnd {
 
   private takeGrant(token: string): void {
     this.grantEndMs = Math.max(this.grantEndMs, (decodeJwt(token).exp ?? 0) * 1000);
+    this.newestGrant = Math.max(this.newestGrant, Number(decodeJwt(token).number ?? 0));
   }
 
   private beat(): void {
@@ -93,8 +121,7 @@ export class Session implements FarEnd {
   private dismiss(): void {
     for (const channel of this.joined.keys()) this.socket.give({ case: "joined", value: { channel, problem: DENIED } });
     this.socket.give({ case: "goodbye", value: DENIED });
-    this.socket.hangUp();
-    this.end();
+    this.hangUp();
   }
 
   private tell(echo: bigint): void {
@@ -119,35 +146,32 @@ export class Session implements FarEnd {
       return;
     }
     unlessLost(() => {
-      const seq = this.model.save(send);
-      const answer = seq > 0 ? { id: idOf(seq) } : { problem: { code: Code.OUT_OF_ORDER } };
+      const id = this.model.save(send);
+      const answer = id ? { id } : { problem: { code: Code.OUT_OF_ORDER } };
       unlessLost(() => this.socket.give({ case: "ack", value: { attempt, ...answer } }), rttMs / 2);
     }, 1.5 * rttMs);
   }
 
-  /** Every range ends at the head. */
   private read({ id, queries }: Read): void {
     const { model, socket } = this;
-    const plans = queries.map(({ channel, after, limit }) => {
+    const plans = queries.map((query) => {
+      const { channel } = query;
       const limitMs = SEATS[model.map.home(channel)]?.includes(this.bridge) ? CONFIRM_MS : CALL_MS;
       const { sinceMs } = model.outage(this.bridge, model.map.home(channel));
       const electingMs = Math.ceil(Math.max(CALL_MS - Math.max(sinceMs + limitMs - STALE_MS, 0), 0));
-      const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE, electingMs } : undefined;
-      const problem = this.expired ? DENIED : failure;
-      return { log: model.log(channel), after, limit, problem, ms: Math.min(this.waitMs(channel), limitMs) };
+      const known = model.tellsCommitted && sinceMs < Infinity;
+      const committed = known ? (BigInt(Math.floor(model.networkMs - sinceMs) + 1) << 16n) - 1n : 0n;
+      const failure = this.waitMs(channel) > limitMs ? { code: Code.UNAVAILABLE, electingMs, committed } : undefined;
+      const problem = this.expired ? DENIED : this.revoked ? REVOKED : failure;
+      return { log: model.log(channel), query, problem, ms: Math.min(this.waitMs(channel), limitMs) };
     });
     const answer = () => {
-      const runs = plans.map(({ log, after, limit }) =>
-        log.since(after ? Number(after.seq) : Math.max(log.head - Number(limit), 0)),
-      );
-      const spans = runs.map((run, i) => ({
-        after: { seq: BigInt(run.after) },
-        through: BigInt(run.through),
-        problem: plans[i]?.problem,
-      }));
+      if (!socket.far) return;
+      const spans = plans.map(({ log, query, problem }) => ({ ...log.span(query), problem }));
       socket.give({ case: "spans", value: { id, spans } });
-      for (const [query, run] of runs.entries()) {
-        if (plans[query]?.problem || run.through === run.after) continue;
+      for (const [query, { after, through, problem }] of spans.entries()) {
+        const run = plans[query]?.log.since(Number(after.seq), Number(through));
+        if (problem || !run || run.through === run.after) continue;
         socket.give({ case: "page", value: { id, query, run: model.seal(run) } });
       }
       socket.give({ case: "readEnd", value: { id } });
