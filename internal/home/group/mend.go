@@ -29,9 +29,13 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
 		for _, rot := range rots {
-			// The data of a former seat waits until the seat is given back, or the data is deleted.
-			if seat := h.seat(rot.Shard); seat != nil {
-				err = errors.Join(err, seat.mend(rot))
+			if seat := h.seat(rot.Shard); seat == nil {
+				// The data of a former seat waits until the seat is given back, or the data is deleted.
+				err = errors.Join(err, s.DropDiscarded(ctx, rot))
+			} else if failure := seat.mend(rot); failure != nil {
+				err = errors.Join(err, failure)
+			} else {
+				signal(mended)
 			}
 		}
 		switch pause = mendInterval; {
@@ -41,8 +45,6 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 		case err != nil && ctx.Err() == nil:
 			h.config.Logger.Warn("a damaged table cannot be mended yet", "error", err)
 			pause = mendRest + rand.N(mendRest)
-		case len(rots) > 0:
-			signal(mended)
 		}
 	}
 }

@@ -19,6 +19,8 @@ const (
 	purgeNotice = time.Second
 
 	scrubDelay, scrubRest = 5 * time.Second, time.Hour
+	// An audit reads through the cache, which the peers that return after a start need first.
+	auditDelay = 10 * time.Minute
 )
 
 var errLogNeeded = errors.New("a seat cannot drop its log yet")
@@ -104,7 +106,7 @@ func (h *Host) keepScrubbing(ctx context.Context, s *store.Store) {
 
 // keepAuditing goes through the seats in turn, and again after a mending, whose range the last turn passed over.
 func (h *Host) keepAuditing(ctx context.Context, mended <-chan struct{}) {
-	for pause := scrubDelay; ; pause = scrubRest {
+	for pause := auditDelay; ; pause = scrubRest {
 		select {
 		case <-ctx.Done():
 			return

@@ -39,7 +39,7 @@ func (v *View) HeadsAt(at chain.Stamp) (marks []*savepb.Mark, err error) {
 		marks = append(marks, channel{head: c.head, gone: c.gone}.mark(name))
 		return nil
 	})
-	return marks, err
+	return marks, v.shard.store.events.check(err)
 }
 
 // Compare takes another seat's marks as they were at a stamp that both have applied.

@@ -124,6 +124,14 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	return (&audit{Shard: s, wait: untilDone(ctx)}).run(rot.Lower, rot.Upper)
 }
 
+// DropDiscarded cuts out a Rot of a shard that has been discarded. No compaction could get past it.
+func (s *Store) DropDiscarded(ctx context.Context, rot Rot) error {
+	if _, held, err := s.Holds(rot.Shard); err != nil || held {
+		return err
+	}
+	return s.shard(rot.Shard).Mend(ctx, rot, func(uint32, Rot, func(*savepb.Pairs) error) ([]*savepb.Mark, error) { return nil, nil })
+}
+
 // replace keeps the shard's state still meanwhile.
 func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.changing.Lock()

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -33,7 +34,7 @@ func readFile(files vfs.FS, path string) []byte {
 func writeFile(files vfs.FS, path string, data []byte) {
 	file := must(files.Create(path, vfs.WriteCategoryUnspecified))
 	must(file.Write(slices.Clone(data)))
-	ok(file.Close())
+	ok(errors.Join(file.Sync(), file.Close()))
 }
 
 func await(t *testing.T, what string, holds func() bool) {
@@ -57,6 +58,8 @@ type pair struct {
 func newPair(t *testing.T) *pair {
 	p := &pair{t: t, files: vfs.NewCrashableMem(), helper: open(t, vfs.NewMem(), "/data"), ids: map[string]chain.ID{}}
 	p.seat = open(t, p.files, "/data")
+	// The tables stay as they were made until the restart.
+	p.store.events.compactions.allowed.Store(false)
 	return p
 }
 
@@ -87,13 +90,13 @@ func (p *pair) restart(at int, injector errorfs.InjectorFunc, paths ...string) {
 	p.seat = open(p.t, errorfs.Wrap(p.files, injector), "/data")
 }
 
-func (p *pair) mend(rot Rot) error {
-	return p.Mend(p.t.Context(), rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
-		view := must(p.helper.View())
-		defer view.Close()
-		return must(view.Marks()), view.Range(span.Lower, span.Upper, take)
-	})
+func (p *pair) fetch(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+	view := must(p.helper.View())
+	defer view.Close()
+	return must(view.Marks()), view.Range(span.Lower, span.Upper, take)
 }
+
+func (p *pair) mend(rot Rot) error { return p.Mend(p.t.Context(), rot, p.fetch) }
 
 // mendAll mends what has been noticed, until nothing is.
 func (p *pair) mendAll() {
@@ -176,7 +179,9 @@ func TestAPurgeReachesWhatAMendLeftOfATable(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	p.table(kindRecord, "ants", "club")
+	p.store.events.compactions.allow()
 	ok(p.store.db.Compact(t.Context(), []byte{kindRecord}, []byte{kindRecord + 1}, false))
+	p.store.events.compactions.allowed.Store(false)
 	bad := p.table(kindRecord, "bees", "dogs")
 	p.restart(60, nil, bad)
 	p.store.scrubNow(filepath.Base(bad))
@@ -207,5 +212,96 @@ func TestAFileThatCouldNotBeDeletedIsTriedAgain(t *testing.T) {
 	})
 	if !failed.Load() {
 		t.Error("the first try did not fail")
+	}
+}
+
+func TestANeighbourThatGoesBadDuringAMendIsNotDropped(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	neighbour, bad := p.table(kindName, slices.Repeat([]string{"ants", "bees", "cats"}, 10)...), p.table(kindName, "bees", "bees")
+	p.restart(60, nil, bad)
+	var failing atomic.Bool
+	files := p.files.CrashClone(vfs.CrashCloneCfg{})
+	// This store is never closed, since it dies.
+	s := must(must(Lock(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Path == neighbour && op.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	})), "/data")).Open(network, quiet))
+	s.scrubNow(filepath.Base(bad))
+	shard, _, err := s.Load(7)
+	ok(err)
+	err = s.events.unlessDead(func() error {
+		return shard.Mend(t.Context(), must(s.Rots())[0], func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+			failing.Store(true)
+			return p.fetch(epoch, span, take)
+		})
+	})
+	if !errors.Is(err, errDead) {
+		t.Errorf("the mending ended with %v", err)
+	}
+	p.seat = open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data")
+	p.store.scrubNow(filepath.Base(bad))
+	p.mendAll()
+	p.wantWhole()
+}
+
+func TestAMendingThatCanNeverBeFlushedDoesNotHangTheStart(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.restart(-20, nil, p.table(kindRecord, "ants", "bees", "cats"))
+	files, events := p.files.CrashClone(vfs.CrashCloneCfg{}), newEvents(quiet)
+	// As in release 0.3.0.
+	options := tuned(files, events)
+	options.Experimental.DisableIngestAsFlushable = nil
+	db, key := must(pebble.Open("/data/db", options)), p.keyOf("bees", p.ids["bees/1"])
+	ok(db.Set(key, nil, pebble.Sync))
+	ok(db.Excise(t.Context(), pebble.KeyRange{Start: key, End: append(slices.Clone(key), 0)}))
+	<-events.dead
+
+	files = files.CrashClone(vfs.CrashCloneCfg{})
+	if _, err := must(Lock(files, "/data")).Open(network, quiet); !errors.Is(err, errWedged) {
+		t.Fatalf("the start ended with %v", err)
+	}
+	if saved := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "/data").saved; !saved.SetAside {
+		t.Errorf("the next start has %v", saved)
+	}
+}
+
+func TestADamagedTableOfADiscardedShardHoldsUpNoPurge(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	ok(p.Write([]*replica.Write{{Hard: &savepb.Hard{Version: 1}}}))
+	bad := p.table(kindRecord, "club", "chess")
+	p.restart(-20, nil, bad)
+	p.store.scrubNow(filepath.Base(bad))
+	rot := must(p.store.Rots())[0]
+	if ok(p.store.DropDiscarded(t.Context(), rot)); len(must(p.store.Rots())) == 0 {
+		t.Fatal("a table of a shard that is kept was dropped")
+	}
+	ok(p.store.Discard(p.number))
+	ok(p.store.DropDiscarded(t.Context(), rot))
+	p.purge()
+	await(t, "the text to go", func() bool { return len(p.holders("text of")) == 0 })
+}
+
+func TestAMendChecksWhatItBrings(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.table(kindRecord, "club", "chess")
+	// The other seat still has the text, as one of release 0.3.0 may.
+	id := p.ids["club/0"]
+	text := must(p.store.get(p.store.db, p.keyOf("club", id)))
+	p.helper.commit(deletion(3, "ada", false, id))
+	p.commit(deletion(3, "ada", false, id))
+	ok(p.helper.store.db.Set(p.keyOf("club", id), text, pebble.NoSync))
+	lower, upper := p.bounds(kindRecord)
+	if ok(p.mend(Rot{p.number, lower, upper})); !p.erased(1) {
+		t.Error("the mending brought deleted text back")
+	}
+	ok(p.helper.store.db.Delete(p.keyOf("chess", p.ids["chess/1"]), pebble.NoSync))
+	if err := p.mend(Rot{p.number, lower, upper}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a mending that left a hole ended with %v", err)
 	}
 }

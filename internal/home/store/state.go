@@ -87,10 +87,8 @@ func (s *Shard) putEntries(batch *pebble.Batch, job replica.Apply, applyAll appl
 	}
 	for _, added := range changes.Runs {
 		c := s.grown[added.Channel]
-		if s.checkRun(added.Channel, c.staged, added.Run) != nil {
-			if err := s.dropPastHead(batch, added.Channel, &c); err != nil {
-				return nil, err
-			}
+		if err := s.dropForeign(batch, added.Channel, &c, added.Run); err != nil {
+			return nil, err
 		}
 		if err := s.putRun(batch, added.Channel, c.openPeriod(), added.Run); err != nil {
 			return nil, err

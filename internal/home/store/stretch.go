@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // stretch is a channel's records in one period. It ends where the next begins.
@@ -73,6 +75,31 @@ func (s *Shard) dropStaged() error {
 		return err
 	}
 	return s.commitState(batch, pebble.NoSync)
+}
+
+// dropForeign deletes what is staged if it is of another history than a run, before the head moves in among it.
+func (s *Shard) dropForeign(batch *pebble.Batch, name string, c *channel, run chain.Run) error {
+	if c.staged.ID.IsZero() {
+		return nil
+	}
+	seq, p := min(run.Through(), c.staged.ID.Seq()), everyPeriod
+	lower, upper := s.stretchKey(name, periodOf(c.head.ID.Stamp())), s.stretchKey(name, everyPeriod)
+	err := s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) {
+		begun := len(value) == 8 && binary.BigEndian.Uint64(value) <= seq
+		if begun {
+			p = period(binary.BigEndian.Uint32(key[len(key)-periodBytes:]))
+		}
+		return begun, nil
+	})
+	// A record that had expired at the sender is missing.
+	value, getErr := s.store.get(s.store.db, s.recordKey(p, name, seq))
+	if err = errors.Join(err, getErr); err != nil || value == nil {
+		return err
+	}
+	if _, staged, err := decodeRecord(value); err != nil || s.checkRun(name, staged, run) == nil {
+		return s.store.events.check(err)
+	}
+	return s.dropPastHead(batch, name, c)
 }
 
 // dropPastHead goes by what is stored, since a snapshot that begins again lowers the staged mark.
