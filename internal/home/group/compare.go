@@ -28,37 +28,51 @@ type comparison struct {
 	with *netmap.Bridge
 }
 
-// keepComparing does so while the seat is in doubt, after a dispute, and as often as the tables are checked.
 func (s *seat) keepComparing() {
-	due := time.After(scrubDelay)
-	for s.ctx.Err() == nil {
-		if s.doubt.Load() == "" {
-			select {
-			case <-s.ctx.Done():
-				return
-			case <-s.disk.Disputes():
-			case <-due:
-				if !s.status().Cleared {
-					// A seat that is far behind would make the others search every channel.
-					due = time.After(scrubDelay)
-					continue
-				}
-			}
-		} else if status := s.status(); status.Leader == "" && status.Waiting != s.doubt.Load() {
-			// The roll call comes first.
-			rest(s.ctx, comparePoll)
-			continue
-		}
+	for pause := scrubDelay; s.awaitComparing(time.After(pause)); {
 		err := s.compare()
-		if due = time.After(scrubRest); errors.Is(err, store.ErrDamaged) {
+		if pause = scrubRest; errors.Is(err, store.ErrDamaged) {
 			s.host.fail(err)
 			return
 		} else if err != nil {
 			s.logger.Debug("could not compare with both other seats", "error", err)
-			due = time.After(scrubDelay)
+			pause = scrubDelay
 		}
 		rest(s.ctx, mendRest)
+		// The questions that this one's have set off must not set off more.
+		select {
+		case <-s.asked:
+		default:
+		}
 	}
+}
+
+// awaitComparing reports true in doubt, after a dispute, when that is due, and when another seat compares,
+// whose doubt may be this one's fault.
+func (s *seat) awaitComparing(due <-chan time.Time) bool {
+	for s.ctx.Err() == nil {
+		if doubt, status := s.doubt.Load(), s.status(); doubt != "" {
+			// The roll call comes first.
+			if status.Leader != "" || status.Waiting == doubt {
+				return true
+			}
+			rest(s.ctx, comparePoll)
+			continue
+		}
+		select {
+		case <-s.ctx.Done():
+			return false
+		case <-s.disk.Disputes():
+			return true
+		case <-s.asked:
+		case <-due:
+		}
+		// A seat that is far behind would make the others search every channel.
+		if due = time.After(scrubDelay); s.status().Cleared {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *seat) compare() (failures error) {
@@ -162,10 +176,12 @@ func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply
 	if err != nil {
 		return apply.Difference{}, fmt.Errorf("%s: %w", other.Name, err)
 	}
-	// A seat of release 0.3.0 answers as of now.
+	// The answer is as of a stamp, or as of an entry, which may be yet to come here.
+	at, entry := theirs.Progress.Stamp, theirs.Progress.Index
+	reached := func(stamp, index uint64) bool { return stamp >= at || entry > 0 && index >= entry }
 	ctx, cancel := context.WithTimeout(s.ctx, stallTime)
 	defer cancel()
-	for at = theirs.Progress.Stamp; s.committed.Load() < at && ctx.Err() == nil; {
+	for !reached(s.committed.Load(), s.status().Applied) && ctx.Err() == nil {
 		rest(ctx, comparePoll)
 	}
 	view, err := s.disk.View()
@@ -173,8 +189,11 @@ func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply
 		return apply.Difference{}, err
 	}
 	defer view.Close()
-	if view.Epoch != epoch || view.Progress.Stamp < at {
+	if view.Epoch != epoch || !reached(view.Progress.Stamp, view.Progress.Index) {
 		return apply.Difference{}, fmt.Errorf("%s is ahead", other.Name)
+	}
+	if view.Progress.Index == entry {
+		at = max(at, view.Progress.Stamp)
 	}
 	return view.Compare(theirs.Marks, chain.Stamp(at))
 }
@@ -185,14 +204,19 @@ func (t transfer) tellHeads(question *savepb.Mend) error {
 		return nil
 	}
 	defer t.users.Done()
+	signal(t.asked)
 	view, err := t.disk.View()
 	if err != nil {
 		return err
 	}
-	at := min(question.HeadsAt, view.Progress.Stamp)
-	marks, err := view.HeadsAt(chain.Stamp(at))
+	// Seats that differ on their last entry have stamps that differ within its millisecond.
+	asOf := view.Progress
+	if chain.Stamp(question.HeadsAt).UnixMilli() < chain.Stamp(asOf.Stamp).UnixMilli() {
+		asOf = &savepb.Progress{Stamp: question.HeadsAt}
+	}
+	marks, err := view.HeadsAt(chain.Stamp(asOf.Stamp))
 	if view.Close(); err != nil || view.Epoch != question.Epoch {
 		return err
 	}
-	return t.endAnswer(marks, &savepb.Progress{Stamp: at})
+	return t.endAnswer(marks, asOf)
 }

@@ -176,11 +176,14 @@ func TestALeaderThatHasLostSendKeysSpoilsNoOtherSeat(t *testing.T) {
 	c.awaitCleared(c.nodes...)
 	c.lead(wrong)
 	c.save("club", "0", nil)
-	c.await("the wrong seat to hold what the others do", func() bool {
-		run, _, problem := wrong.host.Load().Head("club")
-		return problem == nil && run.Through() == 1
+	// The sound seats may have compared just before, and would not again for an hour.
+	c.await("the wrong seat to set its data aside", func() bool {
+		signal(c.nodes[1].host.Load().seat(0).asked)
+		return wrong.hasSetAside()
 	})
 	c.wantHistory("club", ids, c.nodes...)
+	c.wantNothingSetAside(c.nodes[1])
+	c.wantNothingSetAside(c.nodes[2])
 }
 
 // lead drains the other nodes for good.

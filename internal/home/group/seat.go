@@ -63,6 +63,8 @@ type seat struct {
 	// doubt is a string, as for Replica.Doubt. doubting keeps it in step with the disk.
 	doubt    atomic.Value
 	doubting sync.Mutex
+	// asked signals that another seat is comparing.
+	asked chan struct{}
 	// receiving lets in one snapshot at a time.
 	receiving sync.Mutex
 	incoming  atomic.Pointer[link.Link]
@@ -85,7 +87,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	s := &seat{
 		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
-		writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
+		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
