@@ -76,9 +76,9 @@ func (c *clock) tell(seat int, e *savepb.Envelope) {
 func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
 
 // passed takes in what the log says.
-func (c *clock) passed(progress *savepb.Progress, leading bool) {
+func (c *clock) passed(progress *savepb.Progress) {
 	c.now = max(c.now, chain.Stamp(progress.Stamp))
-	if !leading {
+	if !c.dating {
 		c.slowSince = chain.Stamp(progress.SlowSince)
 	}
 	c.aging.passed(progress)

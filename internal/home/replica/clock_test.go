@@ -54,7 +54,7 @@ func (k *keeper) run(d, step time.Duration) {
 
 func (k *keeper) restart(after time.Duration) {
 	k.real, k.clock = k.real+after, clock{}
-	k.passed(k.progress, false)
+	k.passed(k.progress)
 }
 
 func TestWrongClocksAndOutages(t *testing.T) {
@@ -104,7 +104,7 @@ func TestANewLeaderTakesRetentionsTimeFromTheLog(t *testing.T) {
 	k.run(time.Second, time.Second)
 	k.off, k.clock = year, clock{}
 	k.advance(time.Second, chain.StampAt(dawn.Add(year)), true)
-	k.passed(k.progress, true)
+	k.passed(k.progress)
 	if k.run(time.Minute, time.Second); k.early > 0 {
 		t.Errorf("messages expired %v early", k.early)
 	}
@@ -157,7 +157,7 @@ func TestNoClocksExpireAMessageEarly(t *testing.T) {
 func (k *keeper) waitForAQuorum(d time.Duration) {
 	k.real += d
 	k.advance(k.elapsed+d, chain.StampAt(dawn.Add(k.real+k.off)), false)
-	k.passed(k.progress, false)
+	k.passed(k.progress)
 }
 
 func TestAFollowerThatHasSleptTakesItsLeadersTimeAtOnce(t *testing.T) {
@@ -180,4 +180,42 @@ func TestTwoClocksThatAreAheadAtAStartLeaveNoTimeAhead(t *testing.T) {
 		t.Skipf("expected to fail (K9): messages are stamped %v ahead", k.now.Time().Sub(dawn.Add(k.real)))
 	}
 	t.Error("this holds: close K9")
+}
+
+// follow has a seat apply its leader's last entry, and hear from it.
+func (k *keeper) follow(leader *keeper) {
+	e := new(savepb.Envelope)
+	leader.tell(1, e)
+	k.told(e)
+	k.progress, k.kept = leader.progress, leader.kept
+	k.passed(k.progress)
+}
+
+// While it was cut off its own times ran at full speed, and the leader's at half.
+func TestASeatThatWasCutOffExpiresNothingEarlyWhenItLeads(t *testing.T) {
+	leader := &keeper{t: t, retention: time.Hour, progress: new(savepb.Progress)}
+	leader.run(time.Minute, time.Second)
+	next := *leader
+	leader.off = -day
+	leader.run(30*time.Minute, time.Second)
+	next.waitForAQuorum(30 * time.Minute)
+	next.follow(leader)
+	if next.run(2*time.Hour, time.Second); next.early > 10*time.Second {
+		t.Errorf("messages expired up to %v early", next.early)
+	}
+}
+
+func TestASeatThatIsElectedBeforeItHasAppliedExpiresNothingEarly(t *testing.T) {
+	k := &keeper{t: t, retention: time.Hour, progress: new(savepb.Progress)}
+	k.run(time.Minute, time.Second)
+	applied := k.progress
+	k.run(20*time.Minute, time.Second)
+	k.off, k.clock = -year, clock{}
+	k.passed(applied)
+	k.samples[1] = sample{wall: chain.StampAt(dawn.Add(k.real + k.off))}
+	k.advance(0, k.samples[1].wall, true)
+	k.passed(k.progress)
+	if k.run(2*time.Hour, time.Second); k.early > 10*time.Second {
+		t.Errorf("messages expired up to %v early", k.early)
+	}
 }

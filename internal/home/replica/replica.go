@@ -158,7 +158,7 @@ func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 }
 
 func (r *Replica) learnTimeFromLog() {
-	r.clock.passed(r.progress, r.Leads())
+	r.clock.passed(r.progress)
 	r.clock.prepareAging(r.progress, r.layout.Retention)
 }
 

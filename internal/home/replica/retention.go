@@ -41,18 +41,23 @@ func (r *Replica) retention() time.Duration {
 // So a sleep, an outage or a step of the clocks leaves aged behind. It makes that up in one leap, once
 // the messages from before have had their whole time, since the later ones are all stamped that far ahead of it.
 type aging struct {
-	aged chain.Stamp
+	// logged is what aged was in the last entry that this seat applied.
+	aged, logged chain.Stamp
 	// lag is the least that aged has been behind since it was lagSince.
 	lag, lagSince chain.Stamp
 	// dating is set on a leader that has dated an entry, and so is ahead of the log.
 	dating bool
 }
 
+// passed also puts aged back, since the leader's may have run more slowly than this seat's.
 func (a *aging) passed(progress *savepb.Progress) {
-	a.aged = max(a.aged, chain.Stamp(progress.Aged))
-	if !a.dating {
-		a.lag, a.lagSince = chain.Stamp(progress.Lag), chain.Stamp(progress.LagSince)
+	if a.dating {
+		return
 	}
+	if logged := chain.Stamp(progress.Aged); logged != a.logged {
+		a.aged, a.logged = logged, logged
+	}
+	a.lag, a.lagSince = chain.Stamp(progress.Lag), chain.Stamp(progress.LagSince)
 }
 
 // prepareAging gives aged a start where the log has none. Only a seat that has run without retention
