@@ -33,9 +33,10 @@ type home struct {
 	stall *stall
 
 	lanes ordered.Map[string, *lane]
-	// lanesMade numbers the lanes, and skewMs is group time less network time.
+	// lanesMade numbers the lanes.
 	lanesMade int
-	skewMs    int64
+	// When the home last told its time, that was skewMs ahead of network time, and clockMs ahead of the driver's.
+	skewMs, clockMs int64
 	// doubts and turns are the lanes that wait for room: those whose next send has an attempt open, and the rest.
 	doubts, turns []*lane
 	// flying is the size of the flight. The leader holds the attempts up to held, and unheld has the rest.
@@ -152,15 +153,24 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.allFlying)
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying,
-		expiresMs: h.uplink.NetworkMs(now+life) + h.skewMs, epoch: h.Epoch, term: h.term,
+		expiresMs: h.groupMs(now + life), epoch: h.Epoch, term: h.term,
 	}
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,
 		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, Deletes: send.Frame.Deletes,
-		Boot: h.Boot, AgeMs: uint64((now - h.beganAt).Milliseconds()), MadeMs: h.uplink.NetworkMs(now) + h.skewMs,
+		Boot: h.Boot, AgeMs: uint64((now - h.beganAt).Milliseconds()), MadeMs: h.groupMs(now),
 	})
 	return made
+}
+
+// groupMs is the earlier of two estimates of the home's time, since network time may have made up the skew
+// meanwhile. One that is too early costs a repeat. One that is too late lets an attempt outlive its sender.
+func (h *home) groupMs(now time.Duration) int64 {
+	if h.clockMs == 0 {
+		return h.uplink.NetworkMs(now) + h.skewMs
+	}
+	return min(h.uplink.NetworkMs(now)+h.skewMs, now.Milliseconds()+h.clockMs)
 }
 
 // flight has the attempts that sends wait for, oldest first, among some that none does.
@@ -228,7 +238,7 @@ func (h *home) take(now time.Duration, made *attempt, ack *wire.Ack) {
 		h.setBack(now, problem)
 	default:
 		if problem.Code == wire.Code_CODE_EXPIRED && ack.TimeMs != 0 {
-			h.skewMs = ack.TimeMs - h.uplink.NetworkMs(now)
+			h.skewMs, h.clockMs = ack.TimeMs-h.uplink.NetworkMs(now), ack.TimeMs-now.Milliseconds()
 		}
 		h.rest(now, l, problem)
 	}

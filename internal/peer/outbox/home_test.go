@@ -243,3 +243,15 @@ func TestASilenceEndsWithTheLanesThatWereHeld(t *testing.T) {
 		t.Error("the new send still waits, though no leader will ever answer")
 	}
 }
+
+// An attempt that expires far ahead would, if it were lost, hold up its channel for a minute.
+func TestTimeThatTheHomeAndThenABridgeHaveCorrectedCountsOnce(t *testing.T) {
+	const missed = 20 * time.Second
+	r := newRig(1, true)
+	r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1, TimeMs: missed.Milliseconds(), Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}})
+	r.slept = missed
+	r.pass(time.Second)
+	if made := r.last(); len(r.sent) < 2 || made.MadeMs != r.NetworkMs(made.at) || made.ExpiresMs != r.NetworkMs(made.at+lifetime) {
+		t.Errorf("at %d an attempt is dated %d, and expires at %d", r.NetworkMs(made.at), made.MadeMs, made.ExpiresMs)
+	}
+}

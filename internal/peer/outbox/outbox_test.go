@@ -17,7 +17,7 @@ const (
 // rig is an outbox with two open links, which keep what is sent on them.
 type rig struct {
 	*Outbox
-	now, rtt           time.Duration
+	now, rtt, slept    time.Duration
 	granted, moderator bool
 	sent               []sentAttempt
 	outcomes           []*wire.Ack
@@ -38,7 +38,7 @@ func (r *rig) Answering() bool                   { return true }
 func (r *rig) Stalled(time.Duration)             {}
 func (r *rig) MayHaveModerated(string) bool      { return r.moderator }
 func (r *rig) MayHavePosted(string) bool         { return r.granted }
-func (r *rig) NetworkMs(now time.Duration) int64 { return now.Milliseconds() }
+func (r *rig) NetworkMs(now time.Duration) int64 { return (now + r.slept).Milliseconds() }
 func (r *rig) RTT() time.Duration                { return r.rtt }
 
 func (r *rig) UploadingUntil() time.Duration               { return 0 }

@@ -66,8 +66,9 @@ export class Home<T extends Draft, L> {
   /** The last word about the oldest of those. */
   private progressAt = 0;
   private reviewAt = 0;
-  /** Group time less network time. */
+  /** When the home last told its time, that was `skewMs` ahead of network time, and `clockMs` ahead of `now`. */
   private skewMs = 0;
+  private clockMs = Infinity;
 
   constructor(
     private readonly sender: Sender<T, L>,
@@ -157,7 +158,8 @@ export class Home<T extends Draft, L> {
     } else if (awaited && leaderless(problem.code)) {
       this.setBack(moment.now, problem.retryMs);
     } else if (awaited) {
-      if (problem.code === Code.EXPIRED && ack.timeMs > 0n) this.skewMs = Number(ack.timeMs) - moment.networkMs;
+      if (problem.code === Code.EXPIRED && ack.timeMs > 0n)
+        [this.skewMs, this.clockMs] = [Number(ack.timeMs) - moment.networkMs, Number(ack.timeMs) - moment.now];
       this.rest(lane, 0, moment.now + Math.min(Math.max(problem.retryMs, SETBACK_MS), 1000), WARIEST_POSTS, Infinity);
     }
   }
@@ -223,7 +225,8 @@ export class Home<T extends Draft, L> {
 
   private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs }: Moment<L>): Attempt<T> {
     const number = ++this.sender.lastAttempt;
-    const madeMs = Math.round(networkMs + this.skewMs);
+    // Network time may have made up the skew. Too early a time costs a repeat, and too late a one outlives its sender.
+    const madeMs = Math.round(Math.min(networkMs + this.skewMs, now + this.clockMs));
     const expiresMs = madeMs + ATTEMPT_LIFE_MS;
     this.sender.beganAt ??= now;
     const run = {

@@ -227,3 +227,16 @@ test("a deletion that is denied beside an unanswered attempt holds up no post", 
   expect(ended).toEqual(["deletion: denied"]);
   expect(last("next")).toMatchObject({ behind: undefined });
 });
+
+test("a sleep that the home and then a beat have told of counts once", () => {
+  const { s, last, pass } = noted();
+  s.post("c", "awake");
+  s.tick();
+  const first = last("awake");
+  s.ack({ attempt: first?.attempt, timeMs: BigInt(s.offsetMs + 20_000), problem: { code: Code.EXPIRED } });
+  s.offsetMs += 20_000;
+  pass(200);
+  const lateMs = Number((last("awake")?.expiresMs ?? 0n) - (first?.expiresMs ?? 0n)) - 20_000;
+  expect(lateMs).toBeGreaterThan(0);
+  expect(lateMs).toBeLessThanOrEqual(200);
+});

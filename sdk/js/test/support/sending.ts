@@ -12,6 +12,8 @@ type Hooks = Partial<Omit<Decisions<Draft, number>, "attempt">> & {
 export class Sending {
   now = 0;
   rttMs = 0;
+  /** Network time less `now`. */
+  offsetMs = 1e6;
   epoch = 0;
   links: (number | undefined)[] = [1, 2];
   readonly sender: Sender<Draft, number>;
@@ -28,7 +30,8 @@ export class Sending {
 
   get moment(): Moment<number> {
     const { now, rttMs } = this;
-    return { now, rttMs, networkMs: 1e6 + now, primary: this.links[0], standby: this.links[1], uploadingUntil: 0 };
+    const networkMs = this.offsetMs + now;
+    return { now, rttMs, networkMs, primary: this.links[0], standby: this.links[1], uploadingUntil: 0 };
   }
 
   post(channel: string, key: string, bytes = 1000, restored = false): Draft {
