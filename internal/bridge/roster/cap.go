@@ -33,7 +33,7 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 	_, total := r.Members(now, peer.Shard)
 	count.forget(now)
 	switch {
-	case peer.UserPlaces > 0 && count.byUser[peer.user] >= userShare(peer):
+	case peer.UserPlaces > 0 && count.byUser[peer.user] >= userShare(peer, failedOver):
 		return wire.Problemf(wire.Code_CODE_SHARD_FULL, "the user has all the places in shard %d that one user may have", peer.Shard).WithRetry(fullWait)
 	case peer.Returning && failedOver:
 		count.failovers = append(count.failovers, now)
@@ -61,12 +61,16 @@ func (r *Roster) makeRoom(now time.Duration, peer *member, failedOver bool) *wir
 }
 
 // userShare is a seat's part of a user's places. Members get more, so that two seats can carry the third's.
-func userShare(peer *member) int {
+// Failovers get all, since every standby may be on one seat.
+func userShare(peer *member, failedOver bool) int {
 	newcomers := max(peer.UserPlaces/netmap.Seats, 1)
-	if peer.Returning {
-		return newcomers + (newcomers+1)/2
+	switch {
+	case !peer.Returning:
+		return newcomers
+	case failedOver || peer.Urgent:
+		return max(peer.UserPlaces, newcomers+1)
 	}
-	return newcomers
+	return newcomers + (newcomers+1)/2
 }
 
 // checkShare holds a seat to its own share of the cap. The cap then holds however late the others'

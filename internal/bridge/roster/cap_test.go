@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -163,5 +164,22 @@ func TestOnlyASeatWithFewMembersHeedsAnothersPressure(t *testing.T) {
 	}
 	if r.gauge.Add(time.Second, 0, 1); r.gauge.Pressure() != 0 {
 		t.Errorf("a second after the last word the pressure is %v", r.gauge.Pressure())
+	}
+}
+
+func TestAllOfAUsersDevicesCanFailOverToOneSeat(t *testing.T) {
+	const places = 12
+	for name, withStandby := range map[string]bool{"by a standby": true, "by a new link": false} {
+		r := newCappedRig()
+		rights, _ := access.Rights{}.With(grant("club", 1000), 0)
+		for link := range wire.LinkID(2 * places) {
+			arrival := Arrival{Key: identity.Key{byte(link)}, Rights: rights, Returning: true, Urgent: !withStandby, UserPlaces: places}
+			if r.Admit(r.now, link+1, arrival, !withStandby); withStandby {
+				r.Receive(r.now, link+1, wire.Wrap(&wire.Promote{}))
+			}
+		}
+		if r.Links() != places {
+			t.Errorf("%s: %d devices have a place, of a user's %d", name, r.Links(), places)
+		}
 	}
 }

@@ -199,9 +199,10 @@ func (u *Uplink) dialSeat(now time.Duration, c *conn) {
 }
 
 // drawnBy returns the channel for whose sake a newcomer tries a shard, if it has other shards to try.
+// A home turns such a one away before it is full.
 func (u *Uplink) drawnBy(shard uint32) string {
 	for _, channel := range u.Channels {
-		if len(u.placement) > 1 && u.netmap.Home(channel) == shard {
+		if len(u.placement) > 1 && !u.allFull && u.netmap.Home(channel) == shard {
 			return channel
 		}
 	}
@@ -287,6 +288,7 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 		u.moveTo(u.placement[0])
 		c.failures, wait = 0, 0
 	} else {
+		u.allFull = !c.hadPass
 		u.place()
 	}
 	u.drop(now, c, wait)

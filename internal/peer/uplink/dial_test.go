@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,35 @@ func TestAQuietPeerHedgesOnlyADialThatHasReachedABridge(t *testing.T) {
 	}
 	if u.Tally.DialsHedge == hedgesInCut {
 		t.Error("a dial that reached a frozen bridge was never hedged")
+	}
+}
+
+// greeter keeps the last Hello.
+type greeter struct {
+	sender
+	hello *wire.Hello
+}
+
+func (g *greeter) Send(_ wire.LinkID, message wire.Message) {
+	if hello, ok := message.(*wire.Hello); ok {
+		g.hello = hello
+	}
+}
+
+func TestAPeerThatFindsNoPlaceStopsNamingItsChannel(t *testing.T) {
+	g := &greeter{}
+	u := New(Config{Effects: g, Rand: rand.New(rand.NewPCG(1, 0)), Channels: []string{"square"}})
+	shard := netmap.Shard{Seats: [netmap.Seats]string{"a", "b", "c"}}
+	u.SetMap(0, &netmap.Map{Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}}, Shards: []netmap.Shard{shard, shard}})
+	u.SetGrants([]string{"grant"})
+	var named []string
+	for now := step; len(named) < 3 && now < time.Minute; now += step {
+		if u.Tick(now); u.primary.link != 0 {
+			named = append(named, g.hello.DrawnBy)
+			u.Receive(now, u.primary.link, wire.Wrap(wire.Problemf(wire.Code_CODE_SHARD_FULL, "full")))
+		}
+	}
+	if !slices.Equal(named, []string{"square", "", ""}) {
+		t.Errorf("at its channel's home, the other shard and the home again it named %q", named)
 	}
 }

@@ -82,6 +82,8 @@ type Uplink struct {
 	shown []string
 	// placement is the shards still to try, the present one first.
 	placement []uint32
+	// allFull is whether all of them have turned the peer away as a newcomer.
+	allFull bool
 	// failedAt orders the bridges for the next dial, by name.
 	failedAt map[string]time.Duration
 	// readUntil is how long each home of a late read counts as followed.

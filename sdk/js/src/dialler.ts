@@ -46,6 +46,8 @@ export class Dialler {
   private spareAt = 0;
   private searchAt = 0;
   private guestAt = 0;
+  /** The last of its shards has turned it away. */
+  private allFull = false;
   /** Dials given up since a bridge last answered. */
   private unanswered = 0;
   /** When none is answered, the link may be slow or the bridges crowded. So one dial keeps its place in the queue. */
@@ -78,12 +80,13 @@ export class Dialler {
   shardFull(now: number, hintMs: number): void {
     const next = this.shards[this.shards.indexOf(this.shard ?? -1) + 1];
     if (next === undefined) this.hold(now, hintMs);
+    this.allFull ||= next === undefined;
     this.join(next ?? this.shards[0]);
   }
 
-  /** The channel for whose sake the client tries its shard, if it has other shards to try. */
+  /** The channel for whose sake the client tries its shard, if it has other shards to try. A home turns such a one away before it is full. */
   get drawnBy(): string | undefined {
-    const last = this.shards.at(-1) === this.shard;
+    const last = this.allFull || this.shards.at(-1) === this.shard;
     return last ? undefined : this.channels.find((channel) => this.map?.home(channel) === this.shard);
   }
 

@@ -114,3 +114,18 @@ test("a primary that holds gets no spare dial beside it, and few when it is in d
   expect(dialsInAMinute(true, false)).toBeGreaterThan(5);
   expect(dialsInAMinute(true, false)).toBeLessThanOrEqual(12);
 });
+
+test("a client that finds no place stops naming its channel", () => {
+  const dialler = new Dialler(["ws://a"], key, ["square"], undefined);
+  dialler.useMap({ ...map, placement: () => [0, 1], home: () => 0 } as unknown as NetworkMap);
+  const named = [0, 1, 2].map(() => {
+    const { shard, drawnBy } = dialler;
+    dialler.shardFull(0, 0);
+    return [shard, drawnBy];
+  });
+  expect(named).toEqual([
+    [0, "square"],
+    [1, undefined],
+    [0, undefined],
+  ]);
+});
