@@ -1,10 +1,11 @@
 // Node has no file locks, and a process ID means nothing in another container. These locks are the kernel's,
 // so each ends with its process, and with nothing else.
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { constants, existsSync } from "node:fs";
-import { open, readdir, readFile, rm } from "node:fs/promises";
+import { open, readdir, readFile, rm, statfs } from "node:fs/promises";
 import { connect, createServer } from "node:net";
+import { hostname } from "node:os";
 import { join } from "node:path";
 import { ShardlineError } from "./errors.js";
 
@@ -13,6 +14,29 @@ type Unlock = () => Promise<void>;
 const PREFIX = "lock_";
 /** The flag with which `open` takes a file for itself: libuv's on Windows, and O_EXLOCK on macOS and the BSDs. */
 const EXCLUSIVE = process.platform === "win32" ? 0x1000_0000 : 0x20 | constants.O_NONBLOCK;
+
+/** Linux's numbers for NFS, SMB, CIFS, SMB2, FUSE, Ceph, 9P, GFS2, OCFS2 and Lustre, which several machines can mount. */
+const SHARED_FILE_SYSTEMS = [
+  0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0xc36400, 0x1021997, 0x1161970, 0x7461636f, 0xbd00bd0,
+];
+
+const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
+
+/** Two marks of this machine: its containers share the first, and the second outlasts a restart. */
+async function machineMarks(): Promise<string[]> {
+  const names = [await textOf("/proc/sys/kernel/random/boot_id"), hostname()];
+  return names.map((name) => createHash("sha256").update(name).digest("hex").slice(0, 8));
+}
+
+/** A socket answers only on its own machine, so nothing tells whether another machine's holder still runs. */
+async function refuseOtherMachines(dir: string, marks: string[]): Promise<void> {
+  if (!SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type)) return;
+  for (const name of await readdir(dir)) {
+    const theirs = /^lock_\d+_(\w{8})\.(\w{8})_/.exec(name)?.slice(1);
+    if (!theirs?.every((mark, i) => mark !== marks[i])) continue;
+    throw new ShardlineError("locked", `another machine holds ${join(dir, name)}: remove that if its client has ended`);
+  }
+}
 
 const lockedError = (dir: string) => new ShardlineError("locked", `${dir} is open elsewhere`);
 
@@ -34,7 +58,6 @@ async function heldByFirstRelease(dir: string, name: string): Promise<boolean> {
   const [, pid, origin] = name.split("_").map(Number);
   if (!pid) return false;
   if (pid === process.pid) return origin === performance.timeOrigin;
-  const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
   const [recorded, stat] = await Promise.all([textOf(join(dir, name)), textOf(`/proc/${pid}/stat`)]);
   const started = stat.slice(stat.lastIndexOf(")")).split(" ")[20];
   if (recorded && started) return recorded === started;
@@ -61,11 +84,12 @@ async function clearRivals(dir: string, own?: string): Promise<boolean> {
  * With one shared name, two could each replace a dead holder.
  */
 async function lockBySocket(dir: string): Promise<Unlock> {
+  const marks = await machineMarks();
   const folder = await open(dir);
   // A socket's path may have only 107 bytes.
   const shortDir = `/proc/self/fd/${folder.fd}`;
   // Release 0.1.0 removes a lock that names no running process.
-  const own = `${PREFIX}${process.pid}_${randomUUID()}`;
+  const own = `${PREFIX}${process.pid}_${marks.join(".")}_${randomUUID()}`;
   const path = join(shortDir, own);
   const server = createServer((probe) => probe.destroy()).unref();
   const unlock = async () => {
@@ -74,6 +98,7 @@ async function lockBySocket(dir: string): Promise<Unlock> {
   };
   try {
     await once(server.listen({ path, exclusive: true, writableAll: true }), "listening");
+    await refuseOtherMachines(dir, marks);
     // A rival that came before this socket listened has taken it for a dead holder's.
     if (!(await clearRivals(shortDir, own)) || !existsSync(path)) throw lockedError(dir);
     return unlock;
