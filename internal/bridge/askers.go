@@ -44,10 +44,10 @@ func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
 	b.hub.Lock()
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
-	// The map may have changed since the greeting.
+	// The map may have changed since the greeting, or have forked from one of the same version.
 	if m := b.netmap.Load(); m.WithKey(l.Remote) == nil {
 		l.Close()
-	} else if m != b.config.Map {
+	} else {
 		b.hub.Send(id, wire.SignedMap(m.Signed))
 	}
 	for _, news := range banNews(b.roster.Bans.Lacking(has.GetBuckets())) {

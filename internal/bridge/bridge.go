@@ -49,7 +49,7 @@ type Config struct {
 	WitnessFile string
 	// BansFile, if set, is a second copy of the revocations, which outlasts Dir and so a restore.
 	BansFile banfile.File
-	// ForksFile, if set, keeps the maps that have forked from Map until an operator joins them.
+	// ForksFile, if set, keeps a copy of the bridge's map, and those that have forked from it until an operator joins them.
 	ForksFile string
 	// RollbacksFile, if set, keeps the proof that a shard has been rolled back.
 	RollbacksFile string
@@ -107,11 +107,16 @@ type Bridge struct {
 
 // Start opens the bridge's store and begins to serve. It does not wait for the other bridges.
 func Start(config Config) (*Bridge, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	signed, rivals, err := recallMaps(config)
+	if err != nil {
+		return nil, err
+	}
+	config.Map = signed.Heeding(rivals...)
 	self := config.Map.WithKey(identity.Of(config.Key))
 	if self == nil {
 		return nil, fmt.Errorf("the key %s is no bridge's in map version %d", identity.Of(config.Key), config.Map.Version)
 	}
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	endpoint, err := link.NewEndpoint(config.Key, config.Dial)
 	if err != nil {
 		return nil, err
@@ -126,7 +131,9 @@ func Start(config Config) (*Bridge, error) {
 		askers: map[wire.LinkID]identity.Key{},
 	}
 	b.netmap.Store(config.Map)
-	b.recallRivals()
+	b.signed.Store(signed)
+	b.rivals = rivals
+	b.keepMaps()
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
 	b.history.LimitCache(config.Memory.Pages())
@@ -189,7 +196,7 @@ func (b *Bridge) Drain(ctx context.Context) error {
 
 // Backup writes a consistent copy of the store to a new folder, which can serve as a bridge's Dir.
 func (b *Bridge) Backup(ctx context.Context, dir string) error {
-	return b.host.Backup(ctx, dir, b.backUpBans)
+	return b.host.Backup(ctx, dir, b.backUpBans, b.backUpMaps)
 }
 
 // Close stops the bridge at once.

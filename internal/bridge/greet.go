@@ -80,7 +80,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	}
 	l.Send(&wire.Welcome{TimeMs: now.UnixMilli(), User: rights.User})
 	// The Hello may be large, so it is not kept.
-	onlyGuest := hello.Role == wire.Role_ROLE_GUEST
+	onlyGuest, mayEndFork := hello.Role == wire.Role_ROLE_GUEST, b.mayEndFork(l.Remote, hello.Grants, now)
 	defer time.AfterFunc(guestTime, l.Close).Stop()
 	defer b.reserver.CompareAndSwap(l, nil)
 	_ = l.Serve(func(frame *wire.Frame) error {
@@ -93,7 +93,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 		case *wire.Frame_Revoke:
 			l.Send(b.revoke(kind.Revoke))
 		case *wire.Frame_Inspect:
-			if b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
+			if !mayEndFork && b.inForce(rights).OperateUntil() <= b.guestClock().UnixMilli() {
 				return wire.Problemf(wire.Code_CODE_DENIED, "inspecting a bridge needs an operator's grant")
 			}
 			report, err := json.Marshal(b.inspect(l, kind.Inspect))

@@ -2,13 +2,14 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// receiveMap adopts a map that follows the bridge's own, and answers an earlier one with that.
+// receiveMap adopts a map that follows the bridge's own, and answers an earlier one or a new rival with that.
 func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string) error {
 	if signed == b.netmap.Load().Signed {
 		return nil
@@ -20,7 +21,8 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string)
 	if err := b.adopt(m); err != nil {
 		return err
 	}
-	if current := b.netmap.Load(); current.Follows(m) {
+	// The bridge keeps the very map that it was first shown, so two sides do not answer each other for ever.
+	if current := b.netmap.Load(); current.Follows(m) || b.keepsRival(m) {
 		from.Send(wire.SignedMap(current.Signed))
 	}
 	return nil
@@ -29,7 +31,7 @@ func (b *Bridge) receiveMap(from interface{ Send(wire.Message) }, signed string)
 func (b *Bridge) adopt(m *netmap.Map) error {
 	b.adopting.Lock()
 	defer b.adopting.Unlock()
-	current := b.netmap.Load()
+	current := b.signed.Load()
 	switch {
 	case current.Includes(m):
 		return nil
@@ -49,14 +51,22 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 		}
 	}
 	b.config.Logger.Info("adopted a map", "version", m.Version)
-	b.netmap.Store(m)
-	b.host.SetMap(m)
-	b.sources.setLimits(m.Limits)
-	b.spread(m, current)
+	b.signed.Store(m)
+	b.rivals = slices.DeleteFunc(b.rivals, m.Includes)
+	b.goBy(m.Heeding(b.rivals...))
+	b.keepMaps()
 	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
 		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))
 	}
 	return nil
+}
+
+// goBy needs adopting to be locked.
+func (b *Bridge) goBy(m *netmap.Map) {
+	old := b.netmap.Swap(m)
+	b.host.SetMap(m)
+	b.sources.setLimits(m.Limits)
+	b.spread(m, old)
 }
 
 // spread hands a map to every link, ends those of retired keys, and then has the cores act on it.

@@ -245,6 +245,7 @@ func restoreFromAnOldFolder(t *testing.T, startFirst bool, changes func(c *clust
 	for _, bridge := range c.Bridges {
 		must(os.Remove(filepath.Join(c.Dir, "config", bridge.Name+".map.witness")))
 	}
+	forgetMaps(c)
 	copyFolder(old, c.Dir)
 	if startFirst {
 		// A peer would hand the bridges its own map.

@@ -15,7 +15,7 @@ func reconcileCommand() *cobra.Command {
 			"Otherwise this signs a map that follows every side. Without --yes it only says what it would do.",
 		Args: cli.Arguments(0, 0),
 	}
-	keep := cmd.Flags().String("keep", "", "prefer the side that this `bridge` holds (default: the side that most hold)")
+	keep := cmd.Flags().String("keep", "", "prefer the side that this `bridge` holds (default: the latest settings and seats)")
 	yes := cmd.Flags().Bool("yes", false, "do it")
 	return withNetwork(cmd, func(network *operate.Network, _ []string) error {
 		return network.Reconcile(cmd.Context(), *keep, *yes, say)

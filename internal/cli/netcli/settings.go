@@ -57,10 +57,6 @@ func describeRetention(l netmap.Limits) string {
 	return (time.Duration(l.RetentionSeconds) * time.Second).String()
 }
 
-func keepsLess(next, before netmap.Limits) bool {
-	return next.RetentionSeconds > 0 && (before.RetentionSeconds == 0 || next.RetentionSeconds < before.RetentionSeconds)
-}
-
 // settingFlags adds a flag for each of a map's settings, and returns the edit that applies those
 // that the user gave.
 func settingFlags(cmd *cobra.Command, given netmap.Limits) operate.Edit {
@@ -129,7 +125,7 @@ func setCommand() *cobra.Command {
 				m.Issuers, err = parseEach("issuer", *issuers, identity.Parse)
 			}
 			before := m.Limits
-			if err = errors.Join(err, settings(m)); err == nil && !*yes && keepsLess(m.Limits, before) {
+			if err = errors.Join(err, settings(m)); err == nil && !*yes && m.Limits.KeepsLess(before) {
 				return fmt.Errorf("nothing was changed: retention is %s, and this would delete every message older than %s "+
 					"from all bridges, for good: if you mean that, repeat this with --yes", describeRetention(before), describeRetention(m.Limits))
 			}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -28,14 +29,15 @@ func (s Survey) rivals(m *netmap.Map) (rivals []*netmap.Map) {
 }
 
 // harms reports whether going on with m would shut out the peers that hold a rival, use an epoch
-// twice, or undo a change that took trust away.
+// twice, or undo a change of trust or one that keeps more.
 func harms(m, rival *netmap.Map) bool {
 	for i, shard := range rival.Shards {
 		if epochsClash(m.Shards[i], shard) {
 			return true
 		}
 	}
-	return rival.Version >= m.Version || m.TrustsAny(rival.Retired) ||
+	return rival.Version >= m.Version || m.TrustsAny(rival.Retired) || m.Heeding(rival) != m ||
+		slices.ContainsFunc(rival.Heeding(m).Issuers, func(key identity.Key) bool { return !slices.Contains(m.Issuers, key) }) ||
 		slices.ContainsFunc(settingsThatDiffer(m, rival), func(name string) bool { return name != "limits" })
 }
 
@@ -72,10 +74,12 @@ type side struct {
 	*netmap.Map
 	// survey has the reports of the bridges that hold this map, or one that it includes.
 	survey Survey
+	// kept is set on the side that the operator has chosen.
+	kept bool
 }
 
 // sides returns the ends of the fork that bridges hold or have been shown, the most widely held
-// first. It starts from a survey of the folder's bridges, and asks those that only other maps name.
+// first. It starts from a survey of the folder's bridges, and asks those that only other maps name, or place elsewhere.
 func (n *Network) sides(ctx context.Context, survey Survey) (sides []side, err error) {
 	var tips []*netmap.Map
 	for unasked := 1; unasked > 0; {
@@ -88,8 +92,8 @@ func (n *Network) sides(ctx context.Context, survey Survey) (sides []side, err e
 		for _, tip := range tips {
 			strangers = append(strangers, tip.Bridges...)
 		}
-		strangers = slices.DeleteFunc(strangers, func(b netmap.Bridge) bool {
-			return slices.ContainsFunc(survey, func(r Report) bool { return r.key == b.Key })
+		strangers = slices.DeleteFunc(distinct(strangers), func(b netmap.Bridge) bool {
+			return slices.ContainsFunc(survey, func(r Report) bool { return r.isOf(b) })
 		})
 		more, err := n.visitAll(ctx, strangers, visit{})
 		if err != nil {
@@ -98,7 +102,14 @@ func (n *Network) sides(ctx context.Context, survey Survey) (sides []side, err e
 		survey, unasked = append(survey, more...), len(more)
 	}
 	for _, tip := range tips {
-		sides = append(sides, side{tip, slices.DeleteFunc(slices.Clone(survey), func(r Report) bool { return r.held == nil || !tip.Includes(r.held) })})
+		reports := slices.DeleteFunc(slices.Clone(survey), func(r Report) bool { return r.held == nil || !tip.Includes(r.held) })
+		for i, report := range reports {
+			// It may have been asked under another side's name.
+			if bridge := tip.WithKey(report.key); bridge != nil {
+				reports[i].Name = bridge.Name
+			}
+		}
+		sides = append(sides, side{Map: tip, survey: reports})
 	}
 	slices.SortFunc(sides, func(a, b side) int {
 		return cmp.Or(len(b.holders())-len(a.holders()), cmp.Compare(b.Version, a.Version), cmp.Compare(a.ID(), b.ID()))
@@ -141,19 +152,27 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 			return fmt.Errorf("--keep: %q does not answer, or holds none of the maps that have forked", keep)
 		}
 		sides[0], sides[kept] = sides[kept], sides[0]
+		sides[0].kept = true
 	}
 	for _, s := range sides {
 		say(fmt.Sprintf("map %s is held by %s", s.ID(), cmp.Or(strings.Join(s.holders(), ", "), "no bridge that answers")))
 	}
 	draft := merge(sides, say)
-	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
-		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
+	if len(draft.Issuers) == 0 {
+		return errors.New("nothing was changed: no issuer would be left, so choose a side's with --keep")
+	}
+	_, untrusted := (&Network{Dir: n.Dir, Map: draft}).issuer()
+	if untrusted != nil {
+		say("this folder could no longer inspect the bridges: " + untrusted.Error())
 	}
 	if !confirmed {
 		return errors.New("nothing was changed: to sign a map that joins these, repeat this with --yes")
 	}
 	if err := n.signDraft(draft); err != nil {
 		return err
+	}
+	if untrusted != nil {
+		return fmt.Errorf("the map is signed and not yet in effect: put a trusted issuer's key in %s, and run `shardline network publish`", IssuerKeyFile)
 	}
 	_, err = n.announce(ctx, say)
 	return err

@@ -14,124 +14,148 @@ import (
 )
 
 // merge drafts the map that follows every side of a fork, and says what it decides. The first side
-// is the one to keep. No retired key is trusted again, unless a shard rests on it.
+// settles what nothing else does. No dropped issuer is trusted again, nor a retired key unless a shard rests on it.
 func merge(sides []side, say func(string)) *netmap.Map {
-	draft := cloneOf(sides[0].Map)
-	var parents []*netmap.Map
-	for _, s := range sides {
-		parents = append(parents, s.Map)
-		draft.Version = max(draft.Version, s.survey.versionAfter(s.Map))
-		mergeBridges(draft, s.Map)
-		if differing := settingsThatDiffer(sides[0].Map, s.Map); len(differing) > 0 {
-			say(fmt.Sprintf("map %s differs in %s, which stay as in map %s", s.ID(), strings.Join(differing, ", "), sides[0].ID()))
-		}
+	tuned := sides[0]
+	if !tuned.kept {
+		tuned = slices.MaxFunc(sides, func(a, b side) int { return cmp.Compare(a.Tuned, b.Tuned) })
 	}
+	parents := mapsOf(sides)
+	draft := cloneOf(tuned.Heeding(parents...))
 	draft.Lineage = netmap.LineageOf(parents...)
 	for _, s := range sides {
-		if kept, theirs := draft.Limits.RetentionSeconds, s.Limits.RetentionSeconds; kept != 0 && (theirs == 0 || theirs > kept) {
-			draft.Limits.RetentionSeconds = theirs
-			say(fmt.Sprintf("retention is that of map %s, which keeps more", s.ID()))
+		draft.Version, draft.Tuned = max(draft.Version, s.survey.versionAfter(s.Map)), max(draft.Tuned, s.Tuned)
+		for _, key := range s.Retired {
+			if !slices.Contains(draft.Retired, key) {
+				draft.Retired = append(draft.Retired, key)
+			}
+		}
+		if differing := settingsThatDiffer(tuned.Map, s.Map); len(differing) > 0 {
+			say(fmt.Sprintf("map %s differs in %s, which stay as in map %s", s.ID(), strings.Join(differing, ", "), tuned.ID()))
 		}
 	}
-	for shard := range uint32(len(draft.Shards)) {
-		mergeShard(draft, shard, sides, say)
+	if tuned.Limits.KeepsLess(draft.Limits) {
+		say("retention is that of the map which keeps most")
 	}
-	for _, bridge := range slices.Clone(draft.Bridges) {
-		switch {
-		case !slices.Contains(draft.Retired, bridge.Key):
-		case len(draft.ShardsOf(bridge.Name)) == 0:
-			draft.Bridges = slices.DeleteFunc(draft.Bridges, func(b netmap.Bridge) bool { return b == bridge })
-		default:
-			draft.Retired = slices.DeleteFunc(draft.Retired, func(key identity.Key) bool { return key == bridge.Key })
-			say(fmt.Sprintf("one side has retired %s, which stays trusted since it has seats: replace it again", bridge.Name))
-		}
+	mergeIssuers(draft, sides, say)
+	layouts := make([]side, len(draft.Shards))
+	for shard := range uint32(len(layouts)) {
+		layouts[shard] = bestLayout(sides, shard, draft.Retired)
+	}
+	mergeBridges(draft, sides, layouts, say)
+	for shard, best := range layouts {
+		mergeShard(draft, uint32(shard), best, sides, say)
 	}
 	return draft
 }
 
-// mergeBridges leaves out a bridge whose name or key the draft already gives to another.
-func mergeBridges(draft, other *netmap.Map) {
-	for _, bridge := range other.Bridges {
-		if draft.Named(bridge.Name) == nil && draft.WithSigner(bridge.Key.Signer()) == nil {
-			draft.Bridges = append(draft.Bridges, bridge)
-		}
-	}
-	for _, key := range other.Retired {
-		if !slices.Contains(draft.Retired, key) {
-			draft.Retired = append(draft.Retired, key)
-		}
-	}
-}
-
-// mergeShard takes a shard from the side on which it runs, since that has all it saved. Without a
-// force it can run on one side at most: each needs two of the seats from before the fork.
-func mergeShard(draft *netmap.Map, number uint32, sides []side, say func(string)) {
-	best := slices.MinFunc(sides, func(a, b side) int { return a.drawbacks(draft, number) - b.drawbacks(draft, number) })
-	shard, clash := best.Shards[number], false
+func mapsOf(sides []side) (all []*netmap.Map) {
 	for _, s := range sides {
-		theirs := s.Shards[number]
-		for seat := range netmap.Seats {
-			// Its holder must call the roll again, among seats that have all left the fork behind.
-			if theirs.Seats[seat] != shard.Seats[seat] || theirs.Since[seat] != best.Shards[number].Since[seat] {
-				shard.Since[seat] = draft.Version
-			}
-		}
-		if epochsClash(best.Shards[number], theirs) {
-			shard.Epoch, clash = max(shard.Epoch, theirs.Epoch+1), true
-		}
+		all = append(all, s.Map)
 	}
-	if slices.ContainsFunc(sides, func(s side) bool {
-		return s.Shards[number].Seats != shard.Seats || s.Shards[number].Epoch != shard.Epoch
-	}) {
-		say(fmt.Sprintf("shard %d has the seats of map %s: %s", number, best.ID(), strings.Join(shard.Seats[:], ", ")))
-	}
-	if clash {
-		shard.Survivor, shard.Forced, shard.Seen, shard.Empty = best.fullest(number), draft.Version, 0, false
-		say(fmt.Sprintf("  It starts epoch %d from the disk of %s, once all three run.", shard.Epoch, shard.Survivor))
-	}
-	if clash || slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {
-		say("  A force has parted the sides. What it saved only on another side is lost, and subscribers that had it get a reset.")
-	}
-	draft.Shards[number] = shard
+	return all
 }
 
-// drawbacks ranks a side's layout of a shard: the fewer, the better.
-func (s side) drawbacks(draft *netmap.Map, shard uint32) (score int) {
-	const retiredSeat, stalled, strangeSeat = 1, 1 << 2, 1 << 3
-	if s.survey.Leader(s.Map, shard) == "" {
-		score += stalled
-	}
-	for _, bridge := range s.Seated(shard) {
-		if known := draft.Named(bridge.Name); known == nil || known.Key != bridge.Key {
-			score += strangeSeat
-		} else if slices.Contains(draft.Retired, bridge.Key) {
-			score += retiredSeat
+// mergeIssuers keeps what any side has added, and none has dropped since.
+func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
+	var listed []identity.Key
+	draft.Issuers, draft.IssuerTurns = nil, map[identity.Key]int{}
+	for _, s := range sides {
+		listed, draft.Issuers = append(listed, s.Issuers...), append(draft.Issuers, s.Heeding(mapsOf(sides)...).Issuers...)
+		for key, turns := range s.IssuerTurns {
+			draft.IssuerTurns[key] = max(draft.IssuerTurns[key], turns)
 		}
 	}
-	return score
-}
-
-// fullest names the seat that is likeliest to hold all of a shard.
-func (s side) fullest(shard uint32) string {
-	applied := func(name string) uint64 {
-		if seat := s.survey.Of(name).Seat(shard); seat != nil {
-			return seat.Applied
-		}
-		return 0
+	if draft.Issuers = distinct(draft.Issuers); len(draft.Issuers) == 0 && sides[0].kept {
+		draft.Issuers = sides[0].Issuers
 	}
-	furthest := slices.MaxFunc(s.Shards[shard].Seats[:], func(a, b string) int { return cmp.Compare(applied(a), applied(b)) })
-	return cmp.Or(s.survey.Leader(s.Map, shard), furthest)
+	for _, key := range distinct(listed) {
+		if !slices.ContainsFunc(sides, func(s side) bool { return !slices.Contains(s.Issuers, key) }) {
+			continue
+		}
+		// This decision outranks every side's.
+		if draft.IssuerTurns[key]++; slices.Contains(draft.Issuers, key) {
+			say(fmt.Sprintf("issuer %s is trusted, though not every side lists it", key))
+		} else {
+			say(fmt.Sprintf("issuer %s is not trusted, since a side has dropped it", key))
+		}
+	}
 }
 
-// epochsClash reports whether another map has used a shard's epoch, or a later one, for other messages.
-func epochsClash(ours, theirs netmap.Shard) bool {
-	return theirs.Epoch > ours.Epoch || theirs.Epoch == ours.Epoch && (theirs.Forced != ours.Forced || theirs.Survivor != ours.Survivor)
+func distinct[T comparable](all []T) (once []T) {
+	for _, one := range all {
+		if !slices.Contains(once, one) {
+			once = append(once, one)
+		}
+	}
+	return once
 }
 
-// settingsThatDiffer names the parts of two maps that differ, apart from their layouts and histories.
+// mergeBridges lists each key once. Where sides have given one name to two keys, a seated bridge keeps it.
+func mergeBridges(draft *netmap.Map, sides, layouts []side, say func(string)) {
+	var seated, all []netmap.Bridge
+	for shard, s := range layouts {
+		for _, bridge := range s.Seated(uint32(shard)) {
+			seated = append(seated, *bridge)
+		}
+	}
+	for _, s := range sides {
+		all = append(all, s.Bridges...)
+	}
+	all, draft.Bridges = distinct(all), nil
+	for _, bridge := range distinct(slices.Concat(seated, all)) {
+		retired := slices.Contains(draft.Retired, bridge.Key)
+		if draft.WithKey(bridge.Key) != nil || retired && !slices.Contains(seated, bridge) {
+			continue
+		}
+		if retired {
+			draft.Retired = slices.DeleteFunc(draft.Retired, func(key identity.Key) bool { return key == bridge.Key })
+			say(fmt.Sprintf("one side has retired %s, which stays trusted since it has seats: replace it again", bridge.Name))
+		}
+		name := bridge.Name
+		taken := draft.Named(name) != nil
+		if draft.WithSigner(bridge.Key.Signer()) != nil || taken && !slices.Contains(seated, bridge) {
+			say(fmt.Sprintf("%s at %s is left out, since another bridge has its name or the start of its key: add it again", name, bridge.Address))
+			continue
+		}
+		if taken {
+			name = fmt.Sprintf("%.100s-%.8s", name, bridge.Key)
+			say(fmt.Sprintf("two seated bridges are named %s: the one at %s becomes %s, and stops until it is started again", bridge.Name, bridge.Address, name))
+		}
+		bridge = bestListing(bridge.Key, all, sides, say)
+		bridge.Name = name
+		draft.Bridges = append(draft.Bridges, bridge)
+	}
+	place := func(b netmap.Bridge) int {
+		return slices.IndexFunc(all, func(listed netmap.Bridge) bool { return listed.Key == b.Key })
+	}
+	slices.SortFunc(draft.Bridges, func(a, b netmap.Bridge) int { return place(a) - place(b) })
+}
+
+// bestListing goes by the address at which the bridge answers, if the sides differ.
+func bestListing(key identity.Key, all []netmap.Bridge, sides []side, say func(string)) netmap.Bridge {
+	listings := slices.DeleteFunc(slices.Clone(all), func(b netmap.Bridge) bool { return b.Key != key })
+	answers := func(b netmap.Bridge) bool {
+		return slices.ContainsFunc(sides, func(s side) bool { return slices.ContainsFunc(s.survey, func(r Report) bool { return r.isOf(b) }) })
+	}
+	best := listings[max(slices.IndexFunc(listings, answers), 0)]
+	for _, other := range listings {
+		if other != best {
+			say(fmt.Sprintf("%s is at %s, and not at %s: `shardline network add` changes that", best.Name, describeListing(best), describeListing(other)))
+		}
+	}
+	return best
+}
+
+func describeListing(b netmap.Bridge) string {
+	return strings.Join(strings.Fields(b.Address+" "+b.Zone+" "+b.Web), " ")
+}
+
+// settingsThatDiffer names the parts of two maps that differ, apart from their layouts, issuers and histories.
 func settingsThatDiffer(a, b *netmap.Map) (names []string) {
 	parts := func(m netmap.Map) (parts map[string]json.RawMessage) {
 		m.Format, m.Version, m.Lineage, m.Bridges, m.Retired, m.Shards = 0, 0, nil, nil, nil, nil
+		m.Issuers, m.IssuerTurns, m.Tuned = nil, nil, 0
 		text, _ := json.Marshal(m) // It has been signed as JSON.
 		_ = json.Unmarshal(text, &parts)
 		return parts

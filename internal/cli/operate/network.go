@@ -125,6 +125,7 @@ func (n *Network) draft(version uint64, edit Edit) (*netmap.Map, error) {
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
+	draft.NoteChanges(n.Map)
 	for _, move := range movesBetween(n.Map, draft) {
 		shard := &draft.Shards[move.Shard]
 		seat := slices.Index(shard.Seats[:], move.To)

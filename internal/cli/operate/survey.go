@@ -27,11 +27,15 @@ type Report struct {
 	Status *bridge.Status     `json:"status,omitempty"`
 	User   *bridge.UserStatus `json:"user,omitempty"`
 
-	key identity.Key
+	key     identity.Key
+	address string
 	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
 	held   *netmap.Map
 	rivals []*netmap.Map
 }
+
+// isOf reports whether a bridge was asked at the address that it is listed with.
+func (r Report) isOf(b netmap.Bridge) bool { return r.key == b.Key && r.address == b.Address }
 
 // Seat returns the bridge's seat in a shard, or nil if it reports none.
 func (r Report) Seat(shard uint32) *bridge.ShardStatus {
@@ -112,7 +116,7 @@ func (n *Network) visitAll(ctx context.Context, bridges []netmap.Bridge, v visit
 	var visits sync.WaitGroup
 	for i, target := range bridges {
 		visits.Go(func() {
-			survey[i].Name, survey[i].key = target.Name, target.Key
+			survey[i].Name, survey[i].key, survey[i].address = target.Name, target.Key, target.Address
 			if err := v.run(ctx, target, &survey[i]); err != nil {
 				survey[i].Error, survey[i].Status = err.Error(), nil
 			}

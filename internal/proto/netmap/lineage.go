@@ -42,6 +42,16 @@ func LineageOf(parents ...*Map) (lineage []ID) {
 	return lineage[max(len(lineage)-lineageLength, 0):]
 }
 
+// LastInCommon returns the version of the newest map that all of them name as an ancestor, or 0.
+func LastInCommon(maps ...*Map) uint64 {
+	for _, id := range slices.Backward(maps[0].Lineage) {
+		if !slices.ContainsFunc(maps, func(m *Map) bool { return !slices.Contains(m.Lineage, id) }) {
+			return id.version()
+		}
+	}
+	return 0
+}
+
 // Follows reports whether m was made from old, in any number of steps. A map from before m's
 // lineage begins gets the benefit of the doubt.
 func (m *Map) Follows(old *Map) bool {

@@ -31,10 +31,14 @@ type Map struct {
 	Shards []Shard `json:"shards"`
 	// Issuers are the keys that may sign grants.
 	Issuers []identity.Key `json:"issuers"`
+	// IssuerTurns counts how often each key has been added or dropped. Like Tuned, a reader may ignore it.
+	IssuerTurns map[identity.Key]int `json:"issuer_turns,omitempty"`
 	// DialRanges hold every address at which a node may dial a peer.
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`
 	OwnLimits  OwnLimits      `json:"own_limits,omitempty"`
+	// Tuned is the version that last changed a dial range or a limit.
+	Tuned uint64 `json:"tuned,omitempty"`
 
 	// Network is the key that signed the map, and Signed the document. Sign and Parse set them.
 	Network identity.Key `json:"-"`

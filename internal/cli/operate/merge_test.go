@@ -1,0 +1,152 @@
+package operate
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// history signs the maps of one network, which begins with shards on b0, b1 and b2, and spare b3 and b4.
+type history struct {
+	t     *testing.T
+	key   ed25519.PrivateKey
+	first *netmap.Map
+}
+
+func newHistory(t *testing.T, shards int) *history {
+	h, draft := &history{t: t, key: identity.Generate()}, draftOf(5, 5, 0)
+	draft.Version, draft.Issuers = 1, []identity.Key{newKey(), newKey()}
+	draft.Shards = slices.Repeat([]netmap.Shard{{Seats: [3]string{"b0", "b1", "b2"}, Seen: 1}}, shards)
+	h.first = h.sign(&draft, nil)
+	return h
+}
+
+func newKey() identity.Key { return identity.Of(identity.Generate()) }
+
+func (h *history) sign(draft *netmap.Map, err error) (m *netmap.Map) {
+	h.t.Helper()
+	if err == nil {
+		m, err = netmap.Sign(*draft, h.key)
+	}
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return m
+}
+
+func (h *history) after(m *netmap.Map, edits ...Edit) *netmap.Map {
+	h.t.Helper()
+	for _, edit := range edits {
+		m = h.sign((&Network{Map: m}).Preview(edit))
+	}
+	return m
+}
+
+// stale is an `add` from an old copy of the folder, while most bridges are down.
+func (h *history) stale(m *netmap.Map) *netmap.Map {
+	return h.sign((&Network{Map: m}).draft(versionAboveAll(m), addHost("late", newKey())))
+}
+
+func (h *history) merge(sides ...side) *netmap.Map {
+	h.t.Helper()
+	return h.sign(merge(sides, func(line string) { h.t.Log(line) }), nil)
+}
+
+func addHost(name string, key identity.Key) Edit {
+	return Add([]netmap.Bridge{{Name: name, Key: key, Address: "127.0.0.1:2"}})
+}
+
+func setIssuers(keys ...identity.Key) Edit {
+	return func(m *netmap.Map) error { m.Issuers = keys; return nil }
+}
+
+func settle(m *netmap.Map) error { m.Shards[0].Seen = m.Version - 1; return nil }
+
+// running is a side on which the named bridges run a shard, led by the first.
+func running(m *netmap.Map, shard uint32, names ...string) side {
+	s := side{Map: m}
+	for _, name := range names {
+		seat := bridge.ShardStatus{}
+		seat.Shard, seat.Epoch, seat.Cleared, seat.Leader = shard, m.Shards[shard].Epoch, true, names[0]
+		s.survey = append(s.survey, Report{Name: name, key: m.Named(name).Key, held: m, Status: &bridge.Status{MapVersion: m.Version, Shards: []bridge.ShardStatus{seat}}})
+	}
+	return s
+}
+
+func TestAMergeTrustsNoIssuerThatEitherSideHasDropped(t *testing.T) {
+	h := newHistory(t, 1)
+	own, leaked, added := h.first.Issuers[0], h.first.Issuers[1], newKey()
+	dropped := h.after(h.first, setIssuers(own, added))
+	for name, test := range map[string]struct {
+		one, other *netmap.Map
+		want       []identity.Key
+	}{
+		"dropped and added":      {dropped, h.stale(h.first), []identity.Key{own, added}},
+		"trusted again":          {h.after(dropped, setIssuers(own, leaked)), h.stale(dropped), []identity.Key{own, leaked}},
+		"added twice, and ended": {h.after(dropped, setIssuers(own)), h.after(h.stale(h.first), setIssuers(own, leaked, added)), []identity.Key{own}},
+	} {
+		for _, sides := range [][]side{{{Map: test.one}, {Map: test.other}}, {{Map: test.other}, {Map: test.one}}} {
+			m := h.merge(sides...)
+			if len(m.Issuers) != len(test.want) || slices.ContainsFunc(test.want, func(key identity.Key) bool { return !slices.Contains(m.Issuers, key) }) {
+				t.Errorf("%s: the issuers are %v, not %v", name, m.Issuers, test.want)
+			}
+		}
+	}
+}
+
+func TestAMergeKeepsTheSettingsThatWereMadeLast(t *testing.T) {
+	h := newHistory(t, 1)
+	narrowed := h.after(h.first, func(m *netmap.Map) error {
+		m.DialRanges, m.Limits.UserMessageRate = []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}, 7
+		return nil
+	})
+	if m := h.merge(side{Map: h.stale(h.first)}, side{Map: narrowed}); !slices.Equal(m.DialRanges, narrowed.DialRanges) || m.Limits != narrowed.Limits {
+		t.Errorf("the ranges are %v, and the limits %+v", m.DialRanges, m.Limits)
+	}
+}
+
+func TestAMergeMakesNoSeatOfARunningShardCallTheRoll(t *testing.T) {
+	h := newHistory(t, 1)
+	moved := h.after(h.first, Move{From: "b2", To: "b3"}.Apply)
+	if m := h.merge(side{Map: h.stale(h.first)}, running(moved, 0, "b0", "b3")); m.Shards[0] != moved.Shards[0] {
+		t.Errorf("%+v has become %+v", moved.Shards[0], m.Shards[0])
+	}
+}
+
+func TestAMergeGivesAStalledShardItsLatestLayout(t *testing.T) {
+	h := newHistory(t, 1)
+	toB3 := Move{From: "b0", To: "b3"}.Apply
+	stale := h.stale(h.first)
+	for name, test := range map[string]struct{ latest, other *netmap.Map }{
+		"one move":                {h.after(h.first, toB3), stale},
+		"two moves":               {h.after(h.first, toB3, settle, Move{From: "b1", To: "b4"}.Apply), stale},
+		"a move that has settled": {h.after(h.first, toB3, settle), h.after(stale, Move{From: "b0", To: "b4"}.Apply)},
+		"a force":                 {h.after(h.first, toB3, Force([]uint32{0}, []string{"b1"})), stale},
+	} {
+		m := h.merge(side{Map: test.other}, side{Map: test.latest})
+		if got, want := m.Shards[0], test.latest.Shards[0]; got.Seats != want.Seats || got.Epoch != want.Epoch {
+			t.Errorf("%s: the shard is %+v, not %+v", name, got, want)
+		}
+	}
+}
+
+func TestAMergeUnseatsNoBridgeForItsName(t *testing.T) {
+	h := newHistory(t, 2)
+	keys := []identity.Key{newKey(), newKey()}
+	var sides []side
+	for shard, key := range keys {
+		m := h.after(h.first, addHost("new", key), Move{Shard: uint32(shard), From: "b0", To: "new"}.Apply)
+		sides = append(sides, running(m, uint32(shard), "new", "b1"))
+	}
+	m := h.merge(sides...)
+	for shard, key := range keys {
+		if got := m.Seated(uint32(shard))[0]; got.Key != key {
+			t.Errorf("shard %d has gone to %+v", shard, got)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package operate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// bestLayout returns the side that has all that a shard has saved. That is the one on which it runs: without
+// a force there is one at most, since each needs two of the seats from before the fork. If it runs on none,
+// it is the side whose layout came last.
+func bestLayout(sides []side, number uint32, retired []identity.Key) side {
+	parted := netmap.LastInCommon(mapsOf(sides)...)
+	merits := func(s side) []uint64 {
+		shard := s.Shards[number]
+		var runs, forced, settled, moved, trusted uint64
+		if s.survey.Leader(s.Map, number) != "" {
+			runs = 1
+		}
+		// An operator who keeps another side takes back a force that is not known to have begun.
+		if runs == 0 && (shard.Begun() || !sides[0].kept) {
+			forced = shard.Forced
+		}
+		for seat, bridge := range s.Seated(number) {
+			if since := shard.Since[seat]; since > max(parted, shard.Forced) && (runs == 0 || !forkedByForce(sides, number)) {
+				if moved = 1; since <= shard.Seen {
+					settled = max(settled, since)
+				}
+			}
+			if !slices.Contains(retired, bridge.Key) {
+				trusted++
+			}
+		}
+		return []uint64{runs, forced, settled, moved, trusted}
+	}
+	return slices.MaxFunc(sides, func(a, b side) int { return slices.Compare(merits(a), merits(b)) })
+}
+
+func forkedByForce(sides []side, number uint32) bool {
+	first := sides[0].Shards[number]
+	return slices.ContainsFunc(sides, func(s side) bool { return epochsClash(first, s.Shards[number]) || epochsClash(s.Shards[number], first) })
+}
+
+// mergeShard gives a shard the layout of one side, in the draft's names.
+func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say func(string)) {
+	named := func(name string) string {
+		if bridge := best.Named(name); bridge != nil && draft.WithKey(bridge.Key) != nil {
+			return draft.WithKey(bridge.Key).Name
+		}
+		return name
+	}
+	ours := best.Shards[number]
+	shard, clash, differs := ours, false, false
+	for _, s := range sides {
+		theirs := s.Shards[number]
+		for seat, holder := range best.Seated(number) {
+			displaced := s.Seated(number)[seat].Key != holder.Key
+			// Its holder must call the roll again, among seats that have all left the fork behind.
+			if differs = differs || displaced; (displaced || theirs.Since[seat] != ours.Since[seat]) && !best.vouchesFor(number, seat) {
+				shard.Since[seat] = draft.Version
+			}
+			shard.Seats[seat] = named(holder.Name)
+		}
+		if differs = differs || theirs.Epoch != ours.Epoch; epochsClash(ours, theirs) {
+			shard.Epoch, clash = max(shard.Epoch, theirs.Epoch+1), true
+		}
+	}
+	if shard.Survivor = named(shard.Survivor); differs || clash {
+		say(fmt.Sprintf("shard %d has the seats of map %s: %s", number, best.ID(), strings.Join(shard.Seats[:], ", ")))
+	}
+	if clash {
+		shard.Survivor, shard.Forced, shard.Seen, shard.Empty = named(best.fullest(number)), draft.Version, 0, false
+		say(fmt.Sprintf("  It starts epoch %d from the disk of %s, once all three run.", shard.Epoch, shard.Survivor))
+	}
+	if clash || slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {
+		say("  A force has parted the sides. What it saved only on another side is lost, and subscribers that had it get a reset.")
+	}
+	draft.Shards[number] = shard
+}
+
+// vouchesFor reports whether a seat's holder has been cleared by the side's own map, in a layout that
+// runs or has settled. It needs no new roll call, which would wait for both of the others.
+func (s side) vouchesFor(number uint32, seat int) bool {
+	shard := s.Shards[number]
+	return s.survey.Uncleared(s.Map, shard.Seats[seat], number) == "" && (shard.Settled() || s.survey.runs(s.Map, number))
+}
+
+// fullest names the seat that is likeliest to hold all of a shard.
+func (s side) fullest(shard uint32) string {
+	applied := func(name string) uint64 {
+		if seat := s.survey.Of(name).Seat(shard); seat != nil {
+			return seat.Applied
+		}
+		return 0
+	}
+	furthest := slices.MaxFunc(s.Shards[shard].Seats[:], func(a, b string) int { return cmp.Compare(applied(a), applied(b)) })
+	return cmp.Or(s.survey.Leader(s.Map, shard), furthest)
+}
+
+// epochsClash reports whether another map has used a shard's epoch, or a later one, for other messages.
+func epochsClash(ours, theirs netmap.Shard) bool {
+	return theirs.Epoch > ours.Epoch || theirs.Epoch == ours.Epoch && (theirs.Forced != ours.Forced || theirs.Survivor != ours.Survivor)
+}

@@ -1,0 +1,126 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// dropTheIssuer replaces the issuer's key. It returns a copy of the folder from before the old key was
+// dropped, and a user who has a grant from that.
+func dropTheIssuer(t *testing.T, c *cluster.Cluster) (stale string, eve shardline.Options) {
+	issuer, next := filepath.Join(c.Dir, operate.IssuerKeyFile), filepath.Join(c.Dir, "next.pem")
+	oldKey, newKey := strings.TrimSpace(cluster.Run(t, "key", issuer)), strings.TrimSpace(cluster.Run(t, "key", next))
+	eve = c.Options("eve")
+	c.Operate("network", "set", "--issuer", oldKey, "--issuer", newKey)
+	must(os.Rename(next, issuer))
+	stale = copyOfFolder(t, c)
+	c.Operate("network", "set", "--issuer", newKey)
+	return stale, eve
+}
+
+func wantShutOut(t *testing.T, user shardline.Options) {
+	t.Helper()
+	peer, err := shardline.Open(patient(t), user)
+	if err == nil {
+		must(peer.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "grant") {
+		t.Errorf("a grant from the dropped issuer: got %v", err)
+	}
+}
+
+func TestARestoreFromAnOldFolderTrustsNoDroppedIssuer(t *testing.T) {
+	t.Parallel()
+	for _, remembers := range []string{"the hosts", "the backup"} {
+		t.Run(remembers, func(t *testing.T) {
+			t.Parallel()
+			c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+			c.AwaitHealthy()
+			c.Peers[0].Kill()
+			survivor, backup := c.Bridges[0], mustBackUp(t, c, c.Bridges[0])
+			stale, eve := dropTheIssuer(t, c)
+			if remembers == "the backup" {
+				backup = mustBackUp(t, c, survivor)
+			}
+			if putBack(c, map[*cluster.Node]string{survivor: backup}); remembers == "the backup" {
+				forgetMaps(c)
+			}
+			copyFolder(stale, c.Dir)
+			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+			startWithTheMap(c)
+			eachNode(c.Bridges, (*cluster.Node).AwaitReady)
+			awaitFault(t, c, "network reconcile")
+			wantShutOut(t, eve)
+			c.Operate("network", "reconcile", "--yes")
+			c.AwaitHealthy()
+			wantShutOut(t, eve)
+		})
+	}
+}
+
+// forgetMaps is part of the loss of every host.
+func forgetMaps(c *cluster.Cluster) {
+	for _, bridge := range c.Bridges {
+		must(os.RemoveAll(filepath.Join(c.Dir, "config", bridge.Name+".map.forks")))
+	}
+}
+
+func TestBridgesThatAreGivenAnOlderMapGoByTheOneThatTheyHad(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AwaitHealthy()
+	c.Peers[0].Kill()
+	stale, eve := dropTheIssuer(t, c)
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	copyFolder(stale, c.Dir)
+	startWithTheMap(c)
+	c.AwaitHealthy()
+	wantShutOut(t, eve)
+}
+
+func TestAFolderWhoseIssuerAnotherSideHasDroppedCanEndTheFork(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AwaitHealthy()
+	c.Peers[0].Kill()
+	oldest := copyOfFolder(t, c)
+	_, eve := dropTheIssuer(t, c)
+	forked := signAlone(oldest, operate.Add([]netmap.Bridge{{Name: "late", Key: identity.Of(identity.Generate()), Address: cluster.FreeAddress(t)}}), operate.Remove("late"))
+	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: forked, c.Bridges[1]: forked, c.Bridges[2]: forked})
+	eachNode(c.Bridges, (*cluster.Node).AwaitReady)
+	wantShutOut(t, eve)
+	wantFailure(t, networkIn(t, oldest, "reconcile", "--yes"), "network publish")
+	cluster.WriteFile(filepath.Join(oldest, operate.IssuerKeyFile), string(cluster.Must(os.ReadFile(filepath.Join(c.Dir, operate.IssuerKeyFile)))))
+	networkIn(t, oldest, "publish")
+	c.AwaitHealthy()
+	wantShutOut(t, eve)
+}
+
+func TestReconcileKeepsTheAddressAtWhichABridgeAnswers(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AwaitHealthy()
+	right := *c.Map().Named(c.Bridges[2].Name)
+	wrong := right
+	wrong.Address = cluster.FreeAddress(t)
+	moved := signAlone(c.Dir, operate.Add([]netmap.Bridge{wrong}))
+	other := signAlone(copyOfFolder(t, c), operate.Add([]netmap.Bridge{right}))
+	kept := signAlone(c.Dir, operate.Add(nil))
+	c.Peers[0].Kill()
+	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[0]: kept, c.Bridges[1]: kept, c.Bridges[2]: other})
+	awaitAnswers(t, c.Bridges...)
+	wantText(t, c.Operate("network", "reconcile", "--yes"), fmt.Sprintf("%s is at %s", right.Name, right.Address))
+	if c.AwaitHealthy(); !slices.Contains(c.Map().Bridges, right) || !c.Map().Follows(moved) {
+		t.Errorf("the bridges are %+v", c.Map().Bridges)
+	}
+}
