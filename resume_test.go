@@ -34,7 +34,7 @@ type holder struct {
 
 	readyAt       time.Time
 	held, dropped map[shardline.ID]string
-	// place is the last seq that it has had or been told of, and told the last of a gap, in each channel.
+	// place is the seq of its last message or reset, and told the last of a gap, in each channel.
 	place, told  map[string]uint64
 	expiredUntil map[int]shardline.ID
 }
@@ -54,7 +54,7 @@ func (h *holder) take(t *testing.T, e heard) {
 			h.readyAt = time.Now()
 		}
 	case shardline.EventMessage:
-		if e.seq <= h.place[e.channel] {
+		if e.seq <= h.place[e.channel] || h.held[e.id] != "" {
 			t.Errorf("%s got %s #%d after #%d", h.name, e.channel, e.seq, h.place[e.channel])
 		}
 		h.held[e.id], h.place[e.channel] = e.channel, e.seq
@@ -66,7 +66,7 @@ func (h *holder) take(t *testing.T, e heard) {
 		for id, channel := range h.held {
 			if channel == e.channel && id.Seq() > e.seq || e.channel == "" && int(id.Shard()) == e.shard && id.Compare(e.id) > 0 {
 				delete(h.held, id)
-				h.dropped[id], h.place[channel] = channel, min(h.place[channel], id.Seq()-1)
+				h.dropped[id], h.place[channel] = channel, e.seq
 			}
 		}
 		h.told[e.channel] = min(h.told[e.channel], e.seq)
