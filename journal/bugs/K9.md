@@ -1,16 +1,22 @@
-# Wrong clocks expired messages early, and two that are ahead at a start leave messages' times ahead
+# Wrong clocks expired messages early, and two that are wrong alike give messages wrong times
 
 **State:** partly fixed
 
 It was known from [the work on clocks](../wrong-clocks.md), and a model-run tester of the core showed both halves.
 
-**Early expiry is [fixed](core-posts-after-sleep-expire-early.md),** for whatever the clocks do while retention is on. Turning it on has only the clocks and the stamps to go by.
+**Early expiry is [fixed](core-posts-after-sleep-expire-early.md),** also [across a change of leader](clocks-new-leader-expires-early.md), for whatever the clocks do while retention is on. Turning it on has only the clocks and the stamps to go by.
+The price is lateness: by the length of a sleep, an outage or a step, for the messages from before it.
 
-**Times that stay ahead are open.** The bridges restart, two of them 12 hours ahead, and those are put right. Posts are stamped ahead for a day, and a query by time lacks them.
-The seats see exactly the same after an outage of 12 hours from which one host returns with its old time, as a host without a battery does. That is one wrong clock, which must disturb nothing, so the shard has to stamp by the other two at once.
-From then on IDs must ascend, and no message may come before a time that a reader was told is complete. The tester suggested waiting while the third clock disagrees. That stamps posts wrongly, or stalls them, under the single fault, and only helps if the two are put right within the wait. It was not built.
+**Also fixed:** [two clocks that are briefly ahead at a start](core-K9-two-fast-clocks-at-start.md), and [a sleep that the kernel counts](clocks-sleep-is-not-counted.md).
 
-The same holds for a step while the shard runs: three hosts that have slept look like a time server that is wrong. For 10 s grants are judged by the old time, and posts have it for a further thousandth of the step.
-A clock that counts a host's sleep (`CLOCK_BOOTTIME`) could tell the two apart on a laptop, though not in a paused virtual machine. It was not tried.
+**Open, and why no fix is possible.** In each row the seats see exactly the same in both cases, and the right answers differ.
 
-`TestTwoClocksThatAreAheadAtAStartLeaveNoTimeAhead` shows it, and is expected to fail.
+| they see | one case | the other | they choose |
+| --- | --- | --- | --- |
+| At a start, two clocks are 12 hours past the log and one is not, for over 30 s | Two are ahead | One has missed an outage | The two. Waiting for ever would let one wrong clock stop a shard. |
+| At a start, all three are 12 hours past the log | All are ahead | An outage | The clocks. |
+| All three step forward while the shard runs | A wrong time server | Paused virtual machines, or a time server that has been mended | The old time for 10 s for grants, and for a further thousandth of the step for posts. |
+
+A stamp that is ahead cannot be taken back: IDs must ascend, and no message may come before a time that a reader was told is complete. So messages' times stay ahead for twice the error, and queries by time go by them.
+
+`TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead` shows the first row, and is expected to fail.

@@ -11,4 +11,4 @@ By reading, two more ways to be early went with it: a follower's age ran at full
 
 The cost: messages from before a sleep or an outage are late by all of its length, where twice the speed made some of it up. A network that runs a third of the day keeps messages three times as long. `Batch` and `Progress` have two more fields.
 
-The post is still stamped early: see [K9](K9.md). Tests: `TestAPostJustAfterTheHostsWakeIsKeptForTheWholeRetention`, and `TestNoClocksExpireAMessageEarly` for random steps, sleeps and restarts.
+The post is still stamped early, unless [the kernel has counted the sleep](clocks-sleep-is-not-counted.md): see [K9](K9.md). Tests: `TestAPostJustAfterTheHostsWakeIsKeptForTheWholeRetention`, and `TestNoClocksExpireAMessageEarly` for random steps, sleeps and restarts.

@@ -5,6 +5,6 @@
 A model-run tester of the core stopped one bridge's monotonic clock for 40 s. After it woke, a grant that had ended meanwhile posted and read there.
 
 The seat's trusted time woke up behind, and it doubted its leader's for 10 s, as a leader doubts a step. A follower takes its leader's time at once, since the leader has done the doubting.
-If the hosts sleep together, the leader's own 10 s remain: see [K9](K9.md).
+That left hosts that sleep together, and a bridge that wakes without its links: see [the second fix](clocks-sleep-is-not-counted.md).
 
 Test: `TestAFollowerThatHasSleptTakesItsLeadersTimeAtOnce`.

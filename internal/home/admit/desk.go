@@ -141,6 +141,9 @@ func (d *Desk) Serve(now time.Duration) (more bool, err error) {
 		more, err = d.fillEntry()
 		d.refuseOverdue()
 		d.log.SetBudget(d.budget.bequest(now))
+	case status.Untimed:
+		d.openAt = now
+		d.TurnAway(problem(wire.Code_CODE_UNAVAILABLE, "the shard waits for its bridges' clocks to agree"))
 	case d.log.Leads():
 		// It is settling in or handing over.
 		d.openAt = now

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardline/shardline/internal/base/uptime"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -177,7 +178,10 @@ func (s *seat) loop() {
 	defer s.finish()
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	watch := uptime.Start(uptime.System())
 	for ticked := false; s.ctx.Err() == nil; {
+		_, slept := watch.Read()
+		s.core.SetSleep(slept)
 		now := time.Since(s.host.started)
 		s.core.SetTime(now, s.host.config.Clock())
 		for _, event := range s.events.take() {

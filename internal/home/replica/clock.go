@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,13 +12,12 @@ import (
 )
 
 const (
-	// agreement is how close two wall clocks must be to vouch for each other.
-	agreement = time.Second
-	sampleAge = 2 * time.Second
 	// A step of the wall clocks is trusted once it has stood for doubtTime. Group time follows one forward
-	// after a further leapShare-th of its size: 29 s for a night's sleep, and 9 hours for a year.
+	// after a further leapShare-th of its size: 29 s for a night's pause, and 9 hours for a year.
 	doubtTime = 10 * time.Second
 	leapShare = 1000
+	// startWait is how long a group that starts gives time servers to settle a dispute among its clocks.
+	startWait = 30 * time.Second
 )
 
 // clock keeps three times. The more harm a wrong one does, the more slowly it follows the wall
@@ -28,6 +27,11 @@ type clock struct {
 	elapsed time.Duration
 	wall    chain.Stamp
 	samples [netmap.Seats]sample
+	// slept is how long this host has slept in all, and missed how much of that the times have yet to make up.
+	slept, missed chain.Stamp
+	wokeAt        time.Duration
+	// running is set once group time has made up the outage before this process, of which only the wall clocks can tell.
+	running bool
 
 	// trusted is the wall time that two seats agree on. It judges grants, and can go back.
 	trusted  chain.Stamp
@@ -44,36 +48,20 @@ type clock struct {
 	aging
 }
 
-// sample is another seat's wall clock, and when it was heard. By then it had gone on by up to a round trip.
-type sample struct {
-	wall, roundTrip chain.Stamp
-	at              time.Duration
-	// lead is how far this seat's clock was ahead of wall.
-	lead int64
-}
-
 func span(d time.Duration) chain.Stamp {
 	return chain.Stamp(d/time.Millisecond)<<16 + chain.Stamp(d%time.Millisecond)<<16/1e6
-}
-
-func (c *clock) sample(seat int, e *savepb.Envelope) {
-	s := sample{wall: chain.Stamp(e.Wall), roundTrip: span(agreement), at: c.elapsed, lead: int64(c.wall) - int64(e.Wall)}
-	if e.WallLead != nil {
-		// The clocks' difference is in both leads, and cancels out.
-		s.roundTrip = chain.Stamp(max(s.lead+*e.WallLead, 0))
-	}
-	c.samples[seat] = s
 }
 
 // tell gives an envelope this seat's times.
 func (c *clock) tell(seat int, e *savepb.Envelope) {
 	e.Wall, e.Stamp, e.Trusted = uint64(c.wall), uint64(c.now), uint64(c.trusted)
+	if c.disputed() {
+		e.Stamp = 0
+	}
 	if s := c.samples[seat]; s.wall != 0 {
 		e.WallLead = proto.Int64(s.lead)
 	}
 }
-
-func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
 
 // passed takes in what the log says.
 func (c *clock) passed(progress *savepb.Progress) {
@@ -86,15 +74,41 @@ func (c *clock) passed(progress *savepb.Progress) {
 
 // told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
-	if c.now = chain.Stamp(e.Stamp); e.Trusted != 0 {
-		c.trusted, c.doubting = chain.Stamp(e.Trusted), false
+	if c.now = cmp.Or(chain.Stamp(e.Stamp), c.now); e.Trusted != 0 {
+		c.missed -= c.missedUntil(chain.Stamp(e.Trusted))
+		c.trusted, c.doubting, c.running = chain.Stamp(e.Trusted), false, c.running || e.Stamp != 0
 	}
+}
+
+// wake takes in a sleep of this host. It moves no time by itself, since it is measured by one hardware clock.
+func (c *clock) wake(slept chain.Stamp) {
+	if slept > c.slept {
+		if c.running {
+			c.missed += slept - c.slept
+		}
+		c.slept, c.wokeAt, c.samples = slept, c.elapsed, [netmap.Seats]sample{}
+	}
+}
+
+// missedUntil returns how much of the way from the trusted time to another is explained by sleep.
+func (c *clock) missedUntil(wall chain.Stamp) chain.Stamp {
+	return min(c.missed, max(wall, c.trusted)-c.trusted)
+}
+
+func (c *clock) woken() bool { return c.missed > span(agreement) }
+
+// disputed is true while a leader waits out startWait, and on its followers.
+func (c *clock) disputed() bool { return !c.running && c.trusted != 0 }
+
+// unsure reports whether a leader must date nothing yet. The first envelopes after a sleep may be from before it.
+func (c *clock) unsure() bool {
+	return c.disputed() || c.woken() && c.elapsed-c.wokeAt < sampleAge
 }
 
 // consider takes a wall time that two seats vouch for.
 func (c *clock) consider(wall chain.Stamp) {
 	switch {
-	case c.trusted == 0 || agree(wall, c.trusted) || c.doubting && c.elapsed-c.doubtedAt >= doubtTime:
+	case !c.running || agree(wall, c.trusted) || c.doubting && c.elapsed-c.doubtedAt >= doubtTime:
 		c.trusted, c.doubting = wall, false
 	case !c.doubting:
 		c.doubting, c.doubtedAt = true, c.elapsed
@@ -122,27 +136,36 @@ func (c *clock) advance(elapsed time.Duration, wall chain.Stamp, leading bool) {
 }
 
 func (c *clock) followWalls(step chain.Stamp) {
-	// Nothing says how long a group that has just started was down.
-	starting := c.trusted == 0
-	agreed, ok := c.agreed()
+	walls := c.walls()
+	agreed, ok := c.agreed(walls)
 	if ok {
+		slept := c.missedUntil(agreed)
+		c.trusted, c.missed = c.trusted+slept, c.missed-slept
+		c.now = max(c.now, min(c.now+slept, c.trusted))
 		c.consider(agreed)
 	} else {
 		agreed = c.trusted
 	}
-	if c.trusted == 0 {
+	if c.trusted == 0 || !c.running && c.awaitsSlowest(walls[0]) {
 		c.slowSince = 0
 		return
 	}
-	c.steer(min(agreed, c.trusted), step, starting)
+	c.steer(min(agreed, c.trusted), step)
+	c.running = true
+}
+
+// awaitsSlowest holds back the first leap of group time, which can never be undone, while one clock says that the
+// outage was much shorter. A clock that is behind the log is wrong for certain.
+func (c *clock) awaitsSlowest(slowest chain.Stamp) bool {
+	return slowest+span(agreement) >= c.now && c.trusted > slowest+span(startWait) && c.elapsed-c.levelAt < startWait
 }
 
 // steer moves group time, which has just gone on by step, towards a goal.
-func (c *clock) steer(goal, step chain.Stamp, starting bool) {
+func (c *clock) steer(goal, step chain.Stamp) {
 	switch {
 	case goal < c.now:
 		c.now, c.levelAt = max(goal, c.now-step/2), c.elapsed
-	case starting || agree(c.now, goal) || span(c.elapsed-c.levelAt) >= (goal-c.now)/leapShare:
+	case !c.running || agree(c.now, goal) || span(c.elapsed-c.levelAt) >= (goal-c.now)/leapShare:
 		c.now, c.levelAt = goal, c.elapsed
 	}
 	if c.now <= c.trusted+span(agreement) {
@@ -150,29 +173,4 @@ func (c *clock) steer(goal, step chain.Stamp, starting bool) {
 	} else if c.slowSince == 0 {
 		c.slowSince = c.now
 	}
-}
-
-// agreed returns the middle of the seats' wall clocks, and whether two of them vouch for it. A seat that
-// trusts no time yet takes it however far apart they are, since any other time would be further off.
-func (c *clock) agreed() (chain.Stamp, bool) {
-	walls := append(make([]chain.Stamp, 0, netmap.Seats), c.wall)
-	for _, s := range c.samples {
-		if age := c.elapsed - s.at; s.wall != 0 && (age <= sampleAge || c.trusted == 0) {
-			wall := s.wall + span(age)
-			if agree(wall, c.wall) {
-				// As much of the difference as the network can explain is no difference.
-				wall = min(max(c.wall, wall), wall+s.roundTrip)
-			}
-			walls = append(walls, wall)
-		}
-	}
-	slices.Sort(walls)
-	switch {
-	case len(walls) == netmap.Seats:
-		return walls[1], c.trusted == 0 || agree(walls[0], walls[1]) || agree(walls[1], walls[2])
-	case len(walls) == 2 && agree(walls[0], walls[1]):
-		// The time so far stands in for the third.
-		return min(max(c.trusted, walls[0]), walls[1]), true
-	}
-	return walls[0], c.now == 0
 }

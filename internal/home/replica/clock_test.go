@@ -138,12 +138,16 @@ func TestNoClocksExpireAMessageEarly(t *testing.T) {
 		spans := rapid.SampledFrom([]time.Duration{0, 15 * time.Second, 20 * time.Minute, 50 * time.Minute, 3 * time.Hour})
 		for range 8 {
 			k.off = rapid.SampledFrom([]time.Duration{0, 0, -year, -day, -10 * time.Minute, 10 * time.Minute, day, year}).Draw(r, "off")
-			switch rapid.IntRange(0, 3).Draw(r, "fault") {
+			switch rapid.IntRange(0, 4).Draw(r, "fault") {
 			case 0:
 				k.restart(spans.Draw(r, "down"))
 			case 1:
 				k.real += spans.Draw(r, "asleep")
 			case 2:
+				asleep := spans.Draw(r, "suspended")
+				k.real += asleep
+				k.wake(k.slept + span(asleep))
+			case 3:
 				k.waitForAQuorum(spans.Draw(r, "leaderless"))
 			}
 			k.run(spans.Draw(r, "running"), 5*time.Second)
@@ -168,13 +172,13 @@ func TestAFollowerThatHasSleptTakesItsLeadersTimeAtOnce(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/K9.md.
-func TestTwoClocksThatAreAheadAtAStartLeaveNoTimeAhead(t *testing.T) {
+// This is expected to fail: see journal/bugs/K9.md. Package groupsim has the clocks that are put right sooner.
+func TestTwoClocksThatStayAheadAfterAStartLeaveNoTimeAhead(t *testing.T) {
 	k := &keeper{t: t, progress: new(savepb.Progress)}
 	k.run(time.Minute, time.Second)
 	k.restart(0)
 	k.off, k.samples[2] = 12*time.Hour, sample{wall: chain.StampAt(dawn.Add(k.real))}
-	k.run(time.Second, time.Second)
+	k.run(2*startWait, time.Second)
 	k.off = 0
 	if k.run(time.Minute, time.Second); !agree(k.now, chain.StampAt(dawn.Add(k.real))) {
 		t.Skipf("expected to fail (K9): messages are stamped %v ahead", k.now.Time().Sub(dawn.Add(k.real)))
@@ -217,5 +221,21 @@ func TestASeatThatIsElectedBeforeItHasAppliedExpiresNothingEarly(t *testing.T) {
 	k.passed(k.progress)
 	if k.run(2*time.Hour, time.Second); k.early > 10*time.Second {
 		t.Errorf("messages expired up to %v early", k.early)
+	}
+}
+
+func TestAnEnvelopeFromBeforeASleepDoesNotLetALeaderDateMessages(t *testing.T) {
+	k := &keeper{t: t, progress: new(savepb.Progress)}
+	k.run(time.Minute, time.Second)
+	old := &savepb.Envelope{Wall: uint64(k.wall)}
+	k.real += time.Hour
+	k.wake(span(time.Hour))
+	k.advance(k.elapsed, chain.StampAt(dawn.Add(k.real)), true)
+	k.sample(1, old)
+	if k.advance(k.elapsed, k.wall, true); !k.unsure() {
+		t.Errorf("it would date them %v early", k.wall.Time().Sub(k.now.Time()))
+	}
+	if k.run(time.Millisecond, time.Millisecond); k.unsure() || !agree(k.now, k.wall) {
+		t.Error("a new envelope did not give it the time")
 	}
 }

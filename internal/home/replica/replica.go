@@ -82,7 +82,9 @@ type Status struct {
 	Space    savepb.Space
 	// Settled is set on a leader that has applied all that earlier leaders committed.
 	Settled bool
-	// Open is set on a settled leader that is not handing over. It takes proposals.
+	// Untimed is set on a leader that does not know the time well enough to date a message.
+	Untimed bool
+	// Open is set on a settled leader that knows the time and is not handing over. It takes proposals.
 	Open bool
 }
 
@@ -157,6 +159,9 @@ func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 	r.learnTimeFromLog()
 }
 
+// SetSleep tells how long the host has slept since New, which elapsed leaves out. It comes before SetTime.
+func (r *Replica) SetSleep(slept time.Duration) { r.clock.wake(span(slept)) }
+
 func (r *Replica) learnTimeFromLog() {
 	r.clock.passed(r.progress)
 	r.clock.prepareAging(r.progress, r.layout.Retention)
@@ -201,7 +206,8 @@ func (r *Replica) Status() Status {
 		raftStatus := r.node.BasicStatus()
 		status.Term, status.Leader = raftStatus.GetTerm(), seatOf(raftStatus.Lead)
 		status.Settled = status.Leader == r.config.Seat && r.progress.Term == status.Term
-		status.Open = status.Settled && raftStatus.LeadTransferee == raft.None && r.doubt == ""
+		status.Untimed = status.Leader == r.config.Seat && r.clock.unsure()
+		status.Open = status.Settled && !status.Untimed && raftStatus.LeadTransferee == raft.None && r.doubt == ""
 	}
 	return status
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/uptime"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -46,6 +47,7 @@ type Hub struct {
 	// crowd lines up the callers of LockBehind.
 	crowd   sync.Mutex
 	mu      sync.Mutex
+	watch   *uptime.Stopwatch
 	slots   map[wire.LinkID]*slot
 	lastID  wire.LinkID
 	unsent  []*link.Link
@@ -63,7 +65,7 @@ type slot struct {
 
 // New returns a hub whose timer starts at the first Unlock.
 func New(driver Driver) *Hub {
-	h := &Hub{driver: driver, start: time.Now(), slots: map[wire.LinkID]*slot{}, armedAt: wire.Never}
+	h := &Hub{driver: driver, start: time.Now(), watch: uptime.Start(uptime.System()), slots: map[wire.LinkID]*slot{}, armedAt: wire.Never}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.timer = time.AfterFunc(wire.Never, func() {
 		if !h.timerFirst.Load() {
@@ -104,7 +106,13 @@ func (h *Hub) Go(task func()) {
 // Lock takes the lock and returns the cores' time.
 func (h *Hub) Lock() time.Duration {
 	h.mu.Lock()
-	return time.Since(h.start)
+	return h.now()
+}
+
+// now counts the host's sleep, which is then a pause like any other. Grants and tickets end during it.
+func (h *Hub) now() time.Duration {
+	awake, slept := h.watch.Read()
+	return awake + slept
 }
 
 // LockBehind is Lock for work of which there can be thousands at once. Only one such caller waits
@@ -119,9 +127,9 @@ func (h *Hub) LockBehind() time.Duration {
 func (h *Hub) Unlock() {
 	if due := h.driver.Deadline(); (due < h.armedAt || due-h.armedAt > postponeBy) && h.ctx.Err() == nil {
 		h.armedAt = due
-		now := time.Since(h.start)
-		h.firesAt.Store(int64(max(due, now)))
-		h.timer.Reset(due - now)
+		wait := max(due-h.now(), 0)
+		h.firesAt.Store(int64(time.Since(h.start) + wait))
+		h.timer.Reset(wait)
 	}
 	unsent := h.unsent
 	h.unsent = nil

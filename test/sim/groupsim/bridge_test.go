@@ -169,7 +169,7 @@ func (b *bridge) read(done func()) {
 }
 
 // Clocks and the methods below make a bridge a seat.Machine.
-func (b *bridge) Clocks() (time.Duration, time.Time) { return b.now, dawn.Add(b.now + b.skew) }
+func (b *bridge) Clocks() (time.Duration, time.Time) { return b.now, b.trueTime().Add(b.skew) }
 
 func (b *bridge) TimeFor(job seat.Job) time.Duration {
 	switch job {

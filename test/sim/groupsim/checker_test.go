@@ -95,7 +95,7 @@ func (w *world) attempt(b *bridge, s *send) {
 	}
 	frame := &wire.Send{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
-		Payload: []byte(s.key), ExpiresMs: dawn.Add(w.now + attemptLife).UnixMilli(), Epoch: w.layout.Epoch,
+		Payload: []byte(s.key), ExpiresMs: w.trueTime().Add(attemptLife).UnixMilli(), Epoch: w.layout.Epoch,
 		Term: w.heard[w.layout.Epoch],
 	}
 	if s.resalted {
@@ -185,7 +185,7 @@ func (w *world) checkMessage(channel int, m seat.Message) {
 		broken("cursor %+v names two messages", key)
 	}
 	w.hashes[key] = m.Hash
-	if ahead := m.ID().Time().Sub(dawn.Add(w.now)); ahead > 2*time.Second {
+	if ahead := m.ID().Time().Sub(w.trueTime()); ahead > 2*time.Second {
 		broken("a message is stamped %v ahead of true time", ahead)
 	}
 }

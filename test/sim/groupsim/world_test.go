@@ -33,10 +33,11 @@ var fair = weather{delay: ms, jitter: ms / 2, sync: ms, keepBytes: 1 << 20}
 
 type world struct {
 	weather
-	rand    *rand.Rand
-	now     time.Duration
-	agenda  agenda.Of[func()]
-	bridges [bridges]*bridge
+	rand *rand.Rand
+	// skipped is the true time that has passed beside now, while all hosts were down or asleep.
+	now, skipped time.Duration
+	agenda       agenda.Of[func()]
+	bridges      [bridges]*bridge
 	// layout is the newest that has been published.
 	layout  replica.Layout
 	blocked [bridges][bridges]bool
@@ -64,6 +65,8 @@ func newWorld(seed uint64, conditions weather) *world {
 	}
 	return w
 }
+
+func (w *world) trueTime() time.Time { return dawn.Add(w.now + w.skipped) }
 
 func (w *world) after(delay time.Duration, run func()) { w.agenda.Add(w.now+delay, run) }
 

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+const (
+	// agreement is how close two wall clocks must be to vouch for each other.
+	agreement = time.Second
+	sampleAge = 2 * time.Second
+)
+
+// sample is another seat's wall clock, and when it was heard. By then it had gone on by up to a round trip.
+type sample struct {
+	wall, roundTrip chain.Stamp
+	at              time.Duration
+	// lead is how far this seat's clock was ahead of wall.
+	lead int64
+}
+
+func (c *clock) sample(seat int, e *savepb.Envelope) {
+	s := sample{wall: chain.Stamp(e.Wall), roundTrip: span(agreement), at: c.elapsed, lead: int64(c.wall) - int64(e.Wall)}
+	if e.WallLead != nil {
+		// The clocks' difference is in both leads, and cancels out.
+		s.roundTrip = chain.Stamp(max(s.lead+*e.WallLead, 0))
+	}
+	c.samples[seat] = s
+}
+
+func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
+
+// walls returns the wall clocks of this seat and those in touch, slowest first.
+func (c *clock) walls() []chain.Stamp {
+	walls := append(make([]chain.Stamp, 0, netmap.Seats), c.wall)
+	for _, s := range c.samples {
+		if age := c.elapsed - s.at; s.wall != 0 && (age <= sampleAge || !c.running) {
+			wall := s.wall + span(age)
+			if agree(wall, c.wall) {
+				// As much of the difference as the network can explain is no difference.
+				wall = min(max(c.wall, wall), wall+s.roundTrip)
+			}
+			walls = append(walls, wall)
+		}
+	}
+	slices.Sort(walls)
+	return walls
+}
+
+// agreed returns the middle of the wall clocks, and whether two of them vouch for it. After an outage or
+// a sleep it is taken however far apart they are, since the time so far would be further off.
+func (c *clock) agreed(walls []chain.Stamp) (chain.Stamp, bool) {
+	switch {
+	case len(walls) == netmap.Seats:
+		return walls[1], !c.running || c.woken() || agree(walls[0], walls[1]) || agree(walls[1], walls[2])
+	case len(walls) == 2 && agree(walls[0], walls[1]):
+		// The time so far stands in for the third.
+		return min(max(c.trusted, walls[0]), walls[1]), true
+	}
+	return walls[0], c.now == 0
+}
