@@ -20,6 +20,8 @@ import (
 const (
 	waitingToCompare = "both other seats to agree with its data"
 	comparePoll      = 50 * time.Millisecond
+	// compareRetry is long, since a seat may be down for hours and the other lists all its channels each time.
+	compareRetry = time.Minute
 )
 
 // comparison is one with another seat.
@@ -36,7 +38,7 @@ func (s *seat) keepComparing() {
 			return
 		} else if err != nil {
 			s.logger.Debug("could not compare with both other seats", "error", err)
-			pause = scrubDelay
+			pause = compareRetry
 		}
 		rest(s.ctx, mendRest)
 		// The questions that this one's have set off must not set off more.

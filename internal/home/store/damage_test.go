@@ -134,7 +134,11 @@ func TestNoHarmToItsFilesGivesAStoreAStateThatItNeverHad(t *testing.T) {
 	}
 	harms := l.harms(random)
 	for _, first := range harms {
-		for _, second := range []harm{{"nothing else", func(vfs.FS) {}}, harms[random.IntN(len(harms))], harms[random.IntN(len(harms))]} {
+		seconds := []harm{{"nothing else", func(vfs.FS) {}}, harms[random.IntN(len(harms))], harms[random.IntN(len(harms))]}
+		if testing.Short() {
+			seconds = seconds[:1]
+		}
+		for _, second := range seconds {
 			if err := l.survive(first, second); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrRotten) {
 				t.Errorf("%s, %s: %v", first.name, second.name, err)
 			}
