@@ -169,8 +169,9 @@ func (w *readersWorld) newReader(number int) *holder {
 
 // isolate cuts some bridges off from the others, and leaves peers their links.
 func isolate(n *testnet.Network, bridges ...string) {
+	m := n.Map
 	n.Cables.Cut(func(from, to string) bool {
-		return from != to && n.Map.Named(from) != nil && n.Map.Named(to) != nil && (slices.Contains(bridges, from) || slices.Contains(bridges, to))
+		return from != to && m.Named(from) != nil && m.Named(to) != nil && (slices.Contains(bridges, from) || slices.Contains(bridges, to))
 	})
 }
 
@@ -253,6 +254,9 @@ func TestAReaderHoldsAllOfHistoryButTheGapsThatItWasToldOf(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*resumeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if testing.Short() && seed != 1 {
+				t.Skip("one seed has every kind of fault")
+			}
 			limits := func(l *netmap.Limits) { l.RetentionSeconds = int64(seed % 2 * 45) }
 			testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond, Limits: limits}, func(t *testing.T, n *testnet.Network) {
 				playReaders(t, newReadersWorld(t, n, seed))
