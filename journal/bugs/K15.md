@@ -1,6 +1,6 @@
 # `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead
 
-**State:** fixed
+**State:** partly fixed
 
 It was a known exception, and a model-run tester of leads showed it. The command signed its own machine's time, and bridges take an `iat` up to 5 minutes ahead.
 
@@ -9,4 +9,4 @@ The cost: while one backend's clock is ahead, a new grant from another lets the 
 
 What remains: if no grant of that backend has reached any bridge for five minutes, its lead is unknown, and a grant that it issued within the lead and that is first shown after the command is spared. Only voiding five minutes ahead every time would close that, and would keep every user who is let back in waiting as long.
 
-Test: `TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead`, which failed first.
+Test: `TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead`, which failed first. `TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard
 
-**State:** fixed
+**State:** partly fixed
 
 It was a known exception. A model-run tester of leads showed the first half on new links. The second showed in the relay's core: one that was cut off from its bridge, or whose bridge was, went on passing its parent's messages down.
 
@@ -9,4 +9,4 @@ A relay serves a channel only for 5 s (plus the bridge's stated slack) after its
 
 What remains: a relay that has just lost touch can serve a revoked user for those 5 s, where one in touch takes 2 s. A shorter time would break every tree at each failover. Relays of 0.3.0, and tickets from its bridges, keep the old fault.
 
-Tests: `TestARelayEndsTheTicketsOfADroppedIssuerOrABannedUser` and `TestARelayThatMayHaveMissedABanPassesNothingOn`, which failed first.
+Tests: `TestARelayEndsTheTicketsOfADroppedIssuerOrABannedUser` and `TestARelayThatMayHaveMissedABanPassesNothingOn`, which failed first. `TestARelayThatHasJustLostTouchStopsWithinTwoSeconds` shows what remains, and is expected to fail.

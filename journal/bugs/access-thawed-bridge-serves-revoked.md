@@ -9,4 +9,4 @@ Bans travel with messages (`internal/bridge/bans.go`): every link between bridge
 A digest in each `Fresh` was considered. It would have held every club's message for a tick, and does not cover a seat that feeds itself. A lease would have stalled delivery whenever comparisons were slow.
 The cost: a new ban is one small frame on every link between bridges, a feed link's Hello has 2 KB of digests, and a seats' link that opens on differing bans waits two round trips. A bridge of 0.3.0 keeps its own fault until it is upgraded.
 
-Test: `TestABridgeThatMissedABanGivesAndTakesNothingForItsUser`, which failed first.
+Test: `TestABridgeThatMissedABanGivesAndTakesNothingForItsUser`, which failed first on a saved post. The leaked message is a race that it did not show on the old code; the tester's script did, and holds now.

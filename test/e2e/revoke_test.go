@@ -229,3 +229,16 @@ func TestARestoreKeepsTheRevocationsSinceItsBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	eve := withOneGrant(c, "eve", 4*time.Minute)
+	c.Operate("revoke", "eve")
+	peer, err := shardline.Open(patient(t), eve)
+	if err != nil {
+		t.Fatalf("the user got %v: make this an ordinary test, and take K15 off the README's known issues", err)
+	}
+	_ = peer.Close()
+	t.Skip("expected to fail, see journal/bugs/K15.md: the user is let in")
+}

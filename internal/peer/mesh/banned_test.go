@@ -61,3 +61,16 @@ func TestARelayThatMayHaveMissedABanPassesNothingOn(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatHasJustLostTouchStopsWithinTwoSeconds(t *testing.T) {
+	r := newRelay()
+	r.adopts(firstChild, "club")
+	run, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 1)}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.FromNeighbour(3*time.Second, parent, wire.Wrap(run.Frame("club", &wire.Seal{}))); len(r.runs) == 0 {
+		t.Fatal("it has stopped: make this an ordinary test, and take K16 off the README's known issues")
+	}
+	t.Skip("expected to fail, see journal/bugs/K16.md: it still serves after 3 s")
+}
