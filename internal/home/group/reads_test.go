@@ -88,6 +88,11 @@ func TestRetentionRemovesOldMessagesAndSaysSo(t *testing.T) {
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 1 })
 	for _, n := range c.nodes[:2] {
 		c.await("the messages to expire", func() bool { return c.locate(n, &wire.Query{Channel: "club"}).ExpiredThrough == gone })
+		// Queries leave them out before the sweep has removed them.
+		c.await("their sweep", func() bool {
+			_, problem := n.host.Load().Page("club", 0, gone-1, gone)
+			return problem.GetCode() == wire.Code_CODE_UNAVAILABLE
+		})
 	}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = 0 })
 	c.start(c.nodes[2])
