@@ -2,7 +2,8 @@ import { equal, view } from "./bytes.js";
 import type { Message, Run } from "./chain.js";
 import type { ShardlineError } from "./errors.js";
 import type { Span } from "./gen/wire_pb.js";
-import { type Cursor, cursorFrame, formatId, seqAt, toCursor } from "./id.js";
+import { type Cursor, cursorFrame, epochAt, formatId, rehome, seqAt, shardAt, toCursor } from "./id.js";
+import type { NetworkMap } from "./netmap.js";
 import type { Query } from "./reads.js";
 
 export interface HistoryPage {
@@ -29,7 +30,7 @@ export class Gathering {
   private messages: Message[] = [];
   private hash?: Uint8Array;
 
-  constructor(private readonly asked: Query) {}
+  constructor(private asked: Query) {}
 
   get channel(): string {
     return this.asked.channel;
@@ -60,8 +61,23 @@ export class Gathering {
     const goesOn = !span.resetTo && span.epoch === first?.epoch && Number(span.after?.seq) === this.seq;
     if (goesOn && span.through === first?.through) return;
     // A force or retention has come between. The next read starts over.
-    this.span = undefined;
-    this.messages = [];
+    this.startOver();
+  }
+
+  /** Whether its home has lost the ID that it is after, one of its own, with no force. */
+  showsRollback(map: NetworkMap): boolean {
+    const id = this.asked.afterId && view(this.asked.afterId);
+    return (
+      !!id && !!this.span?.resetTo && shardAt(id, 0) === map.home(this.channel) && epochAt(id, 0) === this.span.epoch
+    );
+  }
+
+  /** A home takes another's ID for a mere time. This has it asked about the ID as one of its own. */
+  adoptId(map: NetworkMap): void {
+    const [{ afterId }, home] = [this.asked, map.home(this.channel)];
+    if (!afterId || shardAt(view(afterId), 0) === home) return;
+    this.asked = { ...this.asked, afterId: rehome(afterId, home, map.epochOf(this.channel)) };
+    this.startOver();
   }
 
   add(run: Run): void {
@@ -88,5 +104,10 @@ export class Gathering {
       expiredThrough: Number(expiredThrough),
       reset: resetTo && toCursor(resetTo),
     };
+  }
+
+  private startOver(): void {
+    this.span = undefined;
+    this.messages = [];
   }
 }

@@ -8,6 +8,7 @@ import type { Span } from "./gen/wire_pb.js";
 import { type Bound, type Cursor, checkCursor, cursorFrame, firstIdAt, parseId } from "./id.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "./limits.js";
 import type { Link } from "./link.js";
+import type { NetworkMap } from "./netmap.js";
 import type { Query, Reader, Reads } from "./reads.js";
 import type { Uplink } from "./uplink.js";
 
@@ -83,6 +84,7 @@ class Request implements Reader {
   spansDue = Infinity;
   /** Those of the present read. */
   private asked: Gathering[] = [];
+  private way?: { link: Link; map?: NetworkMap };
   private review: Review = (problem) => problem;
   /** Since when some channels have had their whole answer, and the rest none, beyond what an election explains. */
   private partialAt?: number;
@@ -108,7 +110,14 @@ class Request implements Reader {
     return now > (this.partialAt ?? Infinity) + STRAGGLERS_MS + 4 * rttMs;
   }
 
-  start(link: Link): void {
+  /** On a slow link one page can outlast the patience, and the answer may be queued behind another's. */
+  noteFlow(): void {
+    if (!this.way || this.state !== "reading" || this.unsettled.every(({ problem }) => problem)) return;
+    this.progressAt = Math.max(this.progressAt, this.way.link.flowedAt);
+  }
+
+  start(link: Link, map?: NetworkMap): void {
+    this.way = { link, map };
     this.state = "reading";
     this.review = this.appeal.attempt();
     this.asked = this.unsettled;
@@ -125,6 +134,11 @@ class Request implements Reader {
       if (span.problem) continue;
       gathering.takeSpan(span);
       this.partialAt = undefined;
+    }
+    // The other homes may have shared that one's hosts.
+    const map = this.way?.map;
+    if (map && this.asked.some((gathering) => gathering.showsRollback(map))) {
+      for (const gathering of this.gatherings) gathering.adoptId(map);
     }
   }
 
@@ -188,8 +202,9 @@ export class History {
     return request.answer.promise;
   }
 
-  tick(now: number, { primary, standby, error }: Pick<Uplink, "primary" | "standby" | "error">): void {
+  tick(now: number, { primary, standby, error, map }: Pick<Uplink, "primary" | "standby" | "error" | "map">): void {
     for (const request of this.requests) {
+      request.noteFlow();
       if (request.state !== "done" && now > request.deadline) {
         const cause = (error ?? request.error)?.message ?? "the bridge gave no answer";
         request.finish(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));
@@ -201,7 +216,7 @@ export class History {
       const link = request.tryStandby && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
         request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
-        request.start(link);
+        request.start(link, map);
       }
     }
     this.requests = this.requests.filter(({ state }) => state !== "done");

@@ -51,8 +51,23 @@ export class KeyTree {
     return all.slice(Math.max(all.length - limit, 0));
   }
 
-  /** Current values from the oldest logs, as far as `maxBytes` go. */
-  async oldest(maxBytes: number, recent: LogIndex): Promise<Item[]> {
+  /** What is current, with the recent changes. It may count a value that a recent one has replaced. */
+  async weight(recent: LogIndex): Promise<number> {
+    const weigh = async (page: Page, end: string): Promise<number> => {
+      let sum = 0;
+      for (const [i, item] of page.entries()) {
+        const held = rangeOf(page, i, end);
+        if (item.below ? recent.cleared.covers(held) : recent.outdates(item.key)) continue;
+        sum +=
+          item.below && recent.cleared.meets(held) ? await weigh(await this.loadOne(item), held.to) : weightOf([item]);
+      }
+      return sum;
+    };
+    return (await weigh(this.root, END)) + weightOf([...recent.puts.values()]);
+  }
+
+  /** Current values from the oldest logs, as far as `maxBytes` go, and none for the sake of a log after `through`. */
+  async oldest(maxBytes: number, recent: LogIndex, through = Infinity): Promise<Item[]> {
     const byLog = new Map<number, Item[]>();
     const offer = (items: Iterable<Item>, smallAsOf?: number) => {
       for (const item of items) {
@@ -66,6 +81,7 @@ export class KeyTree {
     const chosen: Item[] = [];
     for (let [bytes, pages] = [0, 0]; byLog.size > 0; ) {
       const log = Math.min(...byLog.keys());
+      if (log > through) break;
       const items = byLog.get(log) ?? [];
       for (let item = items.pop(); item; item = items.pop()) {
         if (bytes >= maxBytes || (item.below && ++pages > MOVE_PAGES)) return chosen;

@@ -5,11 +5,15 @@ import { KeyTree, type Page } from "./key-tree.js";
 import { LogDraft } from "./log-draft.js";
 import { LogFile, sourceOf, syncFolder, withFile } from "./log-file.js";
 import { type Batch, LogDecoder, type Sealed } from "./log-format.js";
-import { type Item, LogIndex, oldestOf, weightOf } from "./log-index.js";
+import { CHANGE_BYTES, type Item, LogIndex, oldestOf, weightOf } from "./log-index.js";
 import { LogReader } from "./log-reader.js";
 import type { Change, Entry, KeyRange } from "./storage.js";
 
 const HEAD = "log";
+/** A write that removes something may put this much, such as a mark or a cursor, and still use the reserve. */
+const INCIDENTAL_BYTES = 1024;
+/** How often the logs are compared with what they hold. */
+const WEIGH_EVERY = 64;
 /** An empty file that tells the next opener of damage which has stopped a write. */
 const DAMAGED = "damaged";
 /** The draft of the head that follows this log. */
@@ -17,6 +21,9 @@ const draftName = (number: number) => `log.${number}.next`;
 const sealedName = (number: number) => `log.${number}`;
 const sealedNumbers = (names: string[]) =>
   names.flatMap((name) => /^log\.(\d+)$/.exec(name)?.slice(1) ?? []).map(Number);
+
+const noRoomError = (dir: string) =>
+  Object.assign(new Error(`ENOSPC: too little space is left on the device of ${dir}`), { code: "ENOSPC" });
 
 /** Everything that bounds memory follows from the size of a log. */
 const limitsFor = (logBytes: number) => ({
@@ -51,6 +58,11 @@ export class LogFolder {
   private fullBytes = 0;
   /** A change of head has failed after the old one had given up its name. */
   private parked = false;
+  private writes = 0;
+  /** What has been written since the disk was last seen to have room. */
+  private uncheckedBytes = 0;
+  /** By how much the logs exceeded what they hold when all were last rewritten for room. */
+  private overheadBytes = 0;
 
   constructor(
     private readonly dir: string,
@@ -95,10 +107,10 @@ export class LogFolder {
   }
 
   async write(changes: readonly Change[], sync: boolean): Promise<void> {
+    await this.keepReserve(changes);
     const { head, recent } = this;
-    if (!head || head.spent || head.end.bytes >= this.fullBytes || recent.size >= this.limits.headKeys) {
-      await this.renewHead();
-    }
+    const full = !head || head.spent || head.end.bytes >= this.fullBytes || recent.size >= this.limits.headKeys;
+    if (full || (this.writes++ % WEIGH_EVERY === 0 && (await this.bloated()))) await this.renewHead();
     const batch = await (this.head as LogFile).append(changes, sync);
     this.recent.apply(this.number, batch);
   }
@@ -113,12 +125,69 @@ export class LogFolder {
 
   /** Moves a part of what is current in the oldest logs, whether or not that pays in room. */
   retireOldest(): Promise<void> {
-    return this.renewHead(true);
+    return this.renewHead(this.limits.moveBytes);
   }
 
   async close(): Promise<void> {
     await Promise.allSettled([this.reader.closeFiles(), this.draft?.abandon()]);
     await this.head?.close();
+  }
+
+  /** With the head. */
+  private get logs(): Sealed[] {
+    return this.head ? [...this.earlier, { number: this.number, ...this.head.end }] : [];
+  }
+
+  private get bytes(): number {
+    return this.logs.reduce((sum, { bytes }) => sum + bytes, 0);
+  }
+
+  private async freeBytes(): Promise<number> {
+    const { bavail, bsize, blocks } = await statfs(this.dir);
+    // A file system that states no size states no free space either.
+    return blocks === 0 ? Infinity : bavail * bsize;
+  }
+
+  /** At most what the logs hold. Damage is for the read or the change of head that needs the page to report. */
+  private liveBytes(): Promise<number> {
+    return this.tree.weight(this.recent).catch((error) => (isDamage(error) ? this.bytes : Promise.reject(error)));
+  }
+
+  /** Removals take no room, so they would not fill the head and free what they have removed. */
+  private async bloated(): Promise<boolean> {
+    const { logBytes } = this.limits;
+    if (this.bytes <= logBytes || this.bytes <= 3 * (await this.liveBytes()) + logBytes) return false;
+    return this.movingPays();
+  }
+
+  /** Freeing a log needs room to move what is current in it. Were puts to take that, a full disk would stay full. */
+  private async keepReserve(changes: readonly Change[]): Promise<void> {
+    const puts = changes.filter((change) => "put" in change);
+    const bytes = puts.reduce((sum, { put, value }) => sum + put.length + value.length, 0);
+    this.uncheckedBytes += bytes + changes.length * CHANGE_BYTES;
+    if (this.uncheckedBytes < this.limits.slackBytes / 4) return;
+    if (await this.makeRoom(bytes)) this.uncheckedBytes = 0;
+    else if (puts.length === changes.length || bytes > INCIDENTAL_BYTES) throw noRoomError(this.dir);
+  }
+
+  /** Frees the oldest logs until the disk has room for so many bytes beside the reserve, if that can be done. */
+  private async makeRoom(bytes: number): Promise<boolean> {
+    const { logBytes, slackBytes } = this.limits;
+    // More than a log, since small values move along with their neighbours.
+    const needed = (liveBytes: number) => bytes + Math.min(liveBytes + bytes, 1.5 * logBytes) + 2 * slackBytes;
+    let free = await this.freeBytes();
+    if (free >= needed(this.bytes)) return true;
+    const [liveBytes, newest] = [await this.liveBytes(), this.number];
+    const worthwhile = this.bytes - liveBytes > this.overheadBytes + slackBytes;
+    for (; worthwhile && free < needed(liveBytes) && this.oldest <= newest; free = await this.freeBytes()) {
+      const spareBytes = Math.max(free - slackBytes, free / 2);
+      const pinningBytes = weightOf(await this.tree.oldest(spareBytes, this.recent, this.oldest));
+      // Moving a part would use the reserve up, and free nothing.
+      if (pinningBytes >= spareBytes) break;
+      await this.renewHead(pinningBytes + 1);
+      if (this.oldest > newest) this.overheadBytes = this.bytes - liveBytes;
+    }
+    return free >= needed(liveBytes);
   }
 
   /** Before format 3 there was no tree, so all logs are read to make one. */
@@ -142,14 +211,15 @@ export class LogFolder {
     }
   }
 
-  private async renewHead(purging = false): Promise<void> {
+  /** It moves about `moveBytes` of what is current in the oldest logs, or by default as much as pays. */
+  private async renewHead(moveBytes?: number): Promise<void> {
     const old = this.head;
     await old?.seal();
-    const logs = old ? [...this.earlier, { number: this.number, ...old.end }] : [];
-    const moving = purging || (await this.movingPays(logs));
+    const { logs } = this;
+    moveBytes ??= (await this.movingPays()) ? this.limits.moveBytes : 0;
     const draft = await this.openDraft();
     try {
-      await this.install(draft, logs, moving);
+      await this.install(draft, logs, moveBytes);
     } catch (error) {
       await draft.abandon();
       if (isDamage(error)) await withFile(this.path(DAMAGED), "w", async () => {});
@@ -167,19 +237,18 @@ export class LogFolder {
   }
 
   /** A small storage moves whole. A large one moves a part if most of its bytes are spent, and the disk has the room. */
-  private async movingPays(logs: Sealed[]): Promise<boolean> {
-    // At most this, since the head may have replaced or removed some of the tree's.
-    const liveBytes = weightOf([...this.tree.root, ...this.recent.puts.values()]);
+  private async movingPays(): Promise<boolean> {
+    const liveBytes = await this.liveBytes();
     if (liveBytes <= this.limits.moveBytes) return true;
-    if (logs.reduce((sum, { bytes }) => sum + bytes, 0) < 2 * liveBytes) return false;
+    if (this.bytes < 2 * liveBytes) return false;
     // A log of format 1 can have any size, and frees nothing until all of it has moved.
-    const { bavail, bsize } = await statfs(this.dir);
-    return bavail * bsize >= Math.min(logs[0]?.bytes ?? 0, liveBytes) + this.limits.logBytes;
+    return (await this.freeBytes()) >= Math.min(this.logs[0]?.bytes ?? 0, liveBytes) + this.limits.logBytes;
   }
 
   /** Fills the draft and makes it the head. The old head is sealed under its number, or else replaced. */
-  private async install(draft: LogDraft, logs: Sealed[], moving: boolean): Promise<void> {
-    const { logBytes, slackBytes, moveBytes } = this.limits;
+  private async install(draft: LogDraft, logs: Sealed[], moveBytes: number): Promise<void> {
+    const { logBytes, slackBytes } = this.limits;
+    const moving = moveBytes > 0;
     const moved = moving ? await this.tree.oldest(moveBytes, this.recent) : [];
     const puts = new Map<string, Item>(this.recent.puts.entries());
     // A damaged value moves as it is, with its CRC, so that it stops only those who read it.

@@ -5,7 +5,7 @@ import { SortedMap } from "./sorted-map.js";
 import { clearedBy } from "./storage.js";
 
 /** About what a batch spends on a change, besides its key and value. */
-const CHANGE_BYTES = 32;
+export const CHANGE_BYTES = 32;
 
 /** Where some bytes lie. */
 export interface Spot {

@@ -89,7 +89,7 @@ export class Reads {
         read.pings++;
         if (link.askedAt === undefined) link.ping();
       }
-      const stalled = link.closed || now - read.activeAt > STALL_MS;
+      const stalled = link.closed || now - Math.max(read.activeAt, link.flowedAt) > STALL_MS;
       if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
       else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
     }

@@ -10,6 +10,8 @@ import type { Series } from "./writer.js";
 /** Above a read's largest window, so that a catch-up that keeps pace never meets it. */
 const MAX_BACKLOG_BYTES = 12 << 20;
 const STUCK_MS = 1000;
+/** How long a handler may hold up the pages of the channels that share its read. */
+const TURN_MS = 100;
 /** A channel that has had only problems for this long, beyond what its bridge allows for an election, is stalled. */
 const STALLED_MS = 1500;
 
@@ -72,6 +74,8 @@ export class Delivery implements Sink, Subscription {
   private readonly writes: Series = { broken: false };
   private backlogBytes = 0;
   private movedAt = 0;
+  /** When each event that the handler has not finished was queued. */
+  private readonly queuedAt: number[] = [];
   private open = true;
   private trouble?: { since: number; told: boolean };
 
@@ -83,8 +87,21 @@ export class Delivery implements Sink, Subscription {
   ) {}
 
   get congested(): boolean {
-    const stuck = this.backlogBytes > 0 && performance.now() - this.movedAt > STUCK_MS;
+    const since = Math.min(this.movedAt, this.queuedAt[0] ?? Infinity);
+    const stuck = this.backlogBytes > 0 && performance.now() - since > STUCK_MS;
     return stuck || this.backlogBytes > MAX_BACKLOG_BYTES;
+  }
+
+  /** As `settled`, but it does not wait long for the handler. A slow one falls behind, until it is congested. */
+  async turn(): Promise<void> {
+    const [{ handled, settled }, over] = [this, new Deferred<void>()];
+    let prompt = false;
+    void handled.then(() => {
+      prompt = true;
+      over.resolve();
+    });
+    await over.within(TURN_MS);
+    if (prompt) await settled;
   }
 
   placed(place: Place, fresh: boolean): void {
@@ -183,6 +200,7 @@ export class Delivery implements Sink, Subscription {
   /** The next event waits for the handler but not for the write, so that writes can share a transaction. */
   private enqueue(event: ChannelEvent, step?: Step, stored?: () => void): void {
     let written: Promise<void> | undefined;
+    this.queuedAt.push(performance.now());
     this.handled = this.handled.then(async () => {
       if (!this.open) return;
       this.inHand = { step };
@@ -194,6 +212,7 @@ export class Delivery implements Sink, Subscription {
         if (step && !step.shown) return this.archive.unstored.remove(this.channel, step);
       } finally {
         this.inHand = undefined;
+        this.queuedAt.shift();
       }
       written = step && this.store(step).then(stored, (thrown) => this.fail(thrown));
     });

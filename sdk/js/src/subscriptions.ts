@@ -41,7 +41,7 @@ interface Channel {
   /** The read that is serving the channel, and how far it goes. */
   read?: { reader: Reader; through: number; review: Review };
   /** The read whose credit its last page holds. */
-  paged?: Reader;
+  paged?: { reader?: Reader };
   progress?: { from: number; at: number; through: number };
 }
 
@@ -259,7 +259,7 @@ export class Subscriptions {
   }
 
   private cancelReads(channel: Channel): void {
-    const readers = [channel.read?.reader, channel.paged];
+    const readers = [channel.read?.reader, channel.paged?.reader];
     channel.paged = undefined;
     for (const reader of readers) {
       if (reader) this.reads.cancel(reader, new ShardlineError("unavailable", "the read was cancelled"));
@@ -292,7 +292,12 @@ export class Subscriptions {
         for (const [i, span] of spans.entries()) this.takeSpan(served(i), span);
         if (channels.some(({ progress }) => progress)) this.reportProgress();
       },
-      page: (i, run) => this.takePage(served(i), run),
+      page: (i, run) =>
+        this.takePage(
+          served(i),
+          run,
+          channels.some((_, other) => other !== i && served(other)),
+        ),
       end: (error = new ShardlineError("unavailable", "the read was cut short")) => {
         for (const channel of channels.filter((_, i) => served(i))) {
           channel.read = undefined;
@@ -335,16 +340,19 @@ export class Subscriptions {
     this.freeIfServed(channel);
   }
 
-  private takePage(channel: Channel | undefined, run: Run): Promise<void> | undefined {
+  private takePage(channel: Channel | undefined, run: Run, othersWait: boolean): Promise<void> | undefined {
     if (!channel) return undefined;
-    channel.paged = channel.read?.reader;
+    const paged = { reader: channel.read?.reader };
+    channel.paged = paged;
     try {
       channel.follower.takePage(run);
     } catch (thrown) {
       channel.delivery.fail(thrown);
     }
     this.freeIfServed(channel);
-    return channel.delivery.settled;
+    return (othersWait ? channel.delivery.turn() : channel.delivery.settled).then(() => {
+      paged.reader = undefined;
+    });
   }
 
   /** A club that has had its pages need not wait for the end of a read that it shares with the town square. */

@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
-import { listen } from "./support/talk.js";
+import { listen, numbered } from "./support/talk.js";
 
 const kindsOf = ({ others }: ReturnType<typeof listen>) =>
   others.map(({ kind }) => kind).filter((kind) => kind !== "caught-up");
@@ -69,3 +69,11 @@ test("frames that a cut has held up do not make the client connected", () =>
     await sleep(1000);
     expect(client.status.state).toBe("connected");
   }));
+
+test.each([16, 4])("history waits for a page that is arriving at %i bytes a millisecond", (bytesPerMs) =>
+  Model.play({}, async (model) => {
+    model.bytesPerMs = bytesPerMs;
+    model.post("club", ...numbered("x".repeat(5000), 50));
+    expect((await (await model.client("user")).history("club")).messages).toHaveLength(50);
+  }),
+);

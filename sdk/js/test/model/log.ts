@@ -1,7 +1,7 @@
-import { bigEndian, concat, utf8 } from "../../src/bytes.js";
+import { bigEndian, concat, utf8, view } from "../../src/bytes.js";
 import { Run } from "../../src/chain.js";
 import type { Query, Send } from "../../src/gen/wire_pb.js";
-import { type Cursor, cursorFrame, formatId, toCursor } from "../../src/id.js";
+import { type Cursor, cursorFrame, formatId, seqAt, shardAt, timeAt, toCursor } from "../../src/id.js";
 
 interface Saved extends Required<Cursor> {
   key: string;
@@ -15,6 +15,8 @@ export class Log {
   readonly saved: Saved[] = [];
   /** The last seq that retention has removed. */
   gone = 0;
+  /** The time that the last rollback took from the home. */
+  private lost = { after: 0, until: 0 };
 
   constructor(
     private readonly channel: string,
@@ -41,6 +43,7 @@ export class Log {
   /** Loses what follows `seq`. */
   cut(seq: number): void {
     this.saved.length = Math.max(Math.min(seq, this.head), this.gone);
+    this.lost = { after: this.saved.at(-1)?.time ?? 0, until: this.home().time };
   }
 
   since(after: number, through = this.head): Run {
@@ -76,7 +79,12 @@ export class Log {
   }
 
   private start({ after, afterId }: Query): { after: number; reset: boolean } {
-    if (afterId.length > 0) return { after: this.count(({ id }) => formatId(id) <= formatId(afterId)), reset: false };
+    if (afterId.length > 0) {
+      // Another home's ID is a mere time.
+      const [time, own] = [timeAt(view(afterId), 0), shardAt(view(afterId), 0) === this.home().shard];
+      const reset = own && seqAt(view(afterId), 0) > 0 && this.lost.after < time && time <= this.lost.until;
+      return { after: this.count(({ id }) => formatId(id) <= formatId(afterId)), reset };
+    }
     const { seq, time = Infinity } = toCursor(after);
     const shared = this.count((saved) => saved.seq <= seq && saved.time <= time);
     return { after: shared, reset: shared < seq };

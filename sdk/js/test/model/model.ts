@@ -42,6 +42,8 @@ export class Model implements Stage {
   revokedThrough = 0;
   /** Bridges of release 0.3.0 do not say what a silent home had committed. */
   tellsCommitted = true;
+  /** How fast new links bring what a client is sent. */
+  bytesPerMs = Infinity;
   private grants = 0;
   private readonly logs = new Map<string, Log>();
   private readonly sockets: ModelSocket[] = [];
@@ -200,6 +202,7 @@ export class Model implements Stage {
     };
     const up = new Way(this.rttMs / 2, () => this.tunnel.up || loses("deaf"));
     const down = new Way(this.rttMs / 2, () => this.tunnel.down || loses("mute"));
+    down.bytesPerMs = this.bytesPerMs;
     const socket = new ModelSocket(up, down);
     this.sockets.push(socket);
     this.bridgeOf.set(socket, bridge);

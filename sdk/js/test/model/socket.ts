@@ -2,8 +2,13 @@ import type { Bytes } from "../../src/bytes.js";
 import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "../../src/frames.js";
 import type { Socket } from "../../src/index.js";
 
+/** On a slow link, a large frame comes in parts. */
+const PART_BYTES = 4096;
+
 /** One way of a connection. As with TCP, a cut loses nothing and lets nothing pass. */
 export class Way {
+  bytesPerMs = Infinity;
+  private freeAt = 0;
   private readonly held: (() => void)[] = [];
 
   constructor(
@@ -11,11 +16,15 @@ export class Way {
     private readonly isCut: () => boolean,
   ) {}
 
-  carry(arrive: () => void): void {
-    setTimeout(() => {
-      this.held.push(arrive);
-      this.flush();
-    }, this.delayMs);
+  carry(arrive: () => void, bytes = 0): void {
+    this.freeAt = Math.max(this.freeAt, performance.now()) + Math.ceil(bytes / this.bytesPerMs);
+    setTimeout(
+      () => {
+        this.held.push(arrive);
+        this.flush();
+      },
+      this.delayMs + (this.freeAt - performance.now()),
+    );
   }
 
   flush(): void {
@@ -53,7 +62,11 @@ export class ModelSocket implements Socket {
 
   give(frame: Outgoing): void {
     const { buffer } = encodeFrame(frame);
-    this.down.carry(() => this.listeners.get("message")?.({ data: buffer }));
+    const most = this.down.bytesPerMs === Infinity ? buffer.byteLength : PART_BYTES;
+    for (let at = 0; at < buffer.byteLength; at += most) {
+      const data = buffer.slice(at, at + most);
+      this.down.carry(() => this.listeners.get("message")?.({ data }), data.byteLength);
+    }
   }
 
   hangUp(): void {

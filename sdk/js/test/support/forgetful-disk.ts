@@ -15,6 +15,7 @@ export class ForgetfulDisk {
   /** Called after each step that changes the disk. It may throw, as a failing disk does. */
   afterStep = () => {};
   syncsFail = false;
+  capacity = Infinity;
   private readonly names = new Map<string, File>();
   /** The folder at its last sync, and after each change since. */
   private listings: Map<string, File>[];
@@ -26,6 +27,10 @@ export class ForgetfulDisk {
   ) {
     for (const [name, now] of Object.entries(files)) this.names.set(name, { now, synced: now });
     this.listings = [new Map(this.names)];
+  }
+
+  get used(): number {
+    return [...this.names.values()].reduce((sum, { now }) => sum + now.length, 0);
   }
 
   /** What a killed process leaves. */
@@ -74,6 +79,7 @@ export class ForgetfulDisk {
     };
     const write = async (bytes: Uint8Array, offset: number, length: number, position: number) => {
       const bytesWritten = this.random() < 0.3 ? 1 + this.below(length) : length;
+      if (this.used + position + bytesWritten - file.now.length > this.capacity) throw failure("ENOSPC");
       file.now = Buffer.concat([file.now], Math.max(file.now.length, position + bytesWritten));
       file.now.set(bytes.subarray(offset, offset + bytesWritten), position);
       this.afterStep();
