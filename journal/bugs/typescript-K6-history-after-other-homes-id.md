@@ -11,3 +11,6 @@ It is the TypeScript side of [K6](K6.md), found by reading when that was fixed i
 **Cost.** One more round trip after a rollback. The cases that K6 leaves open are open here too.
 
 **Test.** "once a rollback has lost the ID that a history call is after" in `losses.test.ts`.
+
+**Also open.** A cursor that a build from before 0.1.0 stored with neither time nor hash has only its number, which a rollback gives again. Only a `reset` of every such cursor would be safe, and that would
+replay whole channels on sound networks. It gets its time at its first use. "a stored cursor with no time and no hash" in `losses.test.ts` is expected to fail.

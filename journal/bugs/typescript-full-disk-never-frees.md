@@ -15,3 +15,4 @@ Before it refuses, the storage frees its oldest logs, but only one that it has t
 A disk that an earlier release has filled needs a little room once.
 
 **Test.** "a storage that has filled its disk gets room back by removals" in `room-on-disk.test.ts`.
+The tester's script once passed without the fix, since 48 KiB happened to be left. The test failed at each of its sizes.

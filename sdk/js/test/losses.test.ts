@@ -1,7 +1,9 @@
 // A reader after its channel has lost messages.
 import { expect, test, vi } from "vitest";
+import { Archive } from "../src/archive.js";
 import { Deferred } from "../src/deferred.js";
-import type { Message } from "../src/index.js";
+import { MemoryStorage, type Message } from "../src/index.js";
+import { Writer } from "../src/writer.js";
 import { Log } from "./model/log.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
@@ -89,4 +91,17 @@ test("once a rollback has lost the ID that a history call is after, the call's o
     for (const channel of channels) await sleep(10).then(() => model.post(channel, "new"));
     const pages = await client.history(channels, { after });
     for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([1, "new"]);
+  }));
+
+// Nothing but its number is left to compare. See journal/bugs/typescript-K6-history-after-other-homes-id.md.
+test.fails("a stored cursor with no time and no hash is reset by a rollback before its next use", () =>
+  Model.play({}, async (model) => {
+    const storage = new MemoryStorage();
+    await new Archive(new Writer(storage), 10).jump("club", { seq: 2, epoch: 0 });
+    model.post("club", "kept", "lost");
+    model.rollBack("club", 1);
+    await sleep(10).then(() => model.post("club", "new 0", "new 1"));
+    const heard = listen(await model.client("user", { storage }), "club");
+    await sleep(1000);
+    expect(heard.texts.slice(-2)).toEqual(["new 0", "new 1"]);
   }));
