@@ -45,10 +45,10 @@ func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
 	id := b.hub.Add(l)
 	b.askers[id] = l.Remote
 	// The map may have changed since the greeting, or have forked from one of the same version.
-	if m := b.netmap.Load(); m.WithKey(l.Remote) == nil {
+	if b.netmap.Load().WithKey(l.Remote) == nil {
 		l.Close()
 	} else {
-		b.hub.Send(id, wire.SignedMap(m.Signed))
+		b.showMaps(id)
 	}
 	for _, news := range banNews(b.roster.Bans.Lacking(has.GetBuckets())) {
 		b.hub.Send(id, news)

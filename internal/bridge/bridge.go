@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,7 +133,7 @@ func Start(config Config) (*Bridge, error) {
 	}
 	b.netmap.Store(config.Map)
 	b.signed.Store(signed)
-	b.rivals = rivals
+	b.rivals, b.shown = rivals, slices.Clone(rivals)
 	b.keepMaps()
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
@@ -38,6 +39,16 @@ type succession struct {
 	adopting sync.Mutex
 	// rivals are maps that have forked from the bridge's. Only an operator can join them to it.
 	rivals []*netmap.Map
+	// shown is a copy of rivals that the hub's lock guards.
+	shown []*netmap.Map
+}
+
+// showMaps sends another bridge this one's map and then its rivals, which every bridge has to heed. It needs the hub's lock.
+func (b *Bridge) showMaps(id wire.LinkID) {
+	b.hub.Send(id, wire.SignedMap(b.netmap.Load().Signed))
+	for _, rival := range b.shown {
+		b.hub.Send(id, wire.SignedMap(rival.Signed))
+	}
 }
 
 func (b *Bridge) signedRivals() (signed []string) {
@@ -60,11 +71,9 @@ func (b *Bridge) noteRival(current, rival *netmap.Map) {
 	tips := netmap.Tips(append(slices.DeleteFunc(slices.Clone(b.rivals), current.Includes), rival)...)
 	if len(tips) <= maxRivals && slices.Contains(tips, rival) {
 		b.rivals = tips
-		b.keepMaps()
 		b.config.Logger.Error("another node's map has forked from this bridge's: run `shardline network reconcile`", "ours", current.ID(), "theirs", rival.ID())
-		if heeding := current.Heeding(tips...); heeding != current || b.netmap.Load() != current {
-			b.goBy(heeding)
-		}
+		b.goBy(current.Heeding(tips...))
+		b.keepMaps()
 	}
 }
 

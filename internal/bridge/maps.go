@@ -73,15 +73,16 @@ func (b *Bridge) goBy(m *netmap.Map) {
 func (b *Bridge) spread(m, old *netmap.Map) {
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
+	b.shown = slices.Clone(b.rivals)
 	for id, key := range b.askers {
-		b.hub.Send(id, wire.SignedMap(m.Signed))
+		b.showMaps(id)
 		if m.WithKey(key) == nil {
 			b.hub.Close(id, wire.Problemf(wire.Code_CODE_DENIED, "map version %d has retired this key", m.Version))
 			delete(b.askers, id)
 		}
 	}
 	for t := range b.trunks.All {
-		b.hub.Send(t.Link, wire.SignedMap(m.Signed))
+		b.showMaps(t.Link)
 		if was, is := old.Named(t.To), m.Named(t.To); is == nil || was == nil || is.Key != was.Key || is.Address != was.Address {
 			b.trunks.End(now, t, fmt.Errorf("map version %d has changed the bridge", m.Version))
 		}
