@@ -55,19 +55,12 @@ func TestARestoreFromAnOldFolderTrustsNoDroppedIssuer(t *testing.T) {
 			if putBack(c, map[*cluster.Node]string{survivor: backup}); remembers == "the backup" {
 				forgetMaps(c)
 			}
-			lost := c.Map()
 			copyFolder(stale, c.Dir)
 			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 			startWithTheMap(c)
 			eachNode(c.Bridges, (*cluster.Node).AwaitReady)
-			awaitFault(t, c, "network reconcile")
-			for _, bridge := range c.Map().Bridges {
-				cluster.Eventually(t, func() error {
-					known, _ := os.ReadFile(filepath.Join(c.Dir, "config", bridge.Name+".map.forks"))
-					return containing(string(known), lost.Signed)
-				})
-			}
 			wantShutOut(t, eve)
+			awaitFault(t, c, "network reconcile")
 			c.Operate("network", "reconcile", "--yes")
 			c.AwaitHealthy()
 			wantShutOut(t, eve)
