@@ -2,6 +2,7 @@ package admit
 
 import (
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -11,12 +12,23 @@ import (
 // It goes by the user, since a device without a storage has a new key in every run. Every seat learns from what it
 // applies, and only the leader judges, so the seats need not agree.
 type boots struct {
-	// latest has, for a user in a channel, the two that began last. One of them is another than the attempt's.
-	latest accounts[[2]boot]
+	latest accounts[runs]
 	// knownFromMs is the time before which boots may have been missed, and index the last entry that was seen.
 	knownFromMs int64
 	index       uint64
 }
+
+// runs is what is known of a user's boots in a channel.
+type runs struct {
+	// last has the two that began last. One of them is another than the attempt's.
+	last [2]boot
+	// awaited is the boot that was turned away at fromMs, and whose repeat is due by untilMs.
+	awaited         uint64
+	fromMs, untilMs int64
+}
+
+// repeatMs is what a sender may rest before it attempts again.
+const repeatMs = 1000
 
 type boot struct {
 	id      uint64
@@ -25,9 +37,9 @@ type boot struct {
 
 func (b *boots) note(seen apply.Boot) {
 	if _, oldest, _ := b.latest.GetOldest(); b.latest.Len() == maxAccounts {
-		b.knownFromMs = max(b.knownFromMs, oldest[0].beganMs)
+		b.knownFromMs = max(b.knownFromMs, oldest.last[0].beganMs)
 	}
-	latest := b.latest.open(userIn(seen.User, seen.Channel))
+	latest := &b.latest.open(userIn(seen.User, seen.Channel)).last
 	replaced := &latest[1]
 	if latest[0].id == seen.ID {
 		replaced = &latest[0]
@@ -54,17 +66,45 @@ func (b *boots) learn(changes *apply.Changes) {
 }
 
 // overtaken decides an attempt that a later boot may have overtaken. The time in the answer lets the next one pass.
-func (b *boots) overtaken(send *wire.Send, nowMs int64) apply.Outcome {
-	sinceMs := b.knownFromMs
-	if latest, ok := b.latest.Peek(userIn(send.User, send.Channel)); ok {
-		for _, other := range latest {
-			if other.id != send.Boot {
-				sinceMs = max(sinceMs, other.beganMs)
-			}
-		}
-	}
-	if send.Boot == 0 || send.MadeMs >= sinceMs {
+func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
+	if send.Boot == 0 {
 		return apply.Outcome{}
 	}
-	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "the attempt may be older than the user's latest sends"), TimeMs: max(nowMs, sinceMs)}
+	known, ok := b.latest.Peek(userIn(send.User, send.Channel))
+	if !ok {
+		known = new(runs)
+	}
+	nowMs, sinceMs := now.UnixMilli(), b.knownFromMs
+	for _, other := range known.last {
+		if other.id != send.Boot {
+			sinceMs = max(sinceMs, other.beganMs)
+		}
+	}
+	detail := "the attempt may be older than the user's latest sends"
+	switch {
+	case send.MadeMs < sinceMs:
+		known.await(send, nowMs, max(nowMs, sinceMs))
+	case known.wouldOvertake(send, now):
+		detail = "another of the user's devices goes first"
+	default:
+		if known.awaited == send.Boot {
+			known.untilMs = 0
+		}
+		return apply.Outcome{}
+	}
+	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "%s", detail), TimeMs: max(nowMs, sinceMs)}
+}
+
+// await gives a boot that may live the time for one repeat. Without it, a steady stream of short runs would
+// overtake every attempt of a far or slow device.
+func (r *runs) await(send *wire.Send, nowMs, toldMs int64) {
+	if nowMs >= r.untilMs {
+		roundTripMs := min(2*max(nowMs-send.MadeMs, 0), apply.MaxLifetime.Milliseconds(), send.ExpiresMs-send.MadeMs)
+		r.awaited, r.fromMs, r.untilMs = send.Boot, toldMs, nowMs+roundTripMs+repeatMs
+	}
+}
+
+func (r *runs) wouldOvertake(send *wire.Send, now chain.Stamp) bool {
+	seen, young := apply.BootOf(send, now)
+	return young && send.Boot != r.awaited && now.UnixMilli() < r.untilMs && seen.BeganMs > r.fromMs
 }

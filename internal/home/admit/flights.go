@@ -88,7 +88,7 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, err
 	}
 	if !outcome.Decided() {
-		outcome = d.boots.overtaken(send, judge.Now.UnixMilli())
+		outcome = d.boots.overtaken(send, judge.Now)
 	}
 	if !outcome.Decided() {
 		outcome = d.charge(t)

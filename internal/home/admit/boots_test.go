@@ -1,0 +1,60 @@
+package admit
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+const startMs = 1_800_000_000_000
+
+// try offers one user's attempt to the leader, and reports whether it passes.
+func (b *boots) try(boot uint64, beganMs, madeMs, nowMs int64) bool {
+	send := &wire.Send{
+		User: "bot", Channel: "club", Boot: boot, AgeMs: uint64(madeMs - beganMs), MadeMs: startMs + madeMs, ExpiresMs: startMs + madeMs + 15_000,
+	}
+	now, _ := chain.StampsIn(startMs + nowMs)
+	if b.overtaken(send, now).Decided() {
+		return false
+	}
+	if seen, young := apply.BootOf(send, now); young {
+		b.note(seen)
+	}
+	return true
+}
+
+func TestShortRunsDoNotStarveTheirUsersSlowDevice(t *testing.T) {
+	const device, transitMs, jobEveryMs = 1, 2000, 100
+	b := &boots{latest: newAccounts[runs]()}
+	var jobs []int64
+	madeMs, tries, saved := int64(0), 0, false
+	for nowMs := int64(jobEveryMs); !saved; nowMs += jobEveryMs {
+		if nowMs == madeMs+transitMs {
+			if saved, madeMs, tries = b.try(device, -60_000, madeMs, nowMs), nowMs, tries+1; tries > 2 {
+				t.Fatal("the device's repeat was turned away too")
+			}
+		}
+		waiting := jobs[:0]
+		for _, beganMs := range append(jobs, nowMs) {
+			if !b.try(uint64(beganMs), beganMs, nowMs, nowMs) {
+				waiting = append(waiting, beganMs)
+			}
+		}
+		jobs = waiting
+	}
+	if len(jobs) > 0 {
+		t.Errorf("%d jobs still wait after the device's post", len(jobs))
+	}
+}
+
+func TestADeadRunsAttemptHoldsUpNoSuccessorAndLaterRunsOnlyForAWhile(t *testing.T) {
+	b := &boots{latest: newAccounts[runs]()}
+	if !b.try(2, 500, 500, 500) || b.try(1, -60_000, 0, 1000) || !b.try(2, 500, 1100, 1100) {
+		t.Fatal("want the successor's sends saved, and the dead run's attempt turned away")
+	}
+	if b.try(1, -60_000, 0, 3900) || !b.try(3, 1200, 4000, 4000) {
+		t.Error("a later run still waits for a repeat that is overdue")
+	}
+}
