@@ -42,9 +42,7 @@ export class Owner {
     this.confirmed = true;
     if (this.recorded) return undefined;
     this.recorded = true;
-    this.writer.write([{ put: KEY, value: utf8(user) }, this.unclaimed.record()], true).catch(() => {
-      this.recorded = false;
-    });
+    this.writer.writeFirst(() => [{ put: KEY, value: utf8(user) }, this.unclaimed.record()]);
     return undefined;
   }
 

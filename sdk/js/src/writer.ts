@@ -18,6 +18,7 @@ export class Writer {
   private next?: Batch;
   private busy = Promise.resolve();
   private closed = false;
+  private first?: () => Change[];
 
   constructor(readonly storage: Storage) {}
 
@@ -31,7 +32,7 @@ export class Writer {
           this.next = undefined;
           if (this.closed) throw closedError();
           const sound = batch.parts.flatMap((part) => (part.series?.broken ? [] : part.changes));
-          return this.storage.write(sound, batch.sync);
+          return this.store(sound, batch.sync);
         })
         .then(batch.written.resolve, (thrown) => {
           for (const part of batch.parts) if (part.series) part.series.broken = true;
@@ -41,6 +42,20 @@ export class Writer {
     this.next.parts.push({ changes, series });
     this.next.sync ||= sync;
     return this.next.written.promise;
+  }
+
+  /** For changes that later ones depend on. They lead every write that is more than a removal, until they are stored. */
+  writeFirst(changes: () => Change[]): void {
+    this.first = changes;
+    void this.write([]);
+  }
+
+  private async store(changes: Change[], sync: boolean): Promise<void> {
+    const { first } = this;
+    const onlyRemoves = changes.length > 0 && changes.every((change) => !("put" in change));
+    if (!first || onlyRemoves) return this.storage.write(changes, sync);
+    await this.storage.write([...first(), ...changes], true);
+    this.first = undefined;
   }
 
   /** Waits for every write so far. */

@@ -101,6 +101,26 @@ test("a send that the storage could neither take nor rule out says so, with its 
     await expect(client.send("club", "perhaps", { key: "k" })).rejects.toMatchObject(doubt);
   }));
 
+test("a storage that failed to record its user takes no post without that record", () =>
+  Model.play({}, async (model) => {
+    const storage = new MemoryStorage();
+    const write = storage.write.bind(storage);
+    let full = true;
+    storage.write = (changes) =>
+      full && changes.some((change) => "put" in change && change.put === "user")
+        ? Promise.reject(new Error("the disk is full"))
+        : write(changes);
+    const first = await model.client("ada", { storage });
+    await until(() => first.status.state === "connected");
+    first.disconnect();
+    full = false;
+    await first.send("club", "hers");
+    await first.close();
+    await expect(model.client("bob", { storage, user: "bob" })).rejects.toMatchObject({ code: "incompatible" });
+    await model.client("ada", { storage });
+    await until(() => model.log("club").head === 1);
+  }));
+
 test.each(["seed", "outbox/"])("damage to %s is named as such", (prefix) =>
   Model.play({}, async (model) => {
     const storage = await used(model);
