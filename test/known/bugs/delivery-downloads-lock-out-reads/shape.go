@@ -1,0 +1,1 @@
+../../rigs/delivery/shape.go

@@ -1,0 +1,1 @@
+../../rigs/stress/lib.go

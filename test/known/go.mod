@@ -1,0 +1,3 @@
+module github.com/shardline/shardline/test/known
+
+go 1.26
