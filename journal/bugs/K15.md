@@ -10,3 +10,5 @@ The cost: while one backend's clock is ahead, a new grant from another lets the 
 What remains: if no grant of that backend has reached any bridge for five minutes, its lead is unknown, and a grant that it issued within the lead and that is first shown after the command is spared. Only voiding five minutes ahead every time would close that, and would keep every user who is let back in waiting as long.
 
 Test: `TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead`, which failed first. `TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen` shows what remains, and is expected to fail.
+
+Its find is `leads-K15-revoke-spares-fast-backend`.

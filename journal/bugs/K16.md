@@ -10,3 +10,5 @@ A relay serves a channel only for 5 s (plus the bridge's stated slack) after its
 What remains: a relay that has just lost touch can serve a revoked user for those 5 s, where one in touch takes 2 s. A shorter time would break every tree at each failover. Relays of 0.3.0, and tickets from its bridges, keep the old fault.
 
 Tests: `TestARelayEndsTheTicketsOfADroppedIssuerOrABannedUser` and `TestARelayThatMayHaveMissedABanPassesNothingOn`, which failed first. `TestARelayThatHasJustLostTouchStopsWithinTwoSeconds` shows what remains, and is expected to fail.
+
+Its find is `leads-K16-relay-serves-dropped-issuer`.

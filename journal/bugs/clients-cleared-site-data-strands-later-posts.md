@@ -6,8 +6,8 @@
 
 **Cause.** The storage went on in a new database, which had neither the device's key nor its user, and so looked like one of 0.1.0.
 
-**Fix.** The client has the storage `retain` its key, network and user. `IndexedDbStorage` puts them back whenever it connects anew.
+**Fix.** The client has the storage `retain` its key, network and user. `IndexedDbStorage` puts them back if it connects anew and finds one missing.
 
-**Cost.** One more synced write at a reconnection.
+**Cost.** None.
 
 **Test.** `page.test.ts`, "a post that is written after the site's data was cleared under the page is still its user's".

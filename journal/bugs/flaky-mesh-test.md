@@ -10,4 +10,4 @@ The test measured the machine. The first guess, that it depends on which relays 
 
 **Fix.** The same peers, faults, posts and limits run on virtual time, with real bridges in the test's process and round trips of 2 ms. In 23 runs on loaded cores the share was 84 to 91%.
 
-**Cost.** Its bridges are no longer processes of their own. Relays on real sockets are in the access tests and the lab.
+**Cost.** Its bridges are no longer processes of their own. A second reader found that narrower, so `TestRelaysOnRealSocketsDieAndNothingIsMissed` keeps the faults on real processes, without the shares.

@@ -15,6 +15,8 @@ A seat now asks each member once for each return of the lighter seat. Such a sha
 
 Of seeds 1 to 40 at both round trips, two still fail it, and rightly: with few relays, peers keep asking parents that prune them (2 ms, seed 40; 300 ms, seed 25). That costs a few frames and delays nothing, and is not mended. Twelve of the 80 runs are late, which is [K29](K29.md).
 
-**Cost.** Up to 11 more simulated seconds in those runs.
+A second reader found the new form slightly looser, by its allowance and its later end, and that the checks made during a run were not reported for the added time. They now are.
+
+**Cost.** More simulated time in those runs.
 
 **Test.** `go test ./test/sim -run TestScenarios/mixed -seeds 12`.

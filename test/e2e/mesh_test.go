@@ -233,6 +233,37 @@ func formAndRepairMesh(t *testing.T, network *testnet.Network) {
 	}
 }
 
+func TestRelaysOnRealSocketsDieAndNothingIsMissed(t *testing.T) {
+	t.Parallel()
+	const size, posts = 40, 10
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	crier := &speaker{Peer: c.Open(c.Options("crier")), channel: "square"}
+	var members []*member
+	cables := make([]cable, size)
+	for i := range size {
+		options := c.Options(fmt.Sprint("user-", i))
+		cables[i].Listener = cluster.Listen()
+		options.Listener, options.Dial, options.MaxChildren = &cables[i], cables[i].dial, 4
+		members = append(members, join(t, c, options, crier.channel))
+	}
+	awaitMesh := func(of []*member) {
+		cluster.Eventually(t, func() error {
+			crier.post(t, posts)
+			crier.awaitHeard(t, of)
+			if sum := totalsOf(of); sum.roots > size/4 {
+				return fmt.Errorf("the bridges still push to many: %+v", sum)
+			}
+			return nil
+		})
+	}
+	awaitMesh(members)
+	survivors := killRelays(members, cables)
+	if len(survivors) > size-2 {
+		t.Fatal("no relay has both crashed and vanished")
+	}
+	awaitMesh(survivors)
+}
+
 func TestAFullShardRefersNewcomersOn(t *testing.T) {
 	t.Parallel()
 	const room, comers = 4, 7

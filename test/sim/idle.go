@@ -52,6 +52,7 @@ func (w *world) checkQuiet(ctx context.Context, r *Report) error {
 		}
 	}
 	w.checkIdle(r, 0)
+	w.takeViolations(r)
 	return nil
 }
 

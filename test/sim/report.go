@@ -32,10 +32,8 @@ func (w *world) report() *Report {
 		}
 		r.seconds.slowest.note(region.slowest)
 		r.seconds.slowestHeld.note(region.slowestHeld)
-		for _, violation := range region.violations {
-			r.violate("%s", violation)
-		}
 	}
+	w.takeViolations(r)
 	w.checkSends(r)
 	r.Wrong = len(r.Violations)
 	w.checkWaits(r)
@@ -43,6 +41,16 @@ func (w *world) report() *Report {
 	w.checkCosts(r)
 	w.checkReaders(r)
 	return r
+}
+
+// takeViolations moves to the report what the regions have seen since it was last called.
+func (w *world) takeViolations(r *Report) {
+	for _, region := range w.regions {
+		for _, violation := range region.violations {
+			r.violate("%s", violation)
+		}
+		region.violations = nil
+	}
 }
 
 func (r *Report) violate(format string, args ...any) {

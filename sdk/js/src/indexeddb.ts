@@ -89,7 +89,7 @@ const emptiedError = () => damagedError("this site's databases, which the browse
 export class IndexedDbStorage implements Storage {
   private reconnecting?: Promise<void>;
   private closed = false;
-  private readonly retained: Change[] = [];
+  private readonly retained: { put: string; value: Uint8Array }[] = [];
 
   private constructor(
     private connection: Connection,
@@ -197,7 +197,9 @@ export class IndexedDbStorage implements Storage {
       throw emptiedError();
     }
     try {
-      await transact(connection, this.retained, true);
+      // A database that still has them may be too full for a write.
+      const found = await Promise.all(this.retained.map(({ put }) => connection.db.count(STORE, put)));
+      if (found.includes(0)) await transact(connection, this.retained, true);
       this.connection = connection;
     } catch (error) {
       await disconnect(connection);

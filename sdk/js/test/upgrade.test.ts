@@ -25,6 +25,7 @@ test("a device of release 0.1.0 keeps its key, messages and posts, and then belo
   const open = async (user: string) => Client.open({ ...options, user, storage: await FileStorage.open(dir) });
   for (const outbox of [["k"], ["k", "new"]]) {
     const client = await open("alice");
+    expect(client.status.unclaimed).toBe(outbox.length === 1 ? 1 : undefined);
     await client.claim();
     expect([client.identity, client.outbox.map(({ key }) => key)]).toEqual([IDENTITY, outbox]);
     expect((await client.stored("club")).map(textOf)).toEqual(["one", "two"]);
