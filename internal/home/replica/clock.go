@@ -74,10 +74,16 @@ func (c *clock) passed(progress *savepb.Progress) {
 
 // told takes in the leader's times. The leader has done the doubting, and this seat may have slept.
 func (c *clock) told(e *savepb.Envelope) {
-	if c.now = cmp.Or(chain.Stamp(e.Stamp), c.now); e.Trusted != 0 {
-		c.missed -= c.missedUntil(chain.Stamp(e.Trusted))
-		c.trusted, c.doubting, c.running = chain.Stamp(e.Trusted), false, c.running || e.Stamp != 0
+	stamp, trusted := cmp.Or(chain.Stamp(e.Stamp), c.now), chain.Stamp(e.Trusted)
+	if trusted == 0 {
+		c.now = stamp
+		return
 	}
+	c.missed -= c.missedUntil(trusted)
+	// The envelope may have waited out a pause of this process. What its delay explains is no step back.
+	delay := min(max(c.trusted, trusted)-trusted, c.roundTrip(e))
+	c.trusted, c.doubting, c.running = trusted+delay, false, c.running || e.Stamp != 0
+	c.now = max(stamp, min(stamp+delay, c.now, c.trusted))
 }
 
 // wake takes in a sleep of this host. It moves no time by itself, since it is measured by one hardware clock.

@@ -239,3 +239,33 @@ func TestAnEnvelopeFromBeforeASleepDoesNotLetALeaderDateMessages(t *testing.T) {
 		t.Error("a new envelope did not give it the time")
 	}
 }
+
+// A seat that thaws reads what its leader sent long ago, and may hear no more from it.
+func TestALateEnvelopeDoesNotPutTheNextLeadersTimeBack(t *testing.T) {
+	for _, frozen := range []time.Duration{4 * time.Second, time.Hour} {
+		leader := &keeper{t: t, progress: new(savepb.Progress)}
+		leader.run(time.Minute, time.Second)
+		next, late := *leader, new(savepb.Envelope)
+		leader.tell(1, late)
+		next.waitForAQuorum(frozen)
+		next.told(late)
+		next.run(time.Millisecond, time.Millisecond)
+		if !agree(next.now, next.wall) || !agree(next.trusted, next.wall) {
+			t.Errorf("after %v, messages are dated %v early, and grants judged by a time %v behind",
+				frozen, next.wall.Time().Sub(next.now.Time()), next.wall.Time().Sub(next.trusted.Time()))
+		}
+	}
+}
+
+func TestAFollowerWhoseClockIsAheadGoesBackWithItsLeader(t *testing.T) {
+	right, ahead := chain.StampAt(dawn), chain.StampAt(dawn.Add(time.Hour))
+	leader := clock{wall: right, trusted: right, now: right, running: true}
+	follower := clock{wall: ahead, trusted: ahead, now: ahead, running: true}
+	e := new(savepb.Envelope)
+	follower.tell(0, e)
+	leader.sample(1, e)
+	leader.tell(1, e)
+	if follower.told(e); follower.trusted != right || follower.now != right {
+		t.Errorf("it trusts %v, and group time is %v", follower.trusted.Time(), follower.now.Time())
+	}
+}

@@ -24,12 +24,18 @@ type sample struct {
 }
 
 func (c *clock) sample(seat int, e *savepb.Envelope) {
-	s := sample{wall: chain.Stamp(e.Wall), roundTrip: span(agreement), at: c.elapsed, lead: int64(c.wall) - int64(e.Wall)}
-	if e.WallLead != nil {
-		// The clocks' difference is in both leads, and cancels out.
-		s.roundTrip = chain.Stamp(max(s.lead+*e.WallLead, 0))
+	c.samples[seat] = sample{wall: chain.Stamp(e.Wall), roundTrip: c.roundTrip(e), at: c.elapsed, lead: c.leadOver(e)}
+}
+
+func (c *clock) leadOver(e *savepb.Envelope) int64 { return int64(c.wall) - int64(e.Wall) }
+
+// roundTrip is the longest that an envelope can have been on its way.
+func (c *clock) roundTrip(e *savepb.Envelope) chain.Stamp {
+	if e.WallLead == nil {
+		return span(agreement)
 	}
-	c.samples[seat] = s
+	// The clocks' difference is in both leads, and cancels out.
+	return chain.Stamp(max(c.leadOver(e)+*e.WallLead, 0))
 }
 
 func agree(a, b chain.Stamp) bool { return max(a, b)-min(a, b) <= span(agreement) }
