@@ -8,4 +8,6 @@ The right is asked after every wait, just before pages are written. Once the bri
 So only at a bridge that does not have the deletion can a read that began before it get the payload, for up to 2 s. Asking before every page would cost a quorum check for each.
 The cost: a long read pauses for a round trip to the home every 2 s, and starts again after a deletion in its channel.
 
+Asking the home after every deletion that the bridge heard of starved reads, and was replaced: see [bans-deletions-starve-reads](bans-deletions-starve-reads.md).
+
 Tests: `TestASlowReadGetsNothingThatWasDeletedOrRevokedMeanwhile` and `TestAReadInProgressGetsNoPayloadThatItsBridgeHasDeleted`, which failed first.

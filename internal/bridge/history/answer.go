@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/follow"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -17,9 +18,15 @@ type answer struct {
 	ranges             plan
 	place              crowd.Place
 	located, confirmed word
+	// heard is the last deletion that it has passed, and deleted has those since its start, by channel.
+	heard   *deletion
+	deleted map[string][]chain.ID
+	// begun are the channels of which it has sent a page.
+	begun map[string]bool
 
 	frames []wire.Message
-	// views are those of the pages among the frames.
+	// pages are those among the frames, and views are theirs.
+	pages    []*gathered
 	views    []View
 	bytes    int
 	priority crowd.Priority
@@ -27,11 +34,15 @@ type answer struct {
 
 // flush sends the frames that have gathered, and the end if there is one. After a problem it has sent nothing.
 func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
-	frames, views, bytes := a.frames, a.views, a.bytes
+	frames, pages, views, bytes := a.frames, a.pages, a.views, a.bytes
 	write := func() *wire.Problem {
 		if slices.ContainsFunc(views, func(view View) bool { return a.Allowed(view.Channel) != nil }) {
 			// The peer asks again, and then hears which of its channels it was.
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a grant has ended")
+		}
+		a.eraseHeard(pages)
+		for _, view := range views {
+			a.begun[view.Channel] = true
 		}
 		if end != nil {
 			a.Over()
@@ -42,7 +53,7 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 		}
 		return nil
 	}
-	if a.frames, a.views, a.bytes = nil, nil, 0; len(frames) == 0 {
+	if a.frames, a.pages, a.views, a.bytes = nil, nil, nil, 0; len(frames) == 0 {
 		return write()
 	}
 	return a.inTurn(ctx, a.priority, func() (problem *wire.Problem) {
@@ -53,7 +64,7 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 			}
 		})
 		if doubted {
-			if problem = a.confirm(ctx, views); problem == nil {
+			if problem = a.confirm(ctx, views, pages); problem == nil {
 				problem = write()
 			}
 		}
@@ -123,7 +134,8 @@ func (a *answer) sendPage(ctx context.Context, of step, run follow.Sealed, prior
 		a.priority = priority
 	}
 	a.Credit.bytes.Add(-int64(run.Bytes()))
-	a.frames = append(a.frames, &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)})
+	frame := &wire.Page{Id: a.Id, Query: uint32(of.query), Run: run.Frame(of.Channel, run.Seal)}
+	a.frames, a.pages = append(a.frames, frame), append(a.pages, &gathered{of.View, run.Run, frame})
 	if !slices.Contains(a.views, of.View) {
 		a.views = append(a.views, of.View)
 	}

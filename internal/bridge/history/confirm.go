@@ -3,10 +3,7 @@ package history
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -20,24 +17,10 @@ const (
 	confirmAhead = 16
 )
 
-// deletions has when the bridge last heard of one, for each hash of a channel.
-type deletions [1024]atomic.Pointer[time.Time]
-
-func (d *deletions) of(channel string) *atomic.Pointer[time.Time] {
-	return &d[xxhash.Sum64String(channel)%uint64(len(d))]
-}
-
-// NoteRun has the reads in a channel ask its home again before their next page, if new records delete anything there.
-func (s *Server) NoteRun(channel string, run chain.Run) {
-	if len(run.Deleted()) > 0 {
-		s.deletions.of(channel).Store(new(time.Now()))
-	}
-}
-
 // word is a home's, on some views or, at a read's start, on all of them.
 type word struct {
-	askedAt, cameAt time.Time
-	views           []View
+	cameAt time.Time
+	views  []View
 }
 
 func (a *answer) doubts(views []View) bool {
@@ -46,13 +29,13 @@ func (a *answer) doubts(views []View) bool {
 		if slices.Contains(a.confirmed.views, view) {
 			last = a.confirmed
 		}
-		deletedAt := a.deletions.of(view.Channel).Load()
-		return time.Since(last.cameAt) >= viewTime || deletedAt != nil && !deletedAt.Before(last.askedAt)
+		return time.Since(last.cameAt) >= viewTime
 	})
 }
 
-// confirm asks the homes whether some views still hold. If one does not, the read ends, and the peer goes on from its cursor.
-func (a *answer) confirm(ctx context.Context, views []View) *wire.Problem {
+// confirm asks the homes whether the views of some pages still hold. If one does not, the read ends, and the peer goes on
+// from its cursor. A channel's first pages are brought up to date instead, or steady deletions could end every attempt.
+func (a *answer) confirm(ctx context.Context, views []View, pages []*gathered) *wire.Problem {
 	asked := slices.Clone(views)
 	for _, next := range a.ranges.left[:min(len(a.ranges.left), confirmAhead)] {
 		if !slices.Contains(asked, next.View) {
@@ -63,14 +46,41 @@ func (a *answer) confirm(ctx context.Context, views []View) *wire.Problem {
 	for i, view := range asked {
 		queries[i] = &wire.Query{Channel: view.Channel, Limit: new(uint64(0)), Newest: true}
 	}
-	a.confirmed = word{askedAt: time.Now()}
-	for i, span := range a.cache.home.Locate(ctx, queries) {
-		if span.Problem == nil && asked[i] == (View{asked[i].Channel, span.Epoch, span.Via, span.Revision}) {
-			a.confirmed.views = append(a.confirmed.views, asked[i])
-		} else if i < len(views) {
+	spans := a.cache.home.Locate(ctx, queries)
+	a.confirmed = word{cameAt: time.Now()}
+	for i, span := range spans {
+		was, now := asked[i], View{asked[i].Channel, span.Epoch, span.Via, span.Revision}
+		switch {
+		case span.Problem == nil && now == was:
+			a.confirmed.views = append(a.confirmed.views, was)
+		case i >= len(views):
+		case span.Problem != nil || now.Epoch != was.Epoch || now.Via != was.Via || a.begun[was.Channel]:
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a message may have been deleted since the read began")
+		default:
+			if problem := a.refresh(ctx, pages, was, now); problem != nil {
+				return problem
+			}
 		}
 	}
-	a.confirmed.cameAt = time.Now()
+	return nil
+}
+
+// refresh erases in the pages of one view what a later view has erased.
+func (a *answer) refresh(ctx context.Context, pages []*gathered, was, now View) *wire.Problem {
+	for _, page := range pages {
+		var erased []chain.ID
+		for after := page.run.After(); page.View == was && after < page.run.Through(); {
+			fresh, problem := a.cache.get(ctx, piece{View: now, after: after, through: page.run.Through()})
+			if problem != nil {
+				return problem
+			}
+			for ; after < fresh.Through(); after++ {
+				if record := fresh.Record(after + 1); record.Erased() {
+					erased = append(erased, record.ID())
+				}
+			}
+		}
+		page.erase(erased)
+	}
 	return nil
 }

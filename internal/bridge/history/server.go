@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -38,7 +39,9 @@ type Server struct {
 }
 
 // NewServer returns a server with an empty cache.
-func NewServer(home Home) *Server { return &Server{cache: newCache(home), traffic: newTraffic()} }
+func NewServer(home Home) *Server {
+	return &Server{cache: newCache(home), traffic: newTraffic(), deletions: deletions{last: new(deletion)}}
+}
 
 // LimitCache bounds the shared pages. Call it before the first read.
 func (s *Server) LimitCache(bytes int) { s.cache.mostBytes = bytes }
@@ -60,7 +63,7 @@ type Request struct {
 func (s *Server) Serve(ctx context.Context, request Request) {
 	reading, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	a := &answer{Server: s, Request: request}
+	a := &answer{Server: s, Request: request, heard: s.deletions.newest(), deleted: map[string][]chain.ID{}, begun: map[string]bool{}}
 	a.place = crowd.Place{User: request.User, End: func(wait time.Duration) { end(crowdedOut(wait)) }}
 	problem := a.sendRanges(reading)
 	if lost, ok := errors.AsType[*wire.Problem](context.Cause(reading)); ok && problem != nil {
@@ -78,7 +81,6 @@ func crowdedOut(wait time.Duration) *wire.Problem {
 
 func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 	s := a.Server
-	a.located.askedAt = time.Now()
 	spans, frame := s.locate(ctx, a.Request), &wire.Spans{Id: a.Id}
 	for _, span := range spans {
 		frame.Spans = append(frame.Spans, span.Span)

@@ -1,0 +1,73 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// deletions lists those of which the bridge has heard. It holds only the last, so each lasts until every read has passed it.
+type deletions struct {
+	mu   sync.Mutex
+	last *deletion
+}
+
+type deletion struct {
+	channel string
+	ids     []chain.ID
+	next    atomic.Pointer[deletion]
+}
+
+func (d *deletions) newest() *deletion {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.last
+}
+
+// NoteRun has the reads in progress erase what new records delete.
+func (s *Server) NoteRun(channel string, run chain.Run) {
+	if ids := run.Deleted(); len(ids) > 0 {
+		next := &deletion{channel: strings.Clone(channel), ids: ids}
+		s.deletions.mu.Lock()
+		defer s.deletions.mu.Unlock()
+		s.deletions.last.next.Store(next)
+		s.deletions.last = next
+	}
+}
+
+// eraseHeard takes out of some pages what the bridge has heard to be deleted since the read began.
+func (a *answer) eraseHeard(pages []*gathered) {
+	for next := a.heard.next.Load(); next != nil; next = next.next.Load() {
+		if a.heard = next; slices.ContainsFunc(a.Queries, func(q *wire.Query) bool { return q.Channel == next.channel }) {
+			a.deleted[next.channel] = append(a.deleted[next.channel], next.ids...)
+		}
+	}
+	for _, page := range pages {
+		page.erase(a.deleted[page.Channel])
+	}
+}
+
+// gathered is a page that is about to go.
+type gathered struct {
+	View
+	run   chain.Run
+	frame *wire.Page
+}
+
+// erase goes by whole IDs, since a seq can mean another message after a rollback.
+func (g *gathered) erase(ids []chain.ID) {
+	var own []chain.ID
+	for _, id := range ids {
+		if seq := id.Seq(); seq > g.run.After() && seq <= g.run.Through() && g.run.Record(seq).ID() == id {
+			own = append(own, id)
+		}
+	}
+	if len(own) > 0 {
+		g.run = g.run.Erase(own)
+		g.frame.Run = g.run.Frame(g.Channel, g.frame.Run.Seal)
+	}
+}
