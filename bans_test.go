@@ -153,7 +153,9 @@ func TestAShardThatWasDownAdmitsNobodyWithoutTheBansThatItMissed(t *testing.T) {
 			return !network.Bridges[slices.IndexFunc(network.Map.Bridges, func(b netmap.Bridge) bool { return b.Name == name })].Status("").Feeds[1].Stale
 		})
 	})
-	must(0, revoke(t, network, backend, "eve"))(t)
+	if err := revoke(t, network, backend, "eve"); !errors.Is(err, shardline.ErrUnavailable) {
+		t.Errorf("with a shard whose hosts refuse connections, a revocation gave %v", err)
+	}
 	each(0, stop)
 	each(1, restart)
 	each(1, func(i int) {

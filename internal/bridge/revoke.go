@@ -25,7 +25,7 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 }
 
 // revoke hands a revocation to every bridge, or only to this one. Its answer has a problem unless a quorum
-// of every shard has saved it. Only the caller can then find out whether the others are running.
+// of every shard has saved it. The caller then goes to the others itself.
 func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 	m, at := b.netmap.Load(), b.guestClock()
 	ban, err := access.ParseRevocation(request.Token, m, at)
@@ -57,7 +57,7 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 			revoked.Missed = append(revoked.Missed, other.Name)
 		}
 	}
-	if shards := access.Unreached(m, saved, nil); len(shards) > 0 {
+	if shards := access.Unreached(m, saved); len(shards) > 0 {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
 	return revoked

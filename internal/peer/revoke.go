@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
@@ -20,6 +19,9 @@ const (
 	revokeHedge = 400 * time.Millisecond
 )
 
+// ErrOutdated ends a revocation that its signer is going to replace with a later one.
+var ErrOutdated = errors.New("a backend may have issued grants with a later iat")
+
 // Revoke hands a revocation to the network.
 func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) {
 	p.hub.Lock()
@@ -31,25 +33,30 @@ func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) 
 	case m == nil:
 		return nil, fmt.Errorf("%w: the peer has no map yet", ErrUnavailable)
 	}
-	return Revoke(ctx, p.endpoint, m, token)
+	revoked, err := Revoke(ctx, p.endpoint, m, token, func(int64) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	return revoked, nil
 }
 
-// Revoke has a revocation saved wherever that is needed to put its user out. See access.Unreached.
-func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token string) (*wire.Revoked, error) {
+// Revoke has a revocation saved wherever that is needed to put its user out. See access.Unreached. It stops as soon as
+// the time on the fastest backend's clock has outdated the token. Even with an error, it returns what it has learnt.
+func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token string, outdated func(issuedMs int64) bool) (*wire.Revoked, error) {
 	asking, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
 	r := &revocation{
 		ctx: asking, endpoint: endpoint, token: token, netmap: m, answers: make(chan revokeAnswer),
-		saved: access.Bridges{}, stopped: access.Bridges{}, open: access.Bridges{},
+		saved: access.Bridges{}, open: access.Bridges{},
 	}
 	err := r.handIn()
 	if err == nil {
-		err = r.complete()
+		err = r.complete(outdated)
 	}
 	if problem, _ := errors.AsType[*wire.Problem](err); problem.Permanent() {
-		return nil, problem
-	} else if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w: the revocation may not hold everywhere, so repeat it: %s", ErrUnavailable, err.Error()), ctx.Err())
+		err = problem
+	} else if err != nil && !errors.Is(err, ErrOutdated) {
+		err = errors.Join(fmt.Errorf("%w: the revocation may not hold everywhere, so repeat it: %s", ErrUnavailable, err.Error()), ctx.Err())
 	}
 	revoked := &wire.Revoked{IssuedMs: r.issuedMs}
 	for _, bridge := range r.netmap.Bridges {
@@ -59,7 +66,7 @@ func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token s
 			revoked.Missed = append(revoked.Missed, bridge.Name)
 		}
 	}
-	return revoked, nil
+	return revoked, err
 }
 
 // revocation is one call of Revoke.
@@ -70,8 +77,8 @@ type revocation struct {
 	netmap   *netmap.Map
 	answers  chan revokeAnswer
 	// open are the bridges that are being asked to save it themselves.
-	saved, stopped, open access.Bridges
-	issuedMs             int64
+	saved, open access.Bridges
+	issuedMs    int64
 }
 
 type revokeAnswer struct {
@@ -80,8 +87,6 @@ type revokeAnswer struct {
 	onlyHere bool
 	// netmap is the later of the caller's and the bridge's.
 	netmap *netmap.Map
-	// stopped is whether its host refused the connection, after most bridges had saved the revocation.
-	stopped bool
 }
 
 // handIn asks bridges in turn, until one has passed the revocation round. One bridge may have an old
@@ -114,9 +119,9 @@ func (r *revocation) handIn() error {
 }
 
 // complete goes to the shards that the first bridge has not reached, which may be running all the same.
-func (r *revocation) complete() error {
-	for next := time.NewTimer(0); ; {
-		unreached := access.Unreached(r.netmap, r.saved, r.stopped)
+func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
+	for next := time.NewTimer(0); !outdated(r.issuedMs); {
+		unreached := access.Unreached(r.netmap, r.saved)
 		if len(unreached) == 0 {
 			return nil
 		}
@@ -137,6 +142,7 @@ func (r *revocation) complete() error {
 			return fmt.Errorf("%d bridges have saved it, but not two of shard %d, which may still serve the user", len(r.saved), unreached[0])
 		}
 	}
+	return ErrOutdated
 }
 
 func (r *revocation) take(answer revokeAnswer) {
@@ -144,7 +150,7 @@ func (r *revocation) take(answer revokeAnswer) {
 		r.saved[name] = true
 	}
 	if answer.onlyHere {
-		r.open[answer.from], r.stopped[answer.from] = false, answer.stopped
+		r.open[answer.from] = false
 	}
 	if r.issuedMs = max(r.issuedMs, answer.IssuedMs); answer.netmap.Follows(r.netmap) {
 		r.netmap = answer.netmap
@@ -152,11 +158,10 @@ func (r *revocation) take(answer revokeAnswer) {
 }
 
 func (r *revocation) ask(target netmap.Bridge, onlyHere bool) {
-	answer, most := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}, r.saved.Most(r.netmap)
+	answer := revokeAnswer{from: target.Name, onlyHere: onlyHere, netmap: r.netmap}
 	go func() {
 		if err := askToRevoke(r.ctx, r.endpoint, target, &answer, &wire.Revoke{Token: r.token, OnlyHere: onlyHere}); err != nil {
 			answer.Revoked = &wire.Revoked{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s: %v", target.Name, err)}
-			answer.stopped = most && errors.Is(err, syscall.ECONNREFUSED)
 		}
 		select {
 		case r.answers <- answer:

@@ -9,3 +9,5 @@ A first form let half excuse a shard and made a starting bridge ask over half. T
 The cost: a bridge that restarts while most seated bridges are out of its reach admits nobody until enough return. Those that stayed up go on. In a network of two shards on six bridges, that is so for shard 1 while all of shard 0 is down. The alternative was to fail every revocation while any shard is down.
 
 Test: `TestAShardThatWasDownAdmitsNobodyWithoutTheBansThatItMissed`, which failed first.
+
+Excusing a shard proved unsafe, and was removed: see [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md).

@@ -8,3 +8,5 @@ The caller hands it to such a shard's bridges itself. It succeeds only if two of
 The cost: while two bridges of a shard are silent, as after a power cut, the call fails after 12 s, although the revocation holds everywhere else. A peer of 0.3.0 cannot make that check, so its call fails while any shard is down.
 
 Test: `TestARevocationReachesAShardThatTheOthersCannotOrElseFails`, which failed first.
+
+Excusing a shard proved unsafe, and was removed: see [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md).

@@ -15,7 +15,10 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/e2e/cluster"
@@ -241,4 +244,26 @@ func TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen(t *testing.T) {
 	}
 	_ = peer.Close()
 	t.Skip("expected to fail, see journal/bugs/K15.md: the user is let in")
+}
+
+func TestARevokeThatMissesAShardFailsAndHoldsInTheOthers(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 6})
+	network, options := cluster.Must(operate.Open(c.Dir)), withOneGrant(c, "eve", 4*time.Minute)
+	options.Shard = new(0)
+	peer := c.Open(options)
+	for _, name := range network.Map.Shards[1].Seats[:2] {
+		c.Node(name).Pause()
+	}
+	if _, _, err := network.Revoke(t.Context(), "eve", nil, 0); err == nil || !strings.Contains(err.Error(), "shard 1") {
+		t.Errorf("the revocation gave %v", err)
+	}
+	_, err := peer.Send(patient(t), localnet.ChannelIn(network.Map, 0, "club"), nil)
+	if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+		t.Errorf("a post in the shard that has it gave %v", err)
+	}
+	noted := cluster.Must(banfile.Beside(filepath.Join(c.Dir, operate.MapFile)).Read())
+	if !access.Voids(noted, "club", time.Now().Add(3*time.Minute).UnixMilli()) {
+		t.Errorf("for a restore, the folder has kept %v", noted)
+	}
 }

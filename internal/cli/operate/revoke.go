@@ -26,16 +26,23 @@ const revocationsALink = 100
 // Revoke voids the grants that a user has been issued until now, with the folder's issuer key. It returns the
 // latest iat that is void, which is later than now if the backend's clock is ahead of this machine's.
 func (n *Network) Revoke(ctx context.Context, user string, channel *string, lifetime time.Duration) (_ *wire.Revoked, through time.Time, _ error) {
-	through = time.Now()
-	revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime)
-	if issued := time.UnixMilli(revoked.GetIssuedMs()); err == nil && issued.Unix() > through.Unix() {
-		through = issued
-		revoked, err = n.revokeThrough(ctx, user, channel, through, lifetime)
+	began := time.Now()
+	for through = began; ; {
+		// Only the grants from before the call count, or the clocks would outrun every attempt.
+		spent := time.Since(began)
+		revoked, err := n.revokeThrough(ctx, user, channel, through, lifetime, func(issuedMs int64) bool {
+			return time.UnixMilli(issuedMs).Add(-spent).Unix() > through.Unix()
+		})
+		if !errors.Is(err, peer.ErrOutdated) {
+			return revoked, through.Truncate(time.Second), err
+		}
+		through = time.UnixMilli(revoked.IssuedMs)
 	}
-	return revoked, through.Truncate(time.Second), err
 }
 
-func (n *Network) revokeThrough(ctx context.Context, user string, channel *string, through time.Time, lifetime time.Duration) (*wire.Revoked, error) {
+func (n *Network) revokeThrough(
+	ctx context.Context, user string, channel *string, through time.Time, lifetime time.Duration, outdated func(issuedMs int64) bool,
+) (*wire.Revoked, error) {
 	issuer, err := n.issuer()
 	if err = errors.Join(err, chain.CheckName("user name", user)); err != nil {
 		return nil, err
@@ -48,14 +55,15 @@ func (n *Network) revokeThrough(ctx context.Context, user string, channel *strin
 	if err != nil {
 		return nil, err
 	}
-	revoked, err := peer.Revoke(ctx, endpoint, n.Map, token)
-	if err != nil {
+	revoked, err := peer.Revoke(ctx, endpoint, n.Map, token, outdated)
+	if len(revoked.SavedBy) == 0 {
 		return nil, err
 	}
-	if err := n.noteRevocation(token, through); err != nil {
-		return nil, fmt.Errorf("the bridges have the revocation, but this folder cannot keep it for a restore: %w", err)
+	// One that has failed is in force too, wherever it has reached.
+	if unnoted := n.noteRevocation(token, through); unnoted != nil && !errors.Is(err, peer.ErrOutdated) {
+		err = errors.Join(err, fmt.Errorf("%d bridges have the revocation, but this folder cannot keep it for a restore: %w", len(revoked.SavedBy), unnoted))
 	}
-	return revoked, nil
+	return revoked, err
 }
 
 // noteRevocation keeps a copy beside the folder's map, in the form in which a bridge keeps one beside its own.

@@ -7,8 +7,8 @@ import (
 )
 
 // A revocation is confirmed once a quorum of every shard has saved it, since no message is saved without one of
-// those two, and bans go ahead of all else on every link between bridges. A shard whose other bridges are provably
-// not running is excused if most seated bridges have saved it, since a bridge that starts asks most of them.
+// those two, and bans go ahead of all else on every link between bridges. No shard is excused, since no error shows that
+// a bridge is not running. One that a revocation has missed still gets it before it starts, if Most have saved it.
 
 // Bridges is a set of them, by name.
 type Bridges map[string]bool
@@ -35,11 +35,10 @@ func (b Bridges) Most(m *netmap.Map) bool {
 	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Seats[0]]
 }
 
-// Unreached lists the shards that keep a revocation from being confirmed. The stopped bridges have been
-// found not to run at a time when Most had saved it.
-func Unreached(m *netmap.Map, saved, stopped Bridges) (shards []uint32) {
+// Unreached lists the shards that keep a revocation from being confirmed.
+func Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
 	for i, shard := range m.Shards {
-		if !saved.Quorum(shard) && slices.ContainsFunc(shard.Seats[:], func(name string) bool { return !saved[name] && !stopped[name] }) {
+		if !saved.Quorum(shard) {
 			shards = append(shards, uint32(i))
 		}
 	}
