@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/bridge/crowd"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -15,9 +16,13 @@ import (
 type answer struct {
 	*Server
 	Request
-	ranges             plan
-	place              crowd.Place
-	located, confirmed word
+	ranges plan
+	place  crowd.Place
+	// inHand is the view of the piece that it has last taken from its ranges.
+	inHand View
+	// words has what the homes have said since they located the ranges.
+	locatedAt time.Time
+	words     map[View]word
 	// heard is the last deletion that it has passed, and deleted has those since its start, by channel.
 	heard   *deletion
 	deleted map[string][]chain.ID
@@ -59,7 +64,7 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 	return a.inTurn(ctx, a.priority, func() (problem *wire.Problem) {
 		doubted := false
 		cancelled := a.admit(ctx, a.To, bytes, a.priority, func() {
-			if doubted = a.doubts(views); !doubted {
+			if doubted = slices.ContainsFunc(views, a.doubts); !doubted {
 				problem = write()
 			}
 		})
@@ -74,6 +79,7 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 
 // sendPiece sends a piece as one page, or as several if its payloads are large.
 func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priority) *wire.Problem {
+	a.inHand = next.View
 	var held []follow.Sealed
 	for rest := next; rest.after < rest.through; {
 		run, problem := a.take(ctx, rest)

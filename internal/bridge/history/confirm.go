@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,55 +10,61 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-const (
-	// viewTime is how long a read sends pages on a home's word that nothing in their channel has been deleted since they were loaded.
-	// That is for deletions of which the bridge does not hear, as it neither follows the channel nor is its seat.
-	viewTime = 2 * time.Second
-	// confirmAhead is how many of its next ranges a read asks about at the same time.
-	confirmAhead = 16
-)
+// viewTime is how long a read sends pages on a home's word that nothing in their channel has been deleted since they were loaded.
+// That is for deletions of which the bridge does not hear, as it neither follows the channel nor is its seat.
+const viewTime = 2 * time.Second
 
-// word is a home's, on some views or, at a read's start, on all of them.
+// word is a home's latest on a view: what had become of it by then.
 type word struct {
 	cameAt time.Time
-	views  []View
+	now    View
 }
 
-func (a *answer) doubts(views []View) bool {
-	return slices.ContainsFunc(views, func(view View) bool {
-		last := a.located
-		if slices.Contains(a.confirmed.views, view) {
-			last = a.confirmed
-		}
-		return time.Since(last.cameAt) >= viewTime
-	})
-}
-
-// confirm asks the homes whether the views of some pages still hold. If one does not, the read ends, and the peer goes on
-// from its cursor. A channel's first pages are brought up to date instead, or steady deletions could end every attempt.
-func (a *answer) confirm(ctx context.Context, views []View, pages []*gathered) *wire.Problem {
-	asked := slices.Clone(views)
-	for _, next := range a.ranges.left[:min(len(a.ranges.left), confirmAhead)] {
-		if !slices.Contains(asked, next.View) {
-			asked = append(asked, next.View)
-		}
+func (a *answer) wordOn(view View) word {
+	if w, asked := a.words[view]; asked {
+		return w
 	}
-	queries := make([]*wire.Query, len(asked))
+	return word{a.locatedAt, view}
+}
+
+func (a *answer) lapsed(view View) bool { return time.Since(a.wordOn(view).cameAt) >= viewTime }
+
+func (a *answer) doubts(view View) bool { return a.lapsed(view) || a.wordOn(view).now != view }
+
+// askAgain asks about some views and all that are still to come, so that a read of many channels needs one round.
+func (a *answer) askAgain(ctx context.Context, views []View) {
+	all := map[View]bool{a.inHand: true}
+	for _, view := range views {
+		all[view] = true
+	}
+	for _, next := range a.ranges.left {
+		all[next.View] = true
+	}
+	asked, queries := slices.Collect(maps.Keys(all)), make([]*wire.Query, len(all))
 	for i, view := range asked {
 		queries[i] = &wire.Query{Channel: view.Channel, Limit: new(uint64(0)), Newest: true}
 	}
-	spans := a.cache.home.Locate(ctx, queries)
-	a.confirmed = word{cameAt: time.Now()}
-	for i, span := range spans {
-		was, now := asked[i], View{asked[i].Channel, span.Epoch, span.Via, span.Revision}
-		switch {
-		case span.Problem == nil && now == was:
-			a.confirmed.views = append(a.confirmed.views, was)
-		case i >= len(views):
-		case span.Problem != nil || now.Epoch != was.Epoch || now.Via != was.Via || a.begun[was.Channel]:
+	a.words = make(map[View]word, len(asked))
+	for i, span := range a.cache.home.Locate(ctx, queries) {
+		if span.Problem == nil {
+			a.words[asked[i]] = word{time.Now(), View{asked[i].Channel, span.Epoch, span.Via, span.Revision}}
+		}
+	}
+}
+
+// confirm sees whether the views of some pages still hold. If one does not, the read ends, and the peer goes on from
+// its cursor. A channel's first pages are brought up to date instead, or steady deletions could end every attempt.
+func (a *answer) confirm(ctx context.Context, views []View, pages []*gathered) *wire.Problem {
+	if slices.ContainsFunc(views, a.lapsed) {
+		a.askAgain(ctx, views)
+	}
+	for _, was := range views {
+		switch w, answered := a.words[was]; {
+		case w.now == was:
+		case !answered || w.now.Epoch != was.Epoch || w.now.Via != was.Via || a.begun[was.Channel]:
 			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "a message may have been deleted since the read began")
 		default:
-			if problem := a.refresh(ctx, pages, was, now); problem != nil {
+			if problem := a.refresh(ctx, pages, was, w.now); problem != nil {
 				return problem
 			}
 		}

@@ -86,7 +86,7 @@ func (a *answer) sendRanges(ctx context.Context) *wire.Problem {
 		frame.Spans = append(frame.Spans, span.Span)
 	}
 	a.frames = append(a.frames, frame)
-	a.ranges, a.located.cameAt = newPlan(a.Read, spans, s.cache.home), time.Now()
+	a.ranges, a.locatedAt = newPlan(a.Read, spans, s.cache.home), time.Now()
 	ranges := &a.ranges
 	ahead, total := plan{ranges.descending, slices.Clone(ranges.left)}, ranges.messages()
 	s.cache.readers.Add(1)
