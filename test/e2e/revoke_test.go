@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/bridge/banfile"
@@ -265,5 +267,23 @@ func TestARevokeThatMissesAShardFailsAndHoldsInTheOthers(t *testing.T) {
 	noted := cluster.Must(banfile.Beside(filepath.Join(c.Dir, operate.MapFile)).Read())
 	if !access.Voids(noted, "club", time.Now().Add(3*time.Minute).UnixMilli()) {
 		t.Errorf("for a restore, the folder has kept %v", noted)
+	}
+}
+
+func TestABackupHasTheRevocationsFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	c, backup := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3}), filepath.Join(t.TempDir(), "backup")
+	source, issued := c.Bridges[0], time.Now()
+	c.Operate("revoke", "eve")
+	cluster.Eventually(t, func() error {
+		if known := strings.Count(c.Operate("status", "--user", "eve", "--json"), "issued_until"); known != len(c.Bridges) {
+			return fmt.Errorf("%d bridges know of the ban", known)
+		}
+		return nil
+	})
+	cluster.Run(t, "backup", "--admin", source.Admin, "--key", filepath.Join(c.Dir, "config", source.Name+".pem"), backup)
+	kept := cluster.Must(banfile.In(vfs.Default, backup).Read())
+	if len(kept) == 0 || kept[0].User != "eve" || !access.Voids(kept, "club", issued.Truncate(time.Second).UnixMilli()) {
+		t.Errorf("the backup has the revocations %v", kept)
 	}
 }
