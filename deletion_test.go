@@ -107,3 +107,18 @@ func TestDeletionsThatFailUseUpNoLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestADeletionTakesNoKeyFromPosts(t *testing.T) {
+	config := testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 10 * time.Millisecond}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, network *testnet.Network) {
+		peer := network.Peer(t)
+		announce := func(id shardline.ID) {
+			must(peer.Send(t.Context(), "club", []byte("removed"), shardline.WithKey("delete "+id.String())))(t)
+		}
+		posts := post(t, peer, "club", 1, 2)
+		announce(posts[0].ID)
+		must(peer.Delete(t.Context(), "club", posts[0].ID))(t)
+		must(peer.Delete(t.Context(), "club", posts[1].ID))(t)
+		announce(posts[1].ID)
+	})
+}

@@ -64,7 +64,6 @@ type Peer struct {
 	core     *peercore.Core
 	renewal  *renewal.Renewal
 	grants   grants
-	salts    *chain.Salts
 	reads    map[uint64]*read
 	lastRead uint64
 	watchers map[string][]Watcher
@@ -114,7 +113,7 @@ func Start(config Config) (*Peer, error) {
 	attach.Membership, attach.Away = membership, config.Folder.away()
 	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
-	p.core.Outbox.Boot, p.salts = rand.Uint64(), chain.NewSalts(config.Key)
+	p.core.Outbox.Boot, p.core.Outbox.Salts = rand.Uint64(), chain.NewSalts(config.Key)
 	p.core.Mesh.MaxChildren = cmp.Or(config.MaxChildren, mesh.DefaultChildren)
 	p.renewal = renewal.New(renewing{p}, attach.Rand, wallTime())
 	now := p.hub.Lock()
@@ -163,7 +162,7 @@ func (p *Peer) Close() {
 	}
 }
 
-// Send salts and queues a message, unless admit, which runs under the lock, says no. done also runs
+// Send queues a message, unless admit, which runs under the lock, says no. done also runs
 // under the lock.
 func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) error {
 	now := p.hub.Lock()
@@ -177,7 +176,6 @@ func (p *Peer) Send(frame *wire.Send, admit func() bool, done func(*wire.Ack)) e
 	if denial := p.denialOfSends(now); denial != nil {
 		done(&wire.Ack{Problem: denial})
 	} else {
-		frame.Salt = p.salts.For(frame, p.networkTime(now).UnixMilli())
 		p.core.Outbox.Add(now, &outbox.Send{Frame: frame, Done: done})
 	}
 	return nil

@@ -10,6 +10,6 @@ A model-run tester of the connectors found it, and four others met it. Post with
 
 **A wrong first plan** was to derive the whole salt. But `Behind` names the send before by its salt. A send behind a repeat would then have overtaken the ones before that, and one that was told "refused" could have been saved with its predecessor's repeat. So the last 4 bytes are the time of the call in ticks of 64 ms, never the same twice, and the home tries the ticks of the minute around the record's stamp.
 
-**Cost.** One more hash of each payload at the sender, and up to 940 small hashes at the leader for a send under a deleted key. A salt shows its message's readers when the call was made. A true retry gets `key_deleted` in place of the ack if it comes from another device, if release 0.3.0 sent the message, or if that waited over 45 s in an offline outbox and has left it since.
+**Cost.** One more hash of each payload at the sender, and up to 940 small hashes at the leader for a send under a deleted key. A salt shows its message's readers when the call was made. A true retry gets `key_deleted` in place of the ack if it comes from another device or if release 0.3.0 sent the message. One that had waited offline did too, which is [fixed](senders-offline-post-repeat-key-deleted.md).
 
 **Tests.** `TestOnlyAProvenRetryIsSavedUnderADeletedMessagesKey`, `TestOnlyItsDeviceCanProveWhatAnErasedRecordHeld`, `TestNoTwoSendsHaveOneSalt`, and `keys.test.ts`.

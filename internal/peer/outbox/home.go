@@ -151,6 +151,9 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 		h.beganAt = now
 	}
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.allFlying)
+	if send.Frame.Salt == nil && h.Salts != nil {
+		send.Frame.Salt = h.Salts.For(send.Frame, h.uplink.NetworkMs(now))
+	}
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying,
 		expiresMs: h.groupMs(now + life), epoch: h.Epoch, term: h.term,

@@ -1,10 +1,13 @@
 package outbox
 
 import (
+	"bytes"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -253,5 +256,17 @@ func TestTimeThatTheHomeAndThenABridgeHaveCorrectedCountsOnce(t *testing.T) {
 	r.pass(time.Second)
 	if made := r.last(); len(r.sent) < 2 || made.MadeMs != r.NetworkMs(made.at) || made.ExpiresMs != r.NetworkMs(made.at+lifetime) {
 		t.Errorf("at %d an attempt is dated %d, and expires at %d", r.NetworkMs(made.at), made.MadeMs, made.ExpiresMs)
+	}
+}
+
+// A program may send before its first connection, while it has only its own clock.
+func TestASendIsSaltedOnceAtItsFirstAttempt(t *testing.T) {
+	r, device := newRig(0, true), identity.Generate()
+	r.Salts = chain.NewSalts(device)
+	r.post("k")
+	want := chain.NewSalts(device).For(r.last().Send, r.NetworkMs(r.now))
+	r.pass(time.Second)
+	if len(r.sent) < 2 || !bytes.Equal(r.sent[0].Salt, want) || !bytes.Equal(r.last().Salt, want) {
+		t.Errorf("the salt is to be %x, and the attempts were %v", want, r.sent)
 	}
 }

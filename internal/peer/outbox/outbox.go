@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -80,7 +81,9 @@ type attempt struct {
 type Outbox struct {
 	// Boot names this run of the program, whose first attempt was at beganAt. With it the home keeps the
 	// attempts of the user's earlier runs from landing behind these.
-	Boot    uint64
+	Boot uint64
+	// Salts gives a send without a salt one at its first attempt, when network time is known.
+	Salts   *chain.Salts
 	beganAt time.Duration
 
 	links  wire.Links

@@ -10,16 +10,16 @@ import (
 )
 
 // A salt is a stem, which the device derives from its secret and the send, and then the tick of network time at
-// which the send was made. So the device can prove again what an erased record held, and nobody else can guess it.
+// which the send was attempted. So the device can prove again what an erased record held, and nobody else can guess it.
 //
 // The stem alone would do for that, but Behind needs a salt that no other send has: one behind a repeat would
 // overtake those before it, and one behind a refused send would be saved with that one's repeat.
 const (
 	stemBytes  = 12
 	saltTickMs = 64
-	// A message is stamped up to lateTicks after its send was made, or earlyTicks before by a slow clock.
-	lateTicks  = 45_000 / saltTickMs
-	earlyTicks = 15_000 / saltTickMs
+	// A message is stamped within nearTicks of its salt's tick, since a sender renews a salt that has waited.
+	nearTicks = 45_000 / saltTickMs
+	keptTicks = 15_000 / saltTickMs
 )
 
 // Salts makes one device's salts.
@@ -42,9 +42,9 @@ func (s *Salts) For(send *wire.Send, networkMs int64) []byte {
 		hash.Write(part)
 	}
 	stem, now := [stemBytes]byte(hash.Sum(nil)), networkMs/saltTickMs
-	if now-s.sweptAt > earlyTicks || now < s.sweptAt-earlyTicks {
+	if now-s.sweptAt > keptTicks || now < s.sweptAt-keptTicks {
 		// The rest stay, since network time can go back a little.
-		maps.DeleteFunc(s.last, func(_ [stemBytes]byte, tick int64) bool { return tick < now-earlyTicks })
+		maps.DeleteFunc(s.last, func(_ [stemBytes]byte, tick int64) bool { return tick < now-keptTicks })
 		s.sweptAt = now
 	}
 	s.last[stem] = max(now, s.last[stem]+1)
@@ -57,8 +57,8 @@ func (r Record) Held(salt, payload []byte) bool {
 		return false
 	}
 	tried, saved := [SaltBytes]byte(salt), r.ID().Stamp().UnixMilli()/saltTickMs
-	for tick := saved + earlyTicks; !r.HasSalt(tried[:]); tick-- {
-		if tick < saved-lateTicks {
+	for tick := saved + nearTicks; !r.HasSalt(tried[:]); tick-- {
+		if tick < saved-nearTicks {
 			return false
 		}
 		binary.BigEndian.PutUint32(tried[stemBytes:], uint32(tick))

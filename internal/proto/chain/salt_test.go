@@ -13,7 +13,7 @@ func TestOnlyItsDeviceCanProveWhatAnErasedRecordHeld(t *testing.T) {
 	device, send := identity.Generate(), &wire.Send{Channel: "club", Key: "k", Payload: []byte("yes")}
 	other := &wire.Send{Channel: "club", Key: "k", Payload: []byte("no")}
 	salt := NewSalts(device).For(send, madeMs)
-	for _, tookMs := range []int64{-10_000, 0, 40_000} {
+	for _, tookMs := range []int64{-40_000, -10_000, 0, 40_000} {
 		stamp, _ := StampsIn(madeMs + tookMs)
 		erased := Record(AppendErased(nil, AppendRecord(nil, Fields{ID: NewID(stamp, 0, 0, 1), Key: "k", Salt: [SaltBytes]byte(salt), Payload: send.Payload})))
 		const nextDay = madeMs + 86_400_000

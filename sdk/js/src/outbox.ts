@@ -59,7 +59,7 @@ class Entry implements Post, Draft {
   readonly name: string;
   readonly channel: string;
   readonly key: string;
-  readonly salt: Uint8Array;
+  salt: Uint8Array;
   readonly payload: Uint8Array;
   readonly deletion?: boolean;
   readonly deletes?: string;
@@ -67,6 +67,8 @@ class Entry implements Post, Draft {
   error?: ShardlineError;
   maybeSaved = false;
   signature?: Uint8Array;
+  /** Set while the signature is for an earlier salt. */
+  signsAnew = false;
   /** Resolves when the entry is on disk and with the sender. */
   admitted = Promise.resolve();
 
@@ -82,6 +84,8 @@ class Entry implements Post, Draft {
 }
 
 const randomKey = () => base64url.encode(randomBytes(16));
+/** The same on all of a user's devices, and nothing that an app would choose for a post. */
+const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline deletion key\0"), id).subarray(0, 16));
 /** Rivals for one key are both queued, since only the home knows which of them the key names. */
 const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
   JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
@@ -93,6 +97,8 @@ export class Outbox implements Decisions<Entry, Link> {
   /** Settled posts that the storage has failed to remove. The next client would send them again. */
   private leftovers: string[] = [];
   private admitting: Promise<unknown> = Promise.resolve();
+  /** Set while attempts wait for a signature, since they must leave in the order in which they were made. */
+  private signing?: Promise<void>;
   private lastNumber = 0;
   private readonly restored = new WeakSet<Entry>();
   private bytes = 0;
@@ -143,7 +149,7 @@ export class Outbox implements Decisions<Entry, Link> {
   async addDeletion(channel: string, id: string): Promise<Post> {
     checkKind("the ID", typeof id === "string", "a message's `id`");
     const payload = parseId(id);
-    return this.enter({ channel, key: `delete ${formatId(payload)}`, payload, deletion: true });
+    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true });
   }
 
   private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
@@ -207,10 +213,9 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   attempt(entry: Entry, terms: Terms, link: Link): Review {
-    const { channel, key, salt, payload, signature, deletion: deletes } = entry;
     const review = entry.appeal.attempt();
     if (entry.state !== "sending") this.update(entry, "sending");
-    link.send({ case: "send", value: { channel, key, salt, payload, signature, deletes, ...terms } });
+    this.transmit(entry, terms, link);
     // With this code only its own channel waits for the backend.
     return (problem) =>
       review(problem) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
@@ -245,6 +250,31 @@ export class Outbox implements Decisions<Entry, Link> {
       () => report(false),
       () => report(true),
     );
+  }
+
+  /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
+  private transmit(entry: Entry, terms: Terms, link: Link): void {
+    const { identity, network } = this.signer;
+    const renewed = identity.salts.renew(entry, Number(terms.madeMs));
+    if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
+    const { channel, key, salt, payload, signature, deletion: deletes } = entry;
+    const send = (signature?: Uint8Array) =>
+      link.send({ case: "send", value: { channel, key, salt, payload, signature, deletes, ...terms } });
+    if (!entry.signsAnew && !this.signing) {
+      send(signature);
+      return;
+    }
+    const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
+    const sent = Promise.allSettled([signed, this.signing])
+      .then(([result]) => {
+        if (this.signing === sent) this.signing = undefined;
+        if (result.status === "rejected" || this.closed) return;
+        if (entry.salt === salt) [entry.signature, entry.signsAnew] = [result.value, false];
+        send(result.value);
+      })
+      // An attempt that cannot leave is as one that was lost.
+      .catch(() => {});
+    this.signing = sent;
   }
 
   /** Signing and storing run side by side, and posts still reach the sender in call order. */

@@ -1,8 +1,9 @@
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { decodeFrames } from "../src/frames.js";
-import { type Client, MemoryStorage, type Options } from "../src/index.js";
+import { type Client, MemoryStorage, type Options, type Post } from "../src/index.js";
 import { Outbox } from "../src/outbox.js";
+import { Uplink } from "../src/uplink.js";
 import { Network } from "./support/network.js";
 import { until } from "./support/one-fault.js";
 import { say } from "./support/talk.js";
@@ -58,6 +59,32 @@ test("under a deleted message's key only the device's own retry is saved, and a 
   expect((await keyed(phone, "edits", "Monday")).id).toBe(id);
   await expect(keyed(phone, "edits", "Friday")).rejects.toMatchObject({ code: "key_deleted", id });
   await expect(keyed(laptop, "edits", "Monday")).rejects.toMatchObject({ code: "key_deleted", id });
+});
+
+test.each([-86_400_000, -50_000, 3_600_000])(
+  "a deleted post can be repeated although its call was %i ms from its saving",
+  async (offMs) => {
+    const [client, channel] = [await network.client("fay"), `waits${offMs}`];
+    client.disconnect();
+    const clock = vi.spyOn(Uplink.prototype, "steadyMs").mockReturnValue(Date.now() + offMs);
+    const texts = ["1", "2", "3"];
+    const sendAll = () => Promise.all(texts.map((text) => client.send(channel, text, { key: text })));
+    const ids = (posts: Post[]) => Promise.all(posts.map(async ({ saved }) => (await saved).id));
+    const posts = await sendAll();
+    clock.mockRestore();
+    client.connect();
+    const first = await ids(posts);
+    expect(await network.texts(channel)).toEqual(texts);
+    for (const id of first) await (await client.delete(channel, id)).saved;
+    expect(await ids(await sendAll())).toEqual(first);
+  },
+);
+
+test("a deletion takes no key from posts", async () => {
+  const client = await network.client("gus");
+  const { id } = await keyed(client, "notices", "regretted");
+  await (await client.send("notices", "removed", { key: `delete ${id}` })).saved;
+  expect(await (await client.delete("notices", id)).saved).toMatchObject({ seq: 3 });
 });
 
 test("a rival in the outbox does not turn away the payload that its key names", async () => {
