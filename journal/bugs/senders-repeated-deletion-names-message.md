@@ -1,0 +1,11 @@
+# After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID
+
+**State:** open
+
+**Found** as a lead by a model-run tester of the fixes to sending, and repeated on real bridges with TypeScript clients of both releases. Of 10 repeats, all named the message when either call came from 0.3.0, and none when both came from 0.4.0. No first deletion did. `Peer.Delete` allows that ack only when another user has deleted the message. The message is deleted in every case.
+
+**Cause.** The home finds a user's earlier deletion by its send key, and 0.3.0 takes a random one. Under another key the leader sees only that the message is erased, and [answers with its ID](readers-repeated-delete-floods-channel.md). By reading, deleting a message by both of the IDs that a force has given it does the same.
+
+**Weighed, and not built.** Nothing leads from an erased message to its deletion. An index is a new store format with a migration. A search of the channel has no bound, and would hold the leader up at any author's wish. Saving a second deletion brings back the flood.
+
+**Test.** `TestARepeatedDeletionGetsTheFirstAckWhateverItsKey`, which is expected to fail.
