@@ -23,14 +23,18 @@ func awaitOffTheDisks(t *testing.T, c *cluster.Cluster, text string) {
 	t.Helper()
 	cluster.Eventually(t, func() (err error) {
 		for _, bridge := range c.Bridges {
-			err = errors.Join(err, filepath.WalkDir(bridge.Dir, func(path string, _ fs.DirEntry, _ error) error {
-				if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
-					return fmt.Errorf("%s holds %q", path, text)
-				}
-				return nil
-			}))
+			err = errors.Join(err, absentFrom(bridge.Dir, text))
 		}
 		return err
+	})
+}
+
+func absentFrom(dir, text string) error {
+	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, []byte(text)) {
+			return fmt.Errorf("%s holds %q", path, text)
+		}
+		return nil
 	})
 }
 
