@@ -1,0 +1,191 @@
+# Bugs
+
+Each entry says who found a bug, how it showed, its cause, the fix, what that cost, and its test. The testers are models, and had not written the code.
+A name begins with its tester's part. A K number is a bug that the project had known of.
+
+## Open
+
+| entry | what goes wrong |
+| --- | --- |
+| [K12](K12.md) | A force or restore from an older copy brings back deleted text, and can save a send that had failed for its key |
+| [K13](K13.md) | Deleted text outlasts its 5 minutes in data that a bridge has set aside, and on a seat that is away |
+| [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
+| [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
+| [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
+| [delivery-downloads-lock-out-reads](delivery-downloads-lock-out-reads.md) | 24 downloads lock every other read and `Subscribe` out of a peer |
+| [delivery-reads-fail-behind-pages](delivery-reads-fail-behind-pages.md) | Coming back online over a slow link, most screenfuls fail |
+| [delivery-slow-link-catch-up-never-ends](delivery-slow-link-catch-up-never-ends.md) | On a slow link a Go peer's catch-up never yields a message |
+| [delivery-wide-send-kills-own-link](delivery-wide-send-kills-own-link.md) | Large posts to many shards make a peer close its own link over and over |
+| [disks-lead-handed-to-lagging-seat](disks-lead-handed-to-lagging-seat.md) | A leader hands the lead to a seat that is far behind in applying, and the shard stalls |
+| [readers-stalled-retries-use-read-budget](readers-stalled-retries-use-read-budget.md) | A peer's own retries for stalled channels use up its user's read limit |
+| [readers-tails-evict-each-other](readers-tails-evict-each-other.md) | Eight tails that catch up through one bridge get a twentieth of what four get |
+| [readers-wide-stream-id-too-long](readers-wide-stream-id-too-long.md) | A wide stream begins behind the documented nginx recipe, but cannot resume there |
+| [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
+| [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
+| [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that is cut off from the others makes delivery take 5 to 8 s |
+| [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
+| [store-logs-outgrow-memory](store-logs-outgrow-memory.md) | A bridge with many seats exceeds `--memory` |
+| [store-slow-reading-leader](store-slow-reading-leader.md) | A leader whose disk reads slowly keeps the lead, and its shard acknowledges nothing |
+| [store-two-full-disks-kill-reads](store-two-full-disks-kill-reads.md) | With two full disks a shard hands its lead over, and then answers no read |
+| [stress-cut-crowd-bursts-memory](stress-cut-crowd-bursts-memory.md) | A partition of 900 peers takes all three bridges to four times their `--memory` |
+| [stress-drain-starts-refusals](stress-drain-starts-refusals.md) | Draining one bridge puts an unchanged load over the budget, and sends are refused |
+| [stress-failover-waits-for-join-budget](stress-failover-waits-for-join-budget.md) | A failover is charged to its user's join limit, so a large fleet is 12 s late after one fault |
+| [stress-limited-channel-flooder-wins](stress-limited-channel-flooder-wins.md) | In a channel with a small limit, one flooder gets every post |
+| [stress-picture-crowd-stalls-shard](stress-picture-crowd-stalls-shard.md) | 4,000 pictures at once close the bridges' own links, where they should be refused |
+| [stress-refill-on-narrow-links-late](stress-refill-on-narrow-links-late.md) | A refill over narrow links makes some subscribers 10 to 14 s late |
+| [stress-steady-load-refused](stress-steady-load-refused.md) | With 2,000 peers that get 6 lone posts a second, a quarter of the sends are refused for good |
+| [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delays the client's return past the 3 s |
+
+## Partly fixed
+
+| entry | what goes wrong |
+| --- | --- |
+| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
+| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
+| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
+| [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
+| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [K10](K10.md) | A browser loses unsent posts without a word |
+| [K14](K14.md) | Two copies of the operator's folder can fork the map while most bridges are down |
+| [K15](K15.md) | `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead |
+| [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
+| [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
+| [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
+| [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
+| [store-former-seats-table-never-mended](store-former-seats-table-never-mended.md) | A damaged table of a seat that a bridge had lost was never mended |
+| [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
+
+## Fixed
+
+| entry | what goes wrong |
+| --- | --- |
+| [K2](K2.md) | FileStorage's lock did not reach across machines |
+| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
+| [K4](K4.md) | A sender's posts were saved out of order across its restart |
+| [K11](K11.md) | After a cut, the TypeScript client said `connected` to a bridge that had died during it |
+| [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
+| [access-dropped-issuer-stays](access-dropped-issuer-stays.md) | A grant that was being checked while its issuer was dropped stayed valid until its own end |
+| [access-guest-link-outlives-revocation](access-guest-link-outlives-revocation.md) | A revoked operator, or one whose issuer was dropped, could erase users for up to 30 s |
+| [access-huge-exp-crashes-bridges](access-huge-exp-crashes-bridges.md) | A grant whose `exp` overflowed in milliseconds crashed every bridge that its peer dialled |
+| [access-huge-limit-refuses-all](access-huge-limit-refuses-all.md) | A huge `--channel-byte-rate` refused every post, also after the default was put back |
+| [access-restarted-shard-admits-revoked](access-restarted-shard-admits-revoked.md) | Bridges of a shard that was down during a revocation admitted the user when they restarted |
+| [access-scope-covers-too-much](access-scope-covers-too-much.md) | A `null` among a grant's prefixes opened every channel, and `members` matched part of a name |
+| [access-slow-read-outlives-deletion](access-slow-read-outlives-deletion.md) | A history read in progress got a payload 10 s after its deletion, and pages of a channel in which it had been revoked |
+| [access-thawed-bridge-serves-revoked](access-thawed-bridge-serves-revoked.md) | A bridge that was frozen or cut off during a revocation gave the user later messages, and saved its posts |
+| [audit-late-envelope-sets-time-back](audit-late-envelope-sets-time-back.md) | A bridge that was paused, and then led, dated messages and judged grants by the time of its pause |
+| [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
+| [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
+| [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
+| [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
+| [clients-browser-cancelled-post-published](clients-browser-cancelled-post-published.md) | A browser that lost a cancel's write published the cancelled post, and reported nothing |
+| [clients-cancel-after-restart-no-wait](clients-cancel-after-restart-no-wait.md) | A TypeScript post that was cancelled after a restart could be saved behind later ones |
+| [clients-cleared-site-data-strands-later-posts](clients-cleared-site-data-strands-later-posts.md) | After a site's data was cleared under an open tab, later posts were stored and never sent |
+| [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
+| [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
+| [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
+| [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
+| [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
+| [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
+| [connectors-export-never-ends](connectors-export-never-ends.md) | `export` never ended if its output was slower than the network's posts |
+| [connectors-failed-deletes-use-up-limit](connectors-failed-deletes-use-up-limit.md) | Deletions that failed were sent again and again, and used up the user's limit |
+| [connectors-key-of-deleted-message-swallows-post](connectors-key-of-deleted-message-swallows-post.md) | New text under a deleted message's key was acknowledged and dropped |
+| [connectors-resume-skips-unplaced-channel](connectors-resume-skips-unplaced-channel.md) | An event's id forgot where a stalled or denied channel was to start, so a resumed stream skipped its backlog |
+| [connectors-send-saved-without-key](connectors-send-saved-without-key.md) | `shardline send` said "connection refused", without the key, of a message that was saved |
+| [connectors-tail-all-stops-without-cursor](connectors-tail-all-stops-without-cursor.md) | `tail --all` into a slower reader ended with status 0, half a line and no cursor |
+| [connectors-tail-from-start-silent-expiry](connectors-tail-from-start-silent-expiry.md) | A tail that began at `start` and was resumed skipped expired messages with no event |
+| [core-leader-clock-under-a-second](core-leader-clock-under-a-second.md) | A leader's clock that was wrong by under a second disturbed queries by time |
+| [core-posts-after-sleep-expire-early](core-posts-after-sleep-expire-early.md) | Posts that were saved just after the hosts woke were deleted after half the retention |
+| [core-restart-with-skew-stays-behind](core-restart-with-skew-stays-behind.md) | After an outage, clocks that were 1.2 s apart left a shard behind by the whole outage |
+| [core-wide-resume-after-force-misses](core-wide-resume-after-force-misses.md) | After a force, a reader after another channel's ID was reset too little, and kept a lost message in place of a saved one |
+| [core-woken-bridge-admits-ended-grants](core-woken-bridge-admits-ended-grants.md) | A bridge whose host had slept admitted ended grants for 10 s |
+| [delivery-asof-silent-gap](delivery-asof-silent-gap.md) | `Now().AsOf(t)` passed over expired messages with no event |
+| [disks-expired-message-shown-without-key](disks-expired-message-shown-without-key.md) | Between the cutoff and the sweep, history showed a message that had lost its key and could not be deleted |
+| [disks-failed-first-start-stalls-network](disks-failed-first-start-stalls-network.md) | One bridge's failed first start stalled every shard of a new network |
+| [disks-lost-revocations-file-admits-revoked](disks-lost-revocations-file-admits-revoked.md) | A bridge that had lost its revocations counted itself towards the quorum, and admitted a revoked user |
+| [disks-mend-drops-neighbour-table](disks-mend-drops-neighbour-table.md) | Mending one table threw away part of a second damaged one |
+| [disks-two-bad-tables-wedge-bridge](disks-two-bad-tables-wedge-bridge.md) | Two damaged tables wedged a bridge, which then no longer started |
+| [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
+| [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
+| [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
+| [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
+| [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [leads-K1-post-under-other-users-name](leads-K1-post-under-other-users-name.md) | After the upgrade from 0.1.0, one user's queued post was published under another's name |
+| [leads-K2-old-and-new-client-share-folder](leads-K2-old-and-new-client-share-folder.md) | Today's client opened a folder that a 0.1.0 client held, and returned posts were lost |
+| [leads-K5-replacement-trusts-rolled-back-host](leads-K5-replacement-trusts-rolled-back-host.md) | `network replace` trusted a rolled-back host, and saved messages vanished with no force |
+| [leads-K5-two-data-folders-go-back](leads-K5-two-data-folders-go-back.md) | Two data folders that went back by under 5 s lost saved messages, with the witnesses in place |
+| [leads-eight-strangers-block-large-hellos](leads-eight-strangers-block-large-hellos.md) | Eight silent connections without a grant kept out large Hellos and map changes |
+| [leads-empty-bodies-taken](leads-empty-bodies-taken.md) | `/v1/heads` took `{}` and `null`, and `/v1/events` took an empty cursor for the channel's start |
+| [leads-force-brings-back-deleted-text](leads-force-brings-back-deleted-text.md) | A force brought deleted messages back, although the survivor's log had their deletions |
+| [leads-old-backup-escapes-empty-guard](leads-old-backup-escapes-empty-guard.md) | On a new host, a backup from before another bridge held the seat needed no `--empty` |
+| [leads-one-user-fills-catch-up-places](leads-one-user-fills-catch-up-places.md) | One reader could hold all of a bridge's catch-up places, and lock out everyone's long reads |
+| [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
+| [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
+| [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
+| [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
+| [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
+| [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
+| [operator-reconcile-acts-without-yes](operator-reconcile-acts-without-yes.md) | `network reconcile` overwrote the folder's map without `--yes` |
+| [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
+| [operator-restore-takes-older-backup](operator-restore-takes-older-backup.md) | A restore from two backups began from the older, and erased the newer |
+| [operator-restore-undoes-revocations](operator-restore-undoes-revocations.md) | A restore let revoked users back in, without a word |
+| [operator-restore-wipes-sound-shards](operator-restore-wipes-sound-shards.md) | The documented restore of one shard rolled every other shard back too |
+| [operator-revoke-skips-running-shard](operator-revoke-skips-running-shard.md) | `revoke` succeeded while a running shard had not saved it, and the user went on posting there |
+| [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
+| [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [phones-K4-order-across-restart](phones-K4-order-across-restart.md) | A TypeScript client's post was saved behind one of its next run |
+| [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
+| [phones-chdir-loses-posts](phones-chdir-loses-posts.md) | A FileStorage opened by a relative path lost posts after `chdir`, and overwrote another storage |
+| [phones-damaged-map-costs-outbox](phones-damaged-map-costs-outbox.md) | One flipped bit in FileStorage's cached map cost the device's key and its unsent posts |
+| [phones-full-disk-repeats-events](phones-full-disk-repeats-events.md) | After a moment of full disk, subscribing again repeated messages |
+| [phones-history-before-lost-message](phones-history-before-lost-message.md) | After a restore, `history({ before: message })` returned messages that were saved after that message |
+| [phones-resubscribe-in-handler-hangs](phones-resubscribe-in-handler-hangs.md) | A handler that closed its subscription, subscribed again and awaited `ready` hung its channel |
+| [phones-rollback-delivers-lost-messages](phones-rollback-delivers-lost-messages.md) | After a rollback's `reset`, the TypeScript client delivered lost messages in place of the real ones |
+| [phones-rollback-stale-head](phones-rollback-stale-head.md) | After a rollback, a running TypeScript client stored no messages and read in an endless loop |
+| [phones-silent-name-server](phones-silent-name-server.md) | With the first of two name servers silent, the client under Node never connected |
+| [phones-stale-denial-ends-subscription](phones-stale-denial-ends-subscription.md) | An old join's denial ended a new subscription that a fresh grant allowed |
+| [readers-behind-chain-breaks](readers-behind-chain-breaks.md) | A send that failed by itself broke a `Behind` chain, so the next overtook a refused one |
+| [readers-deletion-starts-slow-mode](readers-deletion-starts-slow-mode.md) | After a change of leader, a deletion counted as a post in slow mode |
+| [readers-export-ends-whole-after-expiry](readers-export-ends-whole-after-expiry.md) | `export` printed its end line after retention had overtaken it |
+| [readers-grant-file-replaced-unread](readers-grant-file-replaced-unread.md) | A grant that was replaced shortly before its end was not read, and streams ended `denied` |
+| [readers-history-reset-leaves-hole](readers-history-reset-leaves-hole.md) | History said `reset` to 0 and answered from the middle, so a poller lost saved messages |
+| [readers-last-ignores-newest](readers-last-ignores-newest.md) | `Last(n).Newest(k)` brought all n if n was at most 1,000 |
+| [readers-repeated-delete-floods-channel](readers-repeated-delete-floods-channel.md) | Each repeat of a deletion saved another record |
+| [record-K4-order-across-restart](record-K4-order-across-restart.md) | A Go peer's post was saved behind one of its next run |
+| [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
+| [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
+| [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
+| [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
+| [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
+| [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
+| [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
+| [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
+| [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |
+| [store-failed-unlink-keeps-text](store-failed-unlink-keeps-text.md) | A purge counted as done though its old file could not be deleted |
+| [store-force-keeps-staged-records](store-force-keeps-staged-records.md) | A force could keep records that two cut snapshots had staged |
+| [store-manifest-damage-goes-unnoticed](store-manifest-damage-goes-unnoticed.md) | One flipped bit in one manifest lost saved messages, in the end on all three seats |
+| [store-refill-and-mend-deadlock](store-refill-and-mend-deadlock.md) | A snapshot and a mending waited for each other |
+| [store-text-stays-after-mend](store-text-stays-after-mend.md) | After a mending, a deleted message's text could stay on the disk for good |
+| [stress-locked-out-beside-free-places](stress-locked-out-beside-free-places.md) | Peers that named their channel were locked out for good while its home had free places |
+| [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
+| [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
+| [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
+| [tools-fork-keeps-expiring](tools-fork-keeps-expiring.md) | During a fork, one bridge deleted everyone's messages under a retention that had been turned off |
+| [tools-reconcile-drops-bridges](tools-reconcile-drops-bridges.md) | `reconcile` dropped one side's change of address, and unseated a bridge for its name |
+| [tools-reconcile-stalls-running-shard](tools-reconcile-stalls-running-shard.md) | With one bridge dead, `reconcile` stalled a shard that was running |
+| [tools-reconcile-trusts-dropped-issuer](tools-reconcile-trusts-dropped-issuer.md) | `reconcile` trusted a dropped issuer key again |
+| [tools-reconcile-undoes-finished-moves](tools-reconcile-undoes-finished-moves.md) | `reconcile` gave a shard back to bridges that no longer had it |
+| [tools-restore-from-stale-folder](tools-restore-from-stale-folder.md) | A restore from a colleague's copy of the folder trusted a dropped issuer key again |
+| [tools-up-peers-join-other-copy](tools-up-peers-join-other-copy.md) | While a copy of its folder ran, `up`'s peers saved their posts in the copy |
+| [ts-rival-turns-away-saved-payload](ts-rival-turns-away-saved-payload.md) | The TypeScript client said `key_reused` of the payload that the key did name |
+| [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
+| [typescript-clock-step-cancel-blocks-channel](typescript-clock-step-cancel-blocks-channel.md) | After a forward step of the device's clock, one cancel blocked the channel for the length of the step |
+| [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
+| [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
+| [typescript-forget-keeps-disk](typescript-forget-keeps-disk.md) | After `forget`, a `FileStorage` took 91 times what it held |
+| [typescript-full-disk-never-frees](typescript-full-disk-never-frees.md) | A `FileStorage` that had filled its own disk never recovered |
+| [typescript-history-fails-on-slow-link](typescript-history-fails-on-slow-link.md) | On a slow link, `history` failed with "no answer" while the answer was arriving |
+| [typescript-rejected-send-is-published](typescript-rejected-send-is-published.md) | A post that `send` had rejected for a full disk was published at the next start |
+| [typescript-silent-subscription](typescript-silent-subscription.md) | A subscription that had caught up never got `stalled` |
+| [typescript-slow-handler-holds-others](typescript-slow-handler-holds-others.md) | One channel's slow handler held back other channels for as long as its own catch-up took |
+| [typescript-stored-then-subscribe-skips](typescript-stored-then-subscribe-skips.md) | `stored` and then `subscribe` skipped a message if the channel had just been closed while its handler ran |
+| [typescript-upgraded-indexeddb-never-opens](typescript-upgraded-indexeddb-never-opens.md) | A browser's 0.1.0 storage opened once after the upgrade and never again |
