@@ -14,7 +14,9 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge/crowd"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/test/e2e/cluster"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // retries is a log that keeps the hint of each read that is asked again, or 0 if it had none.
@@ -38,12 +40,16 @@ func (r *retries) Handle(_ context.Context, record slog.Record) error {
 }
 
 // onlyTo dials one bridge, and fails for the others.
-func onlyTo(bridge *cluster.Node) func(context.Context, string) (net.Conn, error) {
+func onlyTo(bridge *cluster.Node) link.DialFunc {
+	return onlyOver(new(dialRecord).dial, bridge.Address)
+}
+
+func onlyOver(dial link.DialFunc, only string) link.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if address != bridge.Address {
+		if address != only {
 			return nil, errors.New("out of reach")
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return dial(ctx, address)
 	}
 }
 
@@ -67,26 +73,26 @@ func readNumbered(ctx context.Context, s *shardline.Subscription, count int) err
 	return nil
 }
 
-func TestACrowdThatOverfillsABridgeComesBackInTurn(t *testing.T) {
-	const readsEach, reads, messages = 16, 2 * crowd.Places, crowd.SmallRead + 200
-	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
-	sender, log := c.Open(c.Options("sender")), &retries{Handler: slog.DiscardHandler}
+const crowdReads = 2 * crowd.Places
+
+// readAsACrowd has twice as many reads as a bridge has places begin at once, and checks what each brings.
+func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, logger *slog.Logger) *shardline.Peer) *retries {
+	const readsEach, messages = 16, crowd.SmallRead + 200
+	log := &retries{Handler: slog.DiscardHandler}
 	var last *shardline.Pending
 	for n := range messages {
 		last = sender.SendAsync("square", []byte(strconv.Itoa(n+1)))
 	}
 	cluster.Must(last.Wait(patient(t)))
 	var subscriptions []*shardline.Subscription
-	for i := range reads / readsEach {
-		options := c.Options(fmt.Sprint("reader-", i))
-		options.Bridges, options.Dial, options.Logger = []string{c.Bridges[0].Address}, onlyTo(c.Bridges[0]), slog.New(log)
-		peer := c.Open(options)
+	for i := range crowdReads / readsEach {
+		peer := open(fmt.Sprint("reader-", i), slog.New(log))
 		for range readsEach {
 			subscriptions = append(subscriptions, cluster.Must(peer.Subscribe(patient(t), map[string]shardline.Position{"square": shardline.Start()})))
 		}
 	}
 	var readers sync.WaitGroup
-	ctx, began := patient(t), time.Now()
+	ctx := patient(t)
 	for _, s := range subscriptions {
 		readers.Go(func() {
 			if err := readNumbered(ctx, s, messages); err != nil {
@@ -95,15 +101,40 @@ func TestACrowdThatOverfillsABridgeComesBackInTurn(t *testing.T) {
 		})
 	}
 	readers.Wait()
+	return log
+}
+
+func TestACrowdThatOverfillsABridgeGetsEverything(t *testing.T) {
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
+	readAsACrowd(t, c.Open(c.Options("sender")), func(user string, logger *slog.Logger) *shardline.Peer {
+		options := c.Options(user)
+		options.Bridges, options.Dial, options.Logger = []string{c.Bridges[0].Address}, onlyTo(c.Bridges[0]), logger
+		return c.Open(options)
+	})
+}
+
+// On the real clock, a busy machine can begin the reads so slowly that they are no crowd.
+func TestACrowdThatOverfillsABridgeComesBackInTurn(t *testing.T) {
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		only := network.Map.Bridges[0].Address
+		wantTurns(t, readAsACrowd(t, network.Peer(t), func(_ string, logger *slog.Logger) *shardline.Peer {
+			return network.Peer(t, func(options *shardline.Options) {
+				options.Bridges, options.Dial, options.Logger = []string{only}, onlyOver(options.Dial, only), logger
+			})
+		}))
+	})
+}
+
+func wantTurns(t *testing.T, log *retries) {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	hints := slices.DeleteFunc(slices.Sorted(slices.Values(log.hints)), func(hint time.Duration) bool { return hint == 0 })
 	if len(hints) < crowd.Places/8 {
-		t.Fatalf("only %d of %d reads were turned away", len(hints), reads)
+		t.Fatalf("only %d of %d reads were turned away", len(hints), crowdReads)
 	}
-	t.Logf("%d reads took %v and %d retries, %d on hints from %v to %v", reads, time.Since(began), len(log.hints), len(hints), hints[0], hints[len(hints)-1])
-	if len(log.hints) > reads {
-		t.Errorf("%d reads were asked again %d times", reads, len(log.hints))
+	t.Logf("%d reads took %d retries, %d on hints from %v to %v", crowdReads, len(log.hints), len(hints), hints[0], hints[len(hints)-1])
+	if len(log.hints) > crowdReads {
+		t.Errorf("%d reads were asked again %d times", crowdReads, len(log.hints))
 	}
 	if different := len(slices.Compact(slices.Clone(hints))); different < len(hints)/8 {
 		t.Errorf("%d hints named only %d different waits", len(hints), different)

@@ -270,7 +270,11 @@ func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
 		u.noteCrowding(now)
 	}
 	wait := problem.Retry()
-	if problem.Permanent() && !c.grantFollowed {
+	switch {
+	case problem.Permanent() && c.grantFollowed:
+		// Its failures were the old grant's.
+		c.failures = 0
+	case problem.Permanent():
 		wait = refusedTime
 	}
 	full := problem.Code == wire.Code_CODE_SHARD_FULL && c == &u.primary && (c.hadPass || u.Membership.Pass == nil)

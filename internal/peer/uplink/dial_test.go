@@ -45,6 +45,7 @@ func TestANewGrantEndsTheWaitAfterADenial(t *testing.T) {
 		d := &dialler{}
 		u := onThreeBridges(d)
 		u.SetGrants([]string{"old"})
+		u.primary.failures = lostFailures - 2
 		u.Tick(0)
 		u.SetGrants(c.before)
 		u.Receive(time.Millisecond, d.last, wire.Wrap(wire.Problemf(wire.Code_CODE_DENIED, "bad grant")))
