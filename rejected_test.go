@@ -64,9 +64,13 @@ func TestAPeerIsToldWhyItsRenewalWasTurnedDown(t *testing.T) {
 	withPhone(t, func(t *testing.T, p *phone) {
 		must(0, p.AddGrant(grantFor(t, p.network, p.Peer, "ada", "lobby")))(t)
 		p.setBackend(backendAhead(p.network.Issuer, time.Hour))
+		began := time.Now()
 		time.Sleep(phoneGrantLife / 2)
 		if err := next(t, p.subscription, shardline.EventDenied).Err; !strings.Contains(err.Error(), "not valid before") {
 			t.Errorf("the subscription ended with: %v", err)
+		}
+		if late := time.Since(began) - phoneGrantLife; late > 5*time.Second {
+			t.Errorf("the denial came %v after the grant's end", late)
 		}
 	})
 }

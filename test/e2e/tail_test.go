@@ -142,8 +142,11 @@ func TestAShardThatIsDownHoldsUpNoOtherInATail(t *testing.T) {
 	down[0].Kill()
 	down[1].Kill()
 	await(shardline.EventStalled, 0)
+	sent := time.Now()
 	cluster.Must(peer.Send(patient(t), channels[alive], nil))
-	await(shardline.EventMessage, alive)
+	if await(shardline.EventMessage, alive); time.Since(sent) > 5*time.Second {
+		t.Errorf("the running shard's message took %v", time.Since(sent))
+	}
 	down[0].Launch()
 	down[1].Launch()
 	await(shardline.EventResumed, 0)

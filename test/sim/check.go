@@ -41,10 +41,6 @@ func (w *world) checkSends(r *Report) {
 	}
 	for _, p := range w.posts {
 		id, isSaved := savedAs[p]
-		// A post ends with the one before it, which may be from an absence.
-		if w.scenario.strict && p.ack.GetProblem() != nil && (p.sender.backAt < w.Warmup || p.sender.backAt < p.from-promise) {
-			r.violate("post %d of %s, sent at %v, was not acknowledged: %v", p.number, p.sender.name, p.from, p.ack.Problem)
-		}
 		switch told := chain.IDFromBytes(p.ack.GetId()); {
 		case p.ack == nil && p.sender.life == p.life && p.sender.process != nil:
 			r.violate("post %d never got an outcome", p.number)
@@ -58,6 +54,18 @@ func (w *world) checkSends(r *Report) {
 			// Forcing a group is the one thing that may lose a saved message.
 			if r.Saved++; told != id && told.Epoch() == p.channel.home.Epoch {
 				r.violate("post %d was acknowledged as %v and saved as %v", p.number, told, id)
+			}
+		}
+	}
+}
+
+// checkAcks finds the posts that ended refused or unknown although their senders were in touch.
+func (w *world) checkAcks(r *Report) {
+	for _, p := range w.posts {
+		// A post ends with the one before it, which may be from an absence.
+		if p.ack.GetProblem() != nil && (p.sender.backAt < w.Warmup || p.sender.backAt < p.from-promise) {
+			if r.Unserved++; !w.scenario.mayRefuse {
+				r.violate("post %d of %s, sent at %v, was not acknowledged: %v", p.number, p.sender.name, p.from, p.ack.Problem)
 			}
 		}
 	}

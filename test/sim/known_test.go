@@ -13,21 +13,25 @@ func TestKnownLateness(t *testing.T) {
 	for _, known := range []struct {
 		bug, scenario string
 		roundTrip     time.Duration
+		bridges       int
 		// Any change of protocol reshuffles a run, so a bug that only some runs meet has several.
 		seeds []int64
 		// collapses is set if the run ends before its readers have caught up.
 		collapses bool
 	}{
-		{"K27", "crowded-door", near, []int64{1}, true},
-		{"K29", "mixed", far, []int64{19, 20, 39}, false},
-		{"K32", "epoch-forced", far, []int64{1}, false},
+		{"K22", "full-bridge-killed", near, 3, []int64{2, 3}, true},
+		{"K27", "crowded-door", near, 4, []int64{1}, true},
+		{"K28", "starved-peers-timed", near, 4, []int64{1, 3}, true},
+		{"K29", "mixed", far, 4, []int64{19, 20, 39}, false},
+		{"K32", "epoch-forced", far, 4, []int64{1}, false},
+		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}, false},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()
 			late := false
 			for _, seed := range known.seeds {
 				report := run(t, sim.Config{
-					Scenario: known.scenario, Seed: seed, Peers: 160, Shards: 2, Bridges: 4,
+					Scenario: known.scenario, Seed: seed, Peers: 160, Shards: 2, Bridges: known.bridges,
 					RoundTrip: known.roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
 				})
 				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > report.Late {
@@ -40,4 +44,38 @@ func TestKnownLateness(t *testing.T) {
 			t.Skipf("expected to fail: %s is still late", known.bug)
 		})
 	}
+}
+
+// These too are expected to fail. Most peers return at once, at target load, and nothing wrong may be saved or delivered.
+func TestKnownCrowds(t *testing.T) {
+	t.Parallel()
+	crowd := func(peers int) *sim.Report {
+		report := run(t, sim.Config{
+			Scenario: "crowded-door", Seed: 1, Peers: peers, Shards: 2, Bridges: 4,
+			RoundTrip: 2 * time.Millisecond, Warmup: 15 * time.Second, Duration: 40 * time.Second,
+		})
+		if report.Wrong > 0 {
+			t.Fatal(report)
+		}
+		return report
+	}
+	const passes = "%s does not show: make this an ordinary test, and take it off the README's known issues"
+	small, large := crowd(160), crowd(600)
+	t.Run("K25", func(t *testing.T) {
+		if small.Unserved+large.Unserved == 0 {
+			t.Fatalf(passes, "K25")
+		}
+		t.Skipf("expected to fail: %d and %d sends of peers in touch were refused or ended unknown", small.Unserved, large.Unserved)
+	})
+	t.Run("K34", func(t *testing.T) {
+		// The promise is "within seconds".
+		const limit = 10 * time.Second
+		slowest := time.Duration(large.Between(large.Warmup, 2*time.Minute).CatchUp.Max) * time.Microsecond
+		if slowest == 0 {
+			t.Fatal("nobody caught up\n", large)
+		} else if slowest <= limit {
+			t.Fatalf(passes, "K34")
+		}
+		t.Skipf("expected to fail: a catch-up took %v", slowest)
+	})
 }

@@ -19,6 +19,8 @@ type Report struct {
 	Saved, Refused, Unknown int
 	// Wrong counts the violations in what was saved and delivered, and Late those of a time limit.
 	Wrong, Late int
+	// Unserved counts the posts of senders in touch that ended refused or unknown.
+	Unserved int
 	Shape
 	// seconds count from the cold start.
 	seconds tally
@@ -38,6 +40,7 @@ func (w *world) report() *Report {
 	r.Wrong = len(r.Violations)
 	w.checkWaits(r)
 	r.Late = len(r.Violations) - r.Wrong
+	w.checkAcks(r)
 	w.checkCosts(r)
 	w.checkReaders(r)
 	return r

@@ -25,7 +25,9 @@ type Scenario struct {
 	// calm is whether nothing fails, so that nothing should be repaired or fail over.
 	calm bool
 
-	// strict is whether every post must be acknowledged, and be on time after its sender's return too.
+	// mayRefuse is whether a post of a sender that was in touch may end refused or unknown.
+	mayRefuse bool
+	// strict is whether every post must be on time after its sender's or reader's return too.
 	strict bool
 	load   Load
 
@@ -51,12 +53,13 @@ var Scenarios = withChaos([]Scenario{
 	{Name: "calm", target: calmTarget, calm: true, script: func(*world) {}},
 	{Name: "steady", target: calmTarget, churn: true, script: func(*world) {}},
 	{Name: "churn", target: relaysTarget, script: heavyChurn},
-	{Name: "overload-stutter", script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
+	{Name: "overload-stutter", target: promise, mayRefuse: true, script: func(w *world) { w.inflict(stutter, w.Warmup, w.Duration/2) }},
 	{Name: "places-taken", target: relaysTarget, script: takePlaces},
 	{Name: "mixed", target: promise, strict: true, trace: "mixed", churn: true, wholePayloads: true, load: busyMachines, script: func(*world) {}},
-	{Name: "starved-peers", target: relaysTarget, load: smallMachines, script: starveMachine},
+	{Name: "starved-peers", target: relaysTarget, load: smallMachines, script: func(w *world) { starveMachine(w, true) }},
 	// Without the gate this collapses. With 160 peers it does so with the gate too (journal/simulation.md).
-	{Name: "crowded-door", LeastPeers: 600, target: promise, load: tightMachines, script: single("", promise, upon(0.6, false, killPeer)).script},
+	// Some of its sends end unknown, which TestKnownCrowds/K25 shows.
+	{Name: "crowded-door", LeastPeers: 600, mayRefuse: true, target: promise, load: tightMachines, script: single("", promise, upon(0.6, false, killPeer)).script},
 	{Name: "storm", target: stormTarget, trace: "storm", churn: true, script: func(*world) {}},
 	{Name: "storm-minute", target: stormTarget, trace: "storm", churn: true, returnSpread: time.Minute, script: func(*world) {}},
 
@@ -75,7 +78,7 @@ var Scenarios = withChaos([]Scenario{
 	single("bridge-replaced", silentTarget, replaceBridge),
 	single("elections", killedTarget, elections),
 	single("epoch-forced", promise, forceEpoch),
-	single("overload", calmTarget, overload),
+	refusing(single("overload", calmTarget, overload)),
 
 	single("relays-killed", relaysTarget, upon(0.3, true, killPeer)),
 	single("relays-frozen", relaysTarget, upon(0.3, true, freezePeer)),
@@ -103,6 +106,11 @@ func single(name string, target time.Duration, begin fault) Scenario {
 	}}
 }
 
+func refusing(s Scenario) Scenario {
+	s.mayRefuse = true
+	return s
+}
+
 // congested is a single fault while the peers share links with little room to spare.
 func congested(name string, begin fault) Scenario {
 	return Scenario{Name: name, target: promise, load: sharedLink, script: single(name, promise, begin).script}
@@ -120,7 +128,7 @@ func withChaos(scenarios []Scenario) []Scenario {
 			faults = append(faults, s.fault)
 		}
 	}
-	return append(scenarios, Scenario{Name: "chaos", churn: true, script: func(w *world) {
+	return append(scenarios, Scenario{Name: "chaos", mayRefuse: true, churn: true, script: func(w *world) {
 		last := w.Warmup + w.Duration/2
 		for at := time.Duration(0); at < last; at += w.between(0, 3*time.Second) {
 			w.inflict(faults[w.random.IntN(len(faults))], at, w.between(2*time.Second, max(last-at, 2*time.Second)))
@@ -136,15 +144,15 @@ func heavyChurn(w *world) {
 	}
 }
 
-// starveMachine holds one machine of peers to 60% of what it needs, for half the run. Only the
-// others' waits are checked, since its own peers have no other way.
-func starveMachine(w *world) {
+// starveMachine holds one machine of peers to 60% of what it needs, for half the run. If its own
+// peers are excused, only the others' waits are checked.
+func starveMachine(w *world, excused bool) {
 	const enough = 0.6
 	w.inflict(func(*world) func() {
 		m, slower := w.peers[0].machine, 1/enough/w.scenario.load.Peers
 		m.packets.perUnit, m.cpu.perUnit = m.packets.perUnit*slower, m.cpu.perUnit*slower
 		for _, p := range w.peers {
-			if p.machine == m {
+			if excused && p.machine == m {
 				p.disturb()
 			}
 		}

@@ -64,8 +64,7 @@ func TestAFarSenderFindsTheNewLeaderInTime(t *testing.T) {
 	runFar(t, "bridge-frozen", 30039, 1200)
 }
 
-// In these runs a busy sender's standby acknowledges so often that it is never silent.
-func TestABusySenderLeavesADeafBridgeInTime(t *testing.T) {
+func TestFarPeersLeaveADeafBridgeInTime(t *testing.T) {
 	runFar(t, "bridge-deaf", 40019, 300)
 	runFar(t, "bridge-deaf", 40022, 300)
 }

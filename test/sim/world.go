@@ -92,14 +92,15 @@ type edition struct {
 
 // Run plays a scenario. A broken promise is in the report, and an error means a bad config.
 func Run(ctx context.Context, config Config) (*Report, error) {
-	at := slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == config.Scenario })
+	scenarios := slices.Concat(Scenarios, openBugs)
+	at := slices.IndexFunc(scenarios, func(s Scenario) bool { return s.Name == config.Scenario })
 	if at < 0 {
 		return nil, fmt.Errorf("unknown scenario %q", config.Scenario)
 	}
 	if config.RoundTrip < 2*step || config.Warmup < 0 || config.Regions < 0 {
 		return nil, fmt.Errorf("the round trip must be at least %v, and the warm-up and regions not negative", 2*step)
 	}
-	scenario := &Scenarios[at]
+	scenario := &scenarios[at]
 	traffic, err := trace.Generate(trace.Spec{
 		Scenario: scenario.trace, Peers: config.Peers, Seed: config.Seed, Duration: config.Duration,
 		Shards: config.Shards, Bridges: config.Bridges, NoChurn: !scenario.churn,

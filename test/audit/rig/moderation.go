@@ -23,11 +23,8 @@ func moderation(r *rig) {
 		func(b *node) { r.freeze(b, outage) },
 		func(b *node) { r.down(b, "disk emptied", outage, b.wipe) },
 	}
-	// These are the cuts from everything, from all bridges and from all peers.
 	for _, c := range kindsOfCut {
-		if c.mute && c.deaf && c.bridges%3 == 0 {
-			faults = append(faults, func(b *node) { r.cut(b, c, outage) })
-		}
+		faults = append(faults, func(b *node) { r.cut(b, c, outage) })
 	}
 	m := r.moderate(len(faults))
 	defer m.Finish()

@@ -30,10 +30,10 @@ func TestAnElectionDoesNotLetAFloodInAfresh(t *testing.T) {
 	for _, budget := range []int{0, 300 << 10} {
 		script(t, fair, func(w *world, a, _, _ *bridge) {
 			a.process.Budget = budget
-			w.run(300 * ms)
+			w.run(200 * ms)
 			a.kill()
 			w.must(time.Second, "a new leader", func() bool { return w.leader() != nil && w.leader().status().Open })
-			if w.burst(w.leader(), 1); (w.leader().process.Core.Budget() > 0) != (budget > 0) {
+			if w.burst(w.leader(), 1); w.leader().process.Core.Budget() != budget {
 				broken("after a budget of %d, the next leader has %d", budget, w.leader().process.Core.Budget())
 			}
 		})

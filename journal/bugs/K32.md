@@ -1,0 +1,10 @@
+# A force over long round trips delays delivery past 5 s
+
+**State:** open
+
+The simulator showed it: up to 7.5 s over 300 ms round trips. The shard has no leader during a roll call, an election and a snapshot, and its readers then locate their cursors again.
+Two quicker designs were [tried in the model](../two-events.md#a-force), and together gave 5.7 to 6.3 s. The rest is the roll call, which guards saved messages.
+
+Test, expected to fail: `TestKnownLateness/K32` in `test/sim`.
+
+Four other known cases are filed with it, and have no test: a post of over 32 KB in a far election, a one-way cut with no room for standbys (7 s), a heal on Linux before 6.15, and a failure beside overloaded disks.

@@ -1,0 +1,23 @@
+package sim
+
+import "github.com/shardline/shardline/test/lab/trace"
+
+var fullBridges = Load{PeersPerMachine: 100, Peers: 0.3, Bridges: 0.75, PacketsOnly: true}
+
+// openBugs are scenarios that break a promise. Run plays them, and known_test.go expects them to fail.
+var openBugs = []Scenario{
+	{Name: "full-bridge-killed", target: promise, load: fullBridges, script: single("", promise, killBridge).script},
+	{Name: "starved-peers-timed", target: promise, load: smallMachines, script: func(w *world) { starveMachine(w, false) }},
+	{Name: "bridges-split", target: promise, script: single("", promise, splitBridges).script},
+}
+
+// splitBridges cuts the victim and the bridge that has no seat in its shard off from the other bridges.
+func splitBridges(w *world) func() {
+	side := map[*host]bool{&w.victim().host: true}
+	for _, b := range w.bridges {
+		if !w.current().HasSeat(b.name, w.channel(trace.TownSquare).home.shard) {
+			side[&b.host] = true
+		}
+	}
+	return w.sever(func(from, to *host) bool { return from.isBridge && to.isBridge && side[from] != side[to] })
+}
