@@ -9,6 +9,21 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | --- | --- |
 | [K12](K12.md) | A force or restore from an older copy brings back deleted text, and can save a send that had failed for its key |
 | [K13](K13.md) | Deleted text outlasts its 5 minutes in data that a bridge has set aside, and on a seat that is away |
+| [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
+| [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
+| [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
+| [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
+| [K25](K25.md) | Sends are refused at target load |
+| [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
+| [K27](K27.md) | A crowd that returns at once makes deliveries late |
+| [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
+| [K29](K29.md) | Two events at once can delay a delivery past 5 s |
+| [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
+| [K31](K31.md) | Phones are late in the audit's `phones`, `phones-flooded` and `throttled` |
+| [K32](K32.md) | A force over long round trips delays delivery past 5 s |
+| [K33](K33.md) | Deliveries are late when four bridges split two and two |
+| [K34](K34.md) | A catch-up can take far longer than seconds |
+| [cursors-export-blames-retention-after-stall](cursors-export-blames-retention-after-stall.md) | `export` fails, and blames retention, if a shard is 5 s late at its start |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [delivery-descending-large-history-fails](delivery-descending-large-history-fails.md) | A descending `History` of large messages fails from a far home |
 | [delivery-down-shards-hold-up-tails](delivery-down-shards-hold-up-tails.md) | Shards that are down hold up the sound ones in a tail |
@@ -23,6 +38,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
 | [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that is cut off from the others makes delivery take 5 to 8 s |
+| [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that 0.3.0 had added |
+| [recovery-older-map-wrong-port](recovery-older-map-wrong-port.md) | A bridge that is given an older map listens at that map's port |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
 | [store-logs-outgrow-memory](store-logs-outgrow-memory.md) | A bridge with many seats exceeds `--memory` |
 | [store-slow-reading-leader](store-slow-reading-leader.md) | A leader whose disk reads slowly keeps the lead, and its shard acknowledges nothing |
@@ -51,6 +68,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
+| [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [store-former-seats-table-never-mended](store-former-seats-table-never-mended.md) | A damaged table of a seat that a bridge had lost was never mended |
 | [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
@@ -106,6 +124,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [disks-two-bad-tables-wedge-bridge](disks-two-bad-tables-wedge-bridge.md) | Two damaged tables wedged a bridge, which then no longer started |
 | [disks-unstored-map-keeps-expiring](disks-unstored-map-keeps-expiring.md) | A bridge that could not store a new map went on by the old one |
 | [erase-takes-invalid-for-expiry](erase-takes-invalid-for-expiry.md) | `erase` took any invalid deletion for a message that had expired |
+| [flaky-crowd-test](flaky-crowd-test.md) | The test of a crowd at one bridge failed under the race detector |
+| [flaky-grant-added-by-hand](flaky-grant-added-by-hand.md) | A grant that came during a dial could wait out the old grant's back-off |
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
@@ -154,6 +174,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
 | [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
 | [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
+| [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |

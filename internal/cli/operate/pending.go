@@ -59,11 +59,18 @@ func pendingMoves(held, next *netmap.Map) []Move {
 	})
 }
 
-// checkPending judges the moves that the folder has signed and not handed out, as they are in next.
+// checkPending judges the moves and forces that the folder has signed and not handed out, as they are in next.
 func (n *Network) checkPending(survey Survey, next *netmap.Map) (moves []Move, err error) {
 	held := survey.InForce(n.Map)
 	if held == n.Map {
 		return nil, nil
+	}
+	for shard, signed := range n.Map.Shards {
+		// The consent was for the messages of that time, so only a new force may take its place.
+		if signed.Epoch > held.Shards[shard].Epoch && next.Shards[shard].Epoch == signed.Epoch {
+			return nil, fmt.Errorf("nothing was changed: this folder's map has a force of shard %d that has reached no bridge, and could lose "+
+				"what was saved since: drop it with `shardline network reconcile`, or force that shard again", shard)
+		}
 	}
 	moves = pendingMoves(held, next)
 	if err := checkMoves(held, survey, moves, n.TrustDisks); err != nil {

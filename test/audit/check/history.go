@@ -48,7 +48,15 @@ func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 		c.breach(Reset, "a query through %s at %v got no reset after %s #%d, which had been undone", q.Peer, q.Began, q.Channel, after.Seq)
 	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && !l.has(after) }):
 		c.breach(Reset, "a query through %s at %v was reset after %s #%d, which had survived", q.Peer, q.Began, q.Channel, after.Seq)
+	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && skipsNothing(q, l) }):
+		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past its start", q.Peer, q.Began, q.Channel, *q.ResetTo)
 	}
+}
+
+// skipsNothing reports whether a query's reset names no message of a log that follows its start.
+func skipsNothing(q *record.Query, l *log) bool {
+	kept := l.above(*q.ResetTo)
+	return kept == 0 || l.messages[kept-1].ID <= q.After
 }
 
 // inRange returns the messages that a query's bounds take in, less those it says have expired.
