@@ -1,6 +1,8 @@
 import { deleteDB, type IDBPDatabase, openDB } from "idb";
 import { Deferred } from "./deferred.js";
 import { damagedError, ShardlineError } from "./errors.js";
+import { bounds, isEmpty } from "./idb-range.js";
+import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
 import type { Change, Entry, KeyRange, Storage } from "./storage.js";
 import { extendTally, readTally, resetTally } from "./tally.js";
 import { Witness } from "./witness.js";
@@ -8,10 +10,6 @@ import { Witness } from "./witness.js";
 const STORE = "entries";
 /** A page that is being reloaded lets go of its lock within this time. */
 const LOCK_WAIT_MS = 2000;
-
-const bounds = ({ from, to }: KeyRange) => IDBKeyRange.bound(from, to, false, true);
-/** IndexedDB throws at such a range. */
-const isEmpty = ({ from, to }: KeyRange) => from >= to;
 
 /** Resolves to the function that releases the lock. */
 async function lock(database: string): Promise<() => void> {
@@ -52,9 +50,10 @@ async function connect(name: string): Promise<Connection> {
   });
   const [db, witness] = await Promise.all([opening, Witness.open(name)]);
   try {
-    const { count, hasGap } = await readTally(db.transaction(STORE).store);
+    const { store } = db.transaction(STORE);
+    const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
     void witness.record(count);
-    return { db, emptied, witness, count, lostWrites: hasGap || count < witness.count };
+    return { db, emptied, witness, count, lostWrites: hasGap || lostPosts || count < witness.count };
   } catch (error) {
     db.close();
     throw error;
@@ -69,18 +68,33 @@ function disconnect({ db, witness }: Connection): Promise<void> {
 /** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
 async function writeOff({ db, witness, count }: Connection): Promise<void> {
   const { store, done } = db.transaction(STORE, "readwrite", { durability: "strict" });
-  await Promise.all([done, ...resetTally(store, Math.max(count, witness.count))]);
+  await Promise.all([done, resetRoll(store), ...resetTally(store, Math.max(count, witness.count))]);
 }
 
-async function transact({ db }: Connection, changes: readonly Change[], sync: boolean, count?: number): Promise<void> {
-  const { store, done } = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+const begin = ({ db }: Connection, sync: boolean) =>
+  db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+
+function apply(store: ReturnType<typeof begin>["store"], changes: readonly Change[]): Promise<unknown> {
   const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
-  const requests = effective.map((change) =>
-    "put" in change
-      ? store.put(change.value, change.put)
-      : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+  return Promise.all(
+    effective.map((change) =>
+      "put" in change
+        ? store.put(change.value, change.put)
+        : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+    ),
   );
-  await Promise.all([done, ...requests, ...(count ? extendTally(store, count) : [])]);
+}
+
+async function transact(connection: Connection, changes: readonly Change[], sync: boolean, count?: number) {
+  const { store, done } = begin(connection, sync);
+  const applied = amendRoll(store, changes, () => apply(store, changes));
+  await Promise.all([done, applied, ...(count ? extendTally(store, count) : [])]);
+}
+
+/** A full quota refuses the puts of the tally and the roll, and must not refuse a write that only makes room. */
+async function makeRoom(connection: Connection, changes: readonly Change[], sync: boolean): Promise<void> {
+  const { store, done } = begin(connection, sync);
+  await Promise.all([done, apply(store, changes), dropRoll(store)]);
 }
 
 const emptiedError = () => damagedError("this site's databases, which the browser has emptied");
@@ -142,16 +156,15 @@ export class IndexedDbStorage implements Storage {
 
   write(changes: readonly Change[], sync: boolean): Promise<void> {
     return this.use(async (connection) => {
-      if (!sync || connection.lostWrites) return transact(connection, changes, sync);
       // Writes that overlap share a number, so one that fails leaves no gap.
-      const count = connection.count + 1;
+      const count = sync && !connection.lostWrites ? connection.count + 1 : undefined;
       try {
         await transact(connection, changes, sync, count);
       } catch (error) {
-        // A full quota refuses the tally's put, and must not refuse a write that only makes room.
         if ((error as Error).name !== "QuotaExceededError" || changes.some((change) => "put" in change)) throw error;
-        return transact(connection, changes, sync);
+        return makeRoom(connection, changes, sync);
       }
+      if (!count) return;
       connection.count = count;
       await connection.witness.record(count);
     });

@@ -42,6 +42,21 @@ test("a database that has lost older writes and kept the newest says so once", a
   expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 250)]);
 });
 
+test("a database that has lost posts says so once, however many writes have followed them", async () => {
+  await sandbox.call("store", "a", 110, true, 40_000);
+  await sandbox.call("store", "a", 1010, true, 1);
+  await restartAfter(/IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
+  expect(await countTwice("a")).toEqual(["damaged", expect.toSatisfy((count) => count < 1120)]);
+});
+
+test("posts that settle raise no alarm", async () => {
+  await sandbox.call("storeUncounted", "a", 5);
+  for (const left of [4, 3]) {
+    await sandbox.call("settleOldest", "a");
+    expect(await sandbox.call("count", "a")).toBe(left);
+  }
+});
+
 test("a database that has lost a synced removal, such as a cancel, says so", async () => {
   await sandbox.call("store", "a", 1);
   const [databases, before] = [join(sandbox.dir, "Default", "IndexedDB"), join(sandbox.dir, "before")];
@@ -115,7 +130,7 @@ test("writes that overlap or fail raise no alarm", async () => {
 
 test("the tally stays small, and a loss is still reported only once", async () => {
   await sandbox.call("store", "a", 1010, true, 1);
-  expect(await sandbox.call("countKeys", "a")).toBe(1010 + 1000);
+  expect(await sandbox.call("countKeys", "a")).toBe(1010 + 1000 + 1);
   expect(await sandbox.call("count", "a")).toBe(1010);
   await clear("indexeddb");
   expect(await countTwice("a")).toEqual(["damaged", 0]);
@@ -191,6 +206,8 @@ test("a full quota raises no alarm, and lets room be made", async () => {
   await sandbox.command("Storage.overrideQuotaForOrigin", { origin: sandbox.origin, quotaSize: 1 });
   expect(await sandbox.call("tryToStore", "a")).toBe("QuotaExceededError");
   expect(await sandbox.call("count", "a")).toBe(5);
+  await sandbox.call("settleOldest", "a");
+  expect(await sandbox.call("count", "a")).toBe(4);
   await sandbox.call("empty", "a");
   expect(await sandbox.call("count", "a")).toBe(0);
 });

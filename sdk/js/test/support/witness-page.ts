@@ -1,11 +1,11 @@
 import { openDB } from "idb";
 import { randomBytes } from "../../src/bytes.js";
 import { Deferred } from "../../src/deferred.js";
+import { draftKey, draftsIn } from "../../src/drafts.js";
 import { IndexedDbStorage } from "../../src/indexeddb.js";
-import { sortable, under } from "../../src/storage.js";
 
-const POSTS = under("post/");
-const post = (number: number, bytes = 1000) => ({ put: POSTS.from + sortable(number), value: randomBytes(bytes) });
+const POSTS = draftsIn(0);
+const post = (number: number, bytes = 1000) => ({ put: draftKey(number + 1), value: randomBytes(bytes) });
 const codeOf = (error: Error & { code: unknown }) => (error.name === "ShardlineError" ? error.code : error.name);
 
 async function within<T>(name: string, work: (storage: IndexedDbStorage) => Promise<T>): Promise<T> {
@@ -49,6 +49,14 @@ export const erase = (name: string) => IndexedDbStorage.delete(name).then(() => 
 
 /** Removes every post in one synced write. */
 export const empty = (name: string) => within(name, (storage) => storage.write([{ clear: POSTS }], true));
+
+/** Removes the oldest post as a save does, puts the next one again, and removes one that is not there. */
+export const settleOldest = (name: string) =>
+  within(name, async (storage) => {
+    const [oldest = "", next] = (await storage.last(POSTS, Infinity)).map(([key]) => key);
+    await storage.write([{ remove: oldest }, { remove: oldest }, { remove: draftKey(1_000_000) }], false);
+    if (next) await storage.write([{ remove: next }, { put: next, value: randomBytes(1) }], false).catch(() => {});
+  });
 
 /** Stores posts, and then others without end. */
 export async function storeForEver(name: string, count: number): Promise<void> {

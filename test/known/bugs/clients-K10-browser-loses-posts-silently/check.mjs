@@ -22,28 +22,12 @@ await verdict(async (control) => {
     if (outbox.length < sent && !report) silent.push(name);
   }
   try {
-    for (const name of ["killed-1", "killed-2", "killed-3"])
-      await scene(name, 5, async ({ page, kill }, profile) => {
-        await post(page, 0, 5);
-        if (control) await sleep(1000);
-        await kill();
-        harm(profile, DATABASE_LOG, cutAt("post-4;"));
-      });
     await scene("all-three-damaged", 5, async ({ page, browser }, profile) => {
       await post(page, 0, 5);
       await sleep(1000);
       await browser.close();
       harm(profile, DATABASE_LOG, cutAt("post-2;"));
       if (!control) harm(profile, /File System.*\d{8}$|Local Storage.*\.(log|ldb)$/, () => "");
-    });
-    const later = control ? 100 : 1100;
-    await scene("many-posts-follow", 110 + later, async ({ page, browser }, profile) => {
-      // Chromium moves each 4 MiB of its log to a table, and forgets the table if the manifest loses its last byte.
-      await post(page, 0, 110, 40_000);
-      await post(page, 110, later, 20);
-      await sleep(1000);
-      await browser.close();
-      harm(profile, /IndexedDB.*MANIFEST/, (bytes) => bytes.subarray(0, -1));
     });
     return silent.length > 0 && `posts were lost without a word in: ${silent.join(", ")}`;
   } finally {
