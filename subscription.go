@@ -236,14 +236,16 @@ func (s *Subscription) remove(live *peer.Live, l *lane) {
 	}
 }
 
-// Close leaves every channel, and ends a loop over Events with [ErrClosed].
+// Close leaves every channel, and ends a loop over Events with [ErrClosed]. Positions and Cursors still have the places.
 func (s *Subscription) Close() {
 	s.peer.node.Locked(func(live *peer.Live) {
 		s.cancel()
 		live.UnwatchState(watcher{s})
-		for _, l := range s.lanes {
+		kept := maps.Clone(s.lanes)
+		for _, l := range kept {
 			s.remove(live, l)
 		}
+		s.lanes = kept
 	})
 }
 

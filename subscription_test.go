@@ -377,3 +377,19 @@ func TestNewestHoldsForTheLastMessagesToo(t *testing.T) {
 	}
 	expect(t, s, "club", 19, 20)
 }
+
+func TestAClosedSubscriptionKeepsItsPlaces(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		peer := n.Peer(t)
+		s := subscribe(t, peer, "club", shardline.Now())
+		post(t, peer, "club", 1, 2)
+		expect(t, s, "club", 1, 2)
+		s.Close()
+		post(t, peer, "club", 3, 4)
+		if cursor := s.Cursors()["club"]; cursor.Seq != 2 {
+			t.Fatalf("its cursor is %v", cursor)
+		}
+		expect(t, must(peer.Subscribe(t.Context(), s.Positions()))(t), "club", 3, 4)
+	})
+}

@@ -234,8 +234,15 @@ export class Subscriptions {
     const name = channel.follower.channel;
     this.channels.delete(name);
     const { settled, inHand } = channel.delivery;
-    if (inHand) this.handling.add(name);
-    this.holdSuccessor(name, inHand ? settled.then(() => void this.handling.delete(name)) : settled);
+    // With no start fixed, the handler has nothing to store and a successor nothing to go on from.
+    if (!inHand) this.holdSuccessor(name, settled);
+    else if (channel.follower.place || channel.follower.anchor) {
+      this.handling.add(name);
+      this.holdSuccessor(
+        name,
+        settled.then(() => void this.handling.delete(name)),
+      );
+    }
     // The refusal of an earlier join may have hidden that the last one holds.
     if (channel.epoch !== undefined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
     channel.joined = false;

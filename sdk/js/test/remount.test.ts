@@ -1,7 +1,7 @@
 // One subscription of a channel takes over from another.
 import { expect, test } from "vitest";
 import { Deferred } from "../src/deferred.js";
-import type { Client } from "../src/index.js";
+import type { ChannelEvent, Client } from "../src/index.js";
 import { Disk } from "./model/disk.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
@@ -73,6 +73,22 @@ test("a handler may close its subscription, and await `stored` and the next one'
     for (const text of ["one", "two"]) await sleep(100).then(() => model.post("club", text));
     await sleep(1000);
     expect(seen).toEqual([["one"], ["two"]]);
+  }));
+
+test("a subscription that follows one with no place is not ready until it has its own", () =>
+  Model.play({}, async (model) => {
+    const client = await model.client("user");
+    model.elect(model.map.home("club"), 20_000);
+    let stalledWhenReady: boolean | undefined;
+    const handler = async (event: ChannelEvent) => {
+      if (event.kind !== "stalled") return;
+      first.close();
+      await listen(client, "club").ready;
+      stalledWhenReady = model.outage("", model.map.home("club")).leftMs > 0;
+    };
+    const first = client.subscribe("club", handler, { start: "beginning" });
+    await sleep(30_000);
+    expect(stalledWhenReady).toBe(false);
   }));
 
 test.each(["subscribing again", "a restart"])("a moment of full disk repeats nothing after %s", (way) =>
