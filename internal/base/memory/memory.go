@@ -34,6 +34,9 @@ func (b Budget) Pages() int { return b.part(8) }
 // Store is for the store's cache, which its memtables come out of.
 func (b Budget) Store() int { return b.part(6) }
 
+// Logs is for the seats' logs.
+func (b Budget) Logs() int { return b.part(6) }
+
 // MemTable is for each of those, of which there are up to four.
 func (b Budget) MemTable() int { return b.part(1) }
 

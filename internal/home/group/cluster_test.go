@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -37,6 +38,7 @@ type cluster struct {
 	lag func() time.Duration
 	// served stands in for a bridge's feeds.
 	served atomic.Bool
+	memory memory.Budget
 }
 
 type node struct {
@@ -198,7 +200,7 @@ func (c *cluster) publish(change func(*netmap.Map)) {
 
 func (c *cluster) config(n *node) Config {
 	return Config{
-		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint, Lag: c.lag, WitnessFile: n.witnessFile,
+		Key: n.key, Map: c.netmap, Dir: n.dir, FS: n.fs, Endpoint: n.endpoint, Lag: c.lag, WitnessFile: n.witnessFile, Memory: c.memory,
 		Clock:  func() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) },
 		Logger: slog.New(slog.NewTextHandler(c.logOutput(), nil)).With("bridge", n.name),
 		Applied: func(_, _ uint32, runs []ChannelRun) {

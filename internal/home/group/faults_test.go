@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -153,7 +154,7 @@ func TestFaultsOfOneBridgeUnderLoad(t *testing.T) {
 
 // fill saves more than the log keeps, and more than a memtable holds at first.
 func (c *cluster) fill(channel string) (ids []chain.ID) {
-	for i := range 3 * keepBytes / chain.MaxPayloadBytes {
+	for i := range 3 * replica.MostKeepBytes / chain.MaxPayloadBytes {
 		ids = append(ids, c.save(channel, fmt.Sprint(i), make([]byte, chain.MaxPayloadBytes)))
 	}
 	return ids
@@ -175,8 +176,8 @@ func TestASeatBehindTheLogGetsOnlyWhatItLacks(t *testing.T) {
 	for _, n := range c.nodes[:2] {
 		sent += counted(n.host.Load().metrics.snapshotBytes)
 	}
-	if away.rebuilt.Load() == 0 || sent > 1.5*3*keepBytes {
-		t.Errorf("%d snapshots sent %.0f bytes, for %d missed", away.rebuilt.Load(), sent, 3*keepBytes)
+	if away.rebuilt.Load() == 0 || sent > 1.5*3*replica.MostKeepBytes {
+		t.Errorf("%d snapshots sent %.0f bytes, for %d missed", away.rebuilt.Load(), sent, 3*replica.MostKeepBytes)
 	}
 	// With the first leader gone, the refilled seat must know every send key.
 	c.awaitCleared(away)

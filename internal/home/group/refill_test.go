@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -136,7 +137,7 @@ func TestARefillKeepsItsProgressThroughAHandOver(t *testing.T) {
 		}
 		return total
 	}
-	const whole = len(ids) * 3 * keepBytes
+	const whole = len(ids) * 3 * replica.MostKeepBytes
 	c.await("most of the refill", func() bool { return sent() > float64(whole)*3/4 })
 	must(0, c.awaitLeader().host.Load().HandOver(t.Context()))
 	slow.Store(false)

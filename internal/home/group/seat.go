@@ -23,9 +23,6 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// keepBytes of applied log, and up to twice that, stay in memory for each seat.
-const keepBytes = 8 << 20
-
 // seat drives one Replica. Its loop never waits for a write or a callback: the log, the state and
 // the answers each have a goroutine of their own.
 type seat struct {
@@ -57,6 +54,8 @@ type seat struct {
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
 	committed atomic.Uint64
+	// logBytes is what the log took at the last tick.
+	logBytes atomic.Int64
 	// confirmedMs is group time at the last confirmation.
 	confirmedMs atomic.Int64
 	// stuck counts the entries and snapshots that cannot go on until a table is mended.
@@ -92,7 +91,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
-		Seat: index, KeepBytes: keepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Seat: index, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
@@ -190,6 +189,7 @@ func (s *seat) loop() {
 		if ticked {
 			s.core.SetLag(s.host.config.Lag())
 			s.core.Tick()
+			s.shareLog()
 			s.repeatWishes()
 			s.armPulses()
 		}

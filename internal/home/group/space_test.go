@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -43,7 +44,7 @@ func TestRetentionFreesDisksThatAreTooFullForSends(t *testing.T) {
 	c.stop(c.nodes...)
 	for _, n := range c.nodes {
 		disk := &smallDisk{FS: n.fs}
-		disk.room = disk.tableBytes(n.dir) - keepBytes
+		disk.room = disk.tableBytes(n.dir) - replica.MostKeepBytes
 		n.fs = disk
 	}
 	c.start(c.nodes...)

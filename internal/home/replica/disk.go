@@ -12,8 +12,12 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
-// patience is how many times KeepBytes a leader keeps for a seat that is catching up.
-const patience = 16
+const (
+	// MostKeepBytes is KeepBytes where memory is ample.
+	MostKeepBytes = 8 << 20
+	// patience is how many times that a leader keeps for a seat that is catching up.
+	patience = 16
+)
 
 // Write is one atomic change to the disk.
 type Write struct {
@@ -149,6 +153,15 @@ func (r *Replica) responder(responses []*raftpb.Message) func() {
 	}
 }
 
+// LogBytes is what the log takes in memory.
+func (r *Replica) LogBytes() int { return r.log.bytes }
+
+// ShareLog replaces KeepBytes, and says by how much the log may grow before its bridge's logs are over their budget.
+func (r *Replica) ShareLog(keep, spare int) {
+	r.config.KeepBytes, r.mostBytes = keep, min(max(r.log.bytes+spare, 4*keep), patience*MostKeepBytes)
+	r.trimLog()
+}
+
 // trimLog drops applied entries in steps of at least KeepBytes.
 func (r *Replica) trimLog() {
 	keep := r.config.KeepBytes
@@ -156,7 +169,7 @@ func (r *Replica) trimLog() {
 		return
 	}
 	limit := r.progress.Index
-	if r.Leads() && r.log.bytes < patience*keep {
+	if r.Leads() && r.log.bytes < r.mostBytes {
 		r.eachFollower(func(seat int, progress tracker.Progress) {
 			if r.inTouch(seat) {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))

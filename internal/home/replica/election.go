@@ -36,6 +36,8 @@ const (
 	// had no slow write for recoveredTime. When every disk is overloaded, none has.
 	stuckTicks    = 10
 	recoveredTime = 2 * time.Second
+	// Applying may take applySlack times as long as a write, since it also hands messages on.
+	applySlack = 2
 )
 
 // election has the timers that Raft would otherwise draw from a global generator. Only a leader
@@ -49,10 +51,18 @@ type election struct {
 	countingUntil, quietUntil int
 	votedAt                   int
 	slowUntil                 time.Duration
+	backlog                   backlog
 	draining                  bool
 	// committed is the leader's commit index a tick ago.
 	committed uint64
 	reign     reign
+}
+
+// backlog times how long the seat takes to apply what it knows to be committed.
+type backlog struct {
+	goal  uint64
+	setAt int
+	began time.Duration
 }
 
 // Drain makes the seat hand the lead over, and take it again only if no other can.
@@ -111,12 +121,23 @@ func (r *Replica) writeTakes(ticks int) bool {
 	return r.ticks-w.issuedAt >= ticks && !r.pace.excusesWrite(ticks, r.clock.elapsed-w.began)
 }
 
+func (r *Replica) applyTakes(ticks int) bool {
+	b := r.vote.backlog
+	return r.ticks-b.setAt >= ticks*applySlack && !r.pace.excusesWrite(ticks*applySlack, r.clock.elapsed-b.began)
+}
+
+func (r *Replica) diskTakes(ticks int) bool { return r.writeTakes(ticks) || r.applyTakes(ticks) }
+
 func (r *Replica) tickElection() {
+	// A new epoch numbers its log afresh, so the goal can lie beyond it.
+	if committed := r.Committed(); r.progress.Index >= min(r.vote.backlog.goal, committed) {
+		r.vote.backlog = backlog{committed, r.ticks, r.clock.elapsed}
+	}
 	slow := slowFollowerTicks
 	if r.Leads() {
 		slow = slowLeaderTicks
 	}
-	if r.writeTakes(slow) {
+	if r.diskTakes(slow) {
 		r.vote.slowUntil = r.clock.elapsed + reluctantTime
 	}
 	switch {
@@ -173,7 +194,7 @@ func (r *Replica) handOver() {
 			progress.Match < r.vote.committed {
 			return
 		}
-		relieves := heir == Nobody && p.last.Recovered && r.writeTakes(stuckTicks)
+		relieves := heir == Nobody && p.last.Recovered && r.diskTakes(stuckTicks)
 		if p.last.Fitness > best || relieves || seat == 0 && whole && p.steady >= steadyTicks {
 			heir, best = seat, p.last.Fitness
 		}

@@ -26,6 +26,7 @@ const (
 	Draining     Reason = "it is draining"
 	LowDisk      Reason = "its disk is nearly full"
 	SlowWrite    Reason = "its writes are slow"
+	SlowApply    Reason = "it is slow to apply its log"
 	InDoubt      Reason = "its data is in doubt"
 	HandedBack   Reason = "the first seat is fit to lead"
 )
@@ -77,6 +78,8 @@ func (r *Replica) whyHandOver() Reason {
 		return InDoubt
 	case r.space != savepb.Space_SPACE_AMPLE:
 		return LowDisk
+	case r.applyTakes(slowLeaderTicks) && !r.writeTakes(slowLeaderTicks):
+		return SlowApply
 	case r.clock.elapsed < r.vote.slowUntil:
 		return SlowWrite
 	}

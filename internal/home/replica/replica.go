@@ -125,6 +125,8 @@ type Replica struct {
 	handed   uint64
 	writing  []*Write
 	applying []func()
+	// mostBytes is how far the log may grow for a seat that is behind.
+	mostBytes int
 
 	// node is nil until the roll call has been answered.
 	node  *raft.RawNode
@@ -145,6 +147,7 @@ type Replica struct {
 // New starts a seat, which is suspect until its roll call clears it.
 func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config, hard: saved.Hard, progress: saved.Progress, handed: saved.Progress.Index, setAside: saved.SetAside}
+	r.mostBytes = patience * config.KeepBytes
 	r.witnessed, r.everywhere = saved.Witnessed, r.hard.Everywhere
 	r.log = &log{base: Position{r.hard.BaseTerm, r.hard.BaseIndex}}
 	r.log.append(saved.Entries)

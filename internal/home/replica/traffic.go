@@ -60,7 +60,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
 	switch {
 	case m.GetType() != raftpb.MsgSnap:
-		if p.boot != 0 && (!full || len(m.Entries) == 0) {
+		if p.boot != 0 && (!full || len(m.Entries) == 0 || r.needsToCommit(to, m.GetIndex())) {
 			r.send(to, p.boot, e)
 		}
 	case p.boot == 0 || full:
@@ -70,6 +70,13 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		p.snapshotting = true
 		r.out.Snapshots = append(r.out.Snapshots, r.address(to, p.boot, e))
 	}
+}
+
+// needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
+// read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
+func (r *Replica) needsToCommit(seat int, after uint64) bool {
+	third := r.others()[0] + r.others()[1] - seat
+	return r.Full() && (after >= r.Committed() || r.ticks-r.peers[third].heardAt >= quorumTicks)
 }
 
 // Receive takes an envelope from the holder of a seat.
@@ -147,7 +154,7 @@ func (r *Replica) open(from int, e *savepb.Envelope) *raftpb.Message {
 func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
 	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.applying) > 0 &&
-		r.log.bytes > patience*r.config.KeepBytes
+		r.log.bytes > r.mostBytes
 	if swamped || !r.mayStep(from, m) {
 		return
 	}

@@ -25,10 +25,10 @@ type bridge struct {
 	layout replica.Layout
 	disk   *seat.Disk
 	skew   time.Duration
-	// slowness is added to each sync.
-	slowness time.Duration
-	process  *process
-	losses   []replica.Loss
+	// slowness is added to each sync, and slowReads to each apply.
+	slowness, slowReads time.Duration
+	process             *process
+	losses              []replica.Loss
 	// scarce is that of the last entries applied.
 	scarce bool
 
@@ -178,7 +178,7 @@ func (b *bridge) TimeFor(job seat.Job) time.Duration {
 	case seat.Syncing:
 		return b.slowness + b.upTo(b.sync)
 	}
-	return b.upTo(b.sync)
+	return b.slowReads + b.upTo(b.sync)
 }
 
 func (b *bridge) Audience(string) (int, bool) { return 0, true }

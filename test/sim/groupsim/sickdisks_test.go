@@ -1,0 +1,83 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+func (w *world) saveWithin(limit time.Duration) {
+	began := w.now
+	if w.save(); w.now-began > limit {
+		broken("a send took %v", w.now-began)
+	}
+}
+
+func (b *bridge) setSpace(space savepb.Space) {
+	b.do(b.process, func() { b.process.Core.SetSpace(space) })
+}
+
+func TestALeaderWhoseAppliesAreSlowHandsOver(t *testing.T) {
+	for _, thirdIsDown := range []bool{false, true} {
+		script(t, fair, func(w *world, a, _, c *bridge) {
+			if thirdIsDown {
+				c.kill()
+			}
+			a.slowReads = 20 * time.Second
+			w.saveWithin(3 * time.Second)
+			a.slowReads = 0
+		})
+	}
+}
+
+func TestASeatThatIsFarBehindInApplyingIsNotHandedTheLead(t *testing.T) {
+	script(t, fair, func(w *world, a, _, _ *bridge) {
+		a.kill()
+		w.save()
+		a.slowReads = 20 * time.Second
+		a.start()
+		for range 100 {
+			w.saveWithin(300 * ms)
+			w.run(100 * ms)
+		}
+		a.slowReads = 0
+		w.must(2*time.Minute, "b0 to lead again", func() bool { return w.leader() == a })
+	})
+}
+
+func TestAShardWithTwoFullDisksConfirmsReadsWhoeverLeads(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		fill := func(full *bridge) {
+			full.setSpace(savepb.Space_SPACE_EXHAUSTED)
+			w.run(2 * time.Second)
+		}
+		fill(b)
+		w.save()
+		behind := b.process.Core.Progress().Index
+		fill(a)
+		for range 2 {
+			w.must(5*time.Second, "b2 to lead", func() bool { return w.leader() == c })
+			w.confirm(c)
+			w.confirm(a)
+			if !c.process.Core.Full() || b.process.Core.Progress().Index != behind {
+				broken("the full disks take sends")
+			}
+			c.kill()
+			c.start()
+		}
+		a.setSpace(savepb.Space_SPACE_AMPLE)
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
+
+func TestAShardWithOneFullDiskConfirmsReadsAfterItsLeaderDies(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		b.setSpace(savepb.Space_SPACE_EXHAUSTED)
+		w.run(time.Second)
+		w.save()
+		a.kill()
+		w.confirm(c)
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+	})
+}
