@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -29,17 +30,55 @@ func (s *Subscription) setAside(live *peer.Live, l *lane, cause error) (stalled 
 	return event.Kind == EventStalled
 }
 
+// scouts picks the lanes to ask for. Every channel that is asked for counts against the user's reads, so one lane
+// asks for each home until that is back. A lane that is denied cannot do that.
+type scouts struct {
+	back     map[int]bool
+	appealed map[*lane]bool
+}
+
+// fetch asks until the scouts are placed, or until other lanes are worth asking for.
+func (c *scouts) fetch(s *Subscription, lanes []*lane) error {
+	var asked []*lane
+	scout, heldBack := map[int]*lane{}, map[*lane]bool{}
+	for _, l := range lanes {
+		switch home := s.peer.Home(l.channel); {
+		case c.back[home] || c.appealed[l]:
+			asked = append(asked, l)
+		case scout[home] == nil:
+			asked, scout[home] = append(asked, l), l
+		default:
+			heldBack[scout[home]] = true
+		}
+	}
+	clear(c.back)
+	ctx, askAgain := context.WithCancel(s.ctx)
+	defer askAgain()
+	release := func(l *lane) {
+		if heldBack[l] {
+			c.back[s.peer.Home(l.channel)] = true
+			askAgain()
+		}
+	}
+	request := peer.Download{Patience: readPatience, Span: func(i int, span *wire.Span) error {
+		s.peer.node.Locked(func(live *peer.Live) { s.resume(live, asked[i], span) })
+		release(asked[i])
+		return nil
+	}}
+	request.Appealed = func(i int) {
+		c.appealed[asked[i]] = true
+		release(asked[i])
+	}
+	for _, l := range asked {
+		request.Queries = append(request.Queries, l.from.query(l.channel))
+	}
+	return s.peer.node.Fetch(ctx, request)
+}
+
 // awaitStalled places each lane once its home answers.
 func (s *Subscription) awaitStalled(lanes []*lane) {
-	for len(lanes) > 0 {
-		request := peer.Download{Patience: readPatience, Span: func(i int, span *wire.Span) error {
-			s.peer.node.Locked(func(live *peer.Live) { s.resume(live, lanes[i], span) })
-			return nil
-		}}
-		for _, l := range lanes {
-			request.Queries = append(request.Queries, l.from.query(l.channel))
-		}
-		err := s.peer.node.Fetch(s.ctx, request)
+	for c := (scouts{map[int]bool{}, map[*lane]bool{}}); len(lanes) > 0; {
+		err := c.fetch(s, lanes)
 		if s.ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return
 		}

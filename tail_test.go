@@ -11,8 +11,8 @@ import (
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
-func tailer(t *testing.T, n *testnet.Network) *shardline.Peer {
-	peer := n.Peer(t)
+func tailer(t *testing.T, n *testnet.Network, changes ...func(*shardline.Options)) *shardline.Peer {
+	peer := n.Peer(t, changes...)
 	status := peer.Status()
 	grant := must(access.Issue(n.Issuer, status.User, access.Grant{Identity: status.Identity, Tail: true}, time.Now(), time.Hour))(t)
 	must(0, peer.AddGrant(grant))(t)

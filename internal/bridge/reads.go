@@ -75,6 +75,7 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case s.reads == nil:
 		s.reads, s.share = map[uint64]reading{}, history.NewShare()
+		s.link.KeepKernelQueueShort()
 	}
 	s.reads[read.Id] = r
 	return nil

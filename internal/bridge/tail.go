@@ -13,6 +13,11 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 	if problem == nil && int(request.Shard) >= len(s.netmap.Load().Shards) {
 		problem = wire.Problemf(wire.Code_CODE_INVALID, "there is no shard %d", request.Shard)
 	}
+	if problem == nil {
+		now := s.hub.LockBehind()
+		problem = s.feeds.Stalled(now, request.Shard)
+		s.hub.Unlock()
+	}
 	if problem == nil && s.running.Load() >= maxRunning {
 		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has too many requests at once").WithRetry(startingWait)
 	}

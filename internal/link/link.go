@@ -136,6 +136,10 @@ func (l *Link) Send(message wire.Message) {
 // Drained waits until the kernel has taken all that was flushed. Bulk senders pace themselves by it.
 func (l *Link) Drained(ctx context.Context) error { return l.socket.drained(ctx) }
 
+// KeepKernelQueueShort has the kernel take little more than it can send at once. Drained then follows the path's
+// pace, and a frame that is not paced waits behind little.
+func (l *Link) KeepKernelQueueShort() { limitUnsent(l.socket.plain) }
+
 // Unacknowledged returns the bytes that were flushed and that the other end's kernel has not yet
 // taken, as far as this one tells.
 func (l *Link) Unacknowledged() int {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -157,5 +159,19 @@ func TestARunsRecordsDoNotHoldItsPadding(t *testing.T) {
 	})
 	if err != nil || held > 1<<19 {
 		t.Errorf("100 bytes of records hold %d: %v", held, err)
+	}
+}
+
+func TestALinkWithAShortQueueHasNotDrainedWhileItsKernelHoldsMuch(t *testing.T) {
+	sender, _, _ := pair(t, nil)
+	sender.KeepKernelQueueShort()
+	for err := error(nil); err == nil; {
+		sender.Send(&wire.Run{Records: make([]byte, 16<<10)})
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		err = sender.Drained(ctx)
+		cancel()
+	}
+	if held := sender.Unacknowledged(); held > 256<<10 {
+		t.Errorf("%d bytes would stand before a live message", held)
 	}
 }

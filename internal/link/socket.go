@@ -40,6 +40,8 @@ func returnBuffer(buffer *[]byte) {
 // a busy one no wake-up.
 type socket struct {
 	net.Conn
+	// plain is the connection under any ordinary TLS.
+	plain  net.Conn
 	direct *direct
 	unsent atomic.Int64
 
@@ -71,9 +73,9 @@ func newSocket(conn net.Conn) *socket {
 		capBackOff(tcp)
 	}
 	if _, secured := conn.(*tls.Conn); secured {
-		return &socket{Conn: conn}
+		return &socket{Conn: conn, plain: plain}
 	}
-	return &socket{Conn: conn, direct: newDirect(plain)}
+	return &socket{Conn: conn, plain: plain, direct: newDirect(plain)}
 }
 
 // readPastNotices returns the first bytes that are not notices.

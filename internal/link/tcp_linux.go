@@ -16,6 +16,8 @@ const (
 	// giveUpTime replaces the kernel's count of retries, which at that pace would run out in 15 s.
 	// It is longer than any silence that a node itself allows.
 	giveUpTime = time.Minute
+	// unsentBytes is half a second at 512 kbit/s, and outlasts a writer's wake-up at a gigabit.
+	unsentBytes = 32 << 10
 )
 
 func control(conn net.Conn, use func(fd int)) {
@@ -32,6 +34,10 @@ func capBackOff(conn net.Conn) {
 			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(giveUpTime.Milliseconds()))
 		}
 	})
+}
+
+func limitUnsent(conn net.Conn) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
 }
 
 // hungUp reports whether the other end has closed, though what it sent before may be unread.

@@ -6,3 +6,5 @@ import "net"
 
 func capBackOff(net.Conn)  {}
 func hungUp(net.Conn) bool { return false }
+
+func limitUnsent(net.Conn) {}

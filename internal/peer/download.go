@@ -36,6 +36,8 @@ type Download struct {
 	Span func(query int, span *wire.Span) error
 	// Setback is optional, and gets each problem after which a query is tried again.
 	Setback func(query int, problem *wire.Problem)
+	// Appealed is optional, and is told of a denial that waits for a new grant, and so says nothing of the home.
+	Appealed func(query int)
 	// Run gets a range's records, a page at a time. If it is nil, only spans are asked for.
 	Run func(query int, run chain.Run) error
 	// Done is optional, and is told when a range is whole.
@@ -72,6 +74,7 @@ type download struct {
 	Download
 	peer     *Peer
 	parts    []*part
+	deadline time.Time
 	progress func()
 	wait     uplink.ReadWait
 	// located is whether any query has got its range.
@@ -93,16 +96,16 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 	if patience == 0 {
 		patience = wire.Never / 2
 	}
-	deadline := time.Now().Add(patience)
+	d.deadline = time.Now().Add(patience)
 	d.progress = func() {
-		deadline, d.wait = time.Now().Add(patience), uplink.ReadWait{}
+		d.deadline, d.wait = time.Now().Add(patience), uplink.ReadWait{}
 		tries.Progressed()
 	}
 	for len(d.parts) > 0 {
 		if denial := p.denialOfReads(); denial != nil && !d.OutlastsDenial {
 			return denial
 		}
-		err := d.attempt(ctx, deadline, tries.Standby)
+		err := d.attempt(ctx, tries.Standby)
 		if stop, ok := errors.AsType[stopped](err); ok {
 			return stop.error
 		}
@@ -110,7 +113,11 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			break
 		}
 		if d.located && d.Stragglers > 0 {
-			deadline, d.Stragglers = time.Now().Add(d.electing+d.Stragglers+4*p.roundTrip()), 0
+			d.deadline, d.Stragglers = time.Now().Add(d.electing+d.Stragglers+4*p.roundTrip()), 0
+		}
+		if errors.Is(err, errUnread) {
+			// It has only given up its turn.
+			d.progress()
 		}
 		problem, _ := errors.AsType[*wire.Problem](err)
 		overloaded := problem.GetCode() == wire.Code_CODE_OVERLOADED
@@ -120,9 +127,9 @@ func (p *Peer) Fetch(ctx context.Context, request Download) error {
 			return context.Cause(ctx)
 		case problem.Permanent():
 			return problem
-		case time.Until(deadline) < wait && overloaded:
+		case time.Until(d.deadline) < wait && overloaded:
 			return problem
-		case time.Until(deadline) < wait:
+		case time.Until(d.deadline) < wait:
 			return p.whyUnavailable(err)
 		}
 		p.config.Logger.Debug("a read will be asked again", "cause", err, "hint", problem.Retry())
@@ -163,15 +170,13 @@ func (p *Peer) whyUnavailable(last error) error {
 	return fmt.Errorf("%w: %v", ErrUnavailable, last) //nolint:errorlint // The last cause is only for people to read.
 }
 
-func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool) error {
-	starting, started := context.WithDeadline(ctx, deadline)
-	defer started()
+func (d *download) attempt(ctx context.Context, standby bool) error {
 	early := d.Early
 	if d.Early = nil; d.Run == nil && len(d.peer.readSlots) > cap(d.peer.readSlots)/4 {
 		// Nobody may take its pages, so it must not keep other reads waiting for a place.
 		early = nil
 	}
-	r, err := d.start(starting, early, standby)
+	r, err := d.start(ctx, early, standby)
 	if err != nil {
 		return err
 	}
@@ -181,7 +186,7 @@ func (d *download) attempt(ctx context.Context, deadline time.Time, standby bool
 		}
 	}()
 	var spans []*wire.Span
-	if err := d.peer.await(starting, r, &d.wait, uplink.SpansTime, func() bool { spans = r.spans; return spans != nil }); err != nil {
+	if err := d.peer.await(ctx, r, &d.wait, uplink.SpansTime, time.Until(d.deadline), func() bool { spans = r.spans; return spans != nil }); err != nil {
 		return err
 	}
 	if len(spans) != len(d.parts) {
@@ -232,6 +237,11 @@ func (d *download) start(ctx context.Context, early *Early, standby bool) (r *re
 	for _, t := range d.parts {
 		request.Queries = append(request.Queries, t.query)
 	}
+	if err := d.peer.takePlace(ctx, &d.deadline); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, d.deadline)
+	defer cancel()
 	return d.peer.startRead(ctx, request, d.Run != nil || early != nil, standby)
 }
 
@@ -242,6 +252,9 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		t := d.parts[i]
 		if span.Problem.GetCode() == wire.Code_CODE_DENIED && !d.endsOnDenial(t.query.Channel) {
 			span.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%v, and the grant is being renewed", span.Problem)
+			if d.Appealed != nil {
+				d.Appealed(t.index)
+			}
 		}
 		if span.Problem != nil && !span.Problem.Permanent() {
 			setback, t.through = span.Problem, t.after

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ const (
 	// unreadTime is how long a read holds its places, here and at the bridge, for a reader that
 	// has stopped. The download goes on from its cursor when the reader does.
 	unreadTime = 5 * time.Second
-	// placeTime is how long a read waits for a place before it takes a slow reader's.
+	// placeTime is how long a read waits for a place before it takes a slow reader's or a long download's.
 	placeTime = time.Second
 	// headroomBytes is what a fast download holds unused. Every page is garbage a moment after it
 	// came, and a program with a small heap would otherwise collect hundreds of times a second.
@@ -72,11 +73,8 @@ func (g *page) check(checker access.Checker, m *netmap.Map, frame *wire.Run) {
 	}
 }
 
-// startRead waits for a place and a link, and sends the request.
+// startRead takes over a place, waits for a link, and sends the request.
 func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby bool) (*read, error) {
-	if err := p.takePlace(ctx); err != nil {
-		return nil, err
-	}
 	for {
 		r, changed := p.sendRead(request, paged, standby)
 		if r != nil {
@@ -91,32 +89,41 @@ func (p *Peer) startRead(ctx context.Context, request *wire.Read, paged, standby
 	}
 }
 
-func (p *Peer) takePlace(ctx context.Context) error {
+// takePlace waits for a place until a deadline. It puts that off by the time in which the places' reads got pages.
+func (p *Peer) takePlace(ctx context.Context, deadline *time.Time) error {
 	for {
 		select {
 		case p.readSlots <- struct{}{}:
 			return nil
 		case <-time.After(placeTime):
-			if r := p.slowestRead(); r != nil {
-				p.shelve(r)
-			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		}
+		r, busy := p.readToShelve()
+		if r != nil {
+			p.shelve(r)
+		}
+		if busy {
+			*deadline = deadline.Add(placeTime)
+		} else if time.Now().After(*deadline) {
+			return errStalled
 		}
 	}
 }
 
-// slowestRead returns the read with the most pages that wait for its reader, or nil if none has any.
-func (p *Peer) slowestRead() (slowest *read) {
-	p.hub.Lock()
+// readToShelve returns the read with the most pages that wait for its reader, or else the oldest download that has
+// had a turn, if there is one.
+func (p *Peer) readToShelve() (chosen *read, busy bool) {
+	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	most := 0
 	for _, r := range p.reads {
-		if len(r.pages) > most {
-			slowest, most = r, len(r.pages)
+		busy = busy || now < p.core.Uplink.BusyUntil(r.link)
+		if (len(r.pages) > 0 || r.credit.flowing) &&
+			(chosen == nil || cmp.Or(cmp.Compare(len(r.pages), len(chosen.pages)), cmp.Compare(chosen.id, r.id)) > 0) {
+			chosen = r
 		}
 	}
-	return slowest
+	return chosen, busy
 }
 
 func (p *Peer) sendRead(request *wire.Read, paged, preferStandby bool) (*read, <-chan struct{}) {
@@ -196,7 +203,7 @@ func (p *Peer) stopRead(r *read, reason error) {
 	}
 }
 
-// shelve stops a read whose reader is slow, and frees most of its memory. It keeps a first window of
+// shelve stops a read for a while, and frees most of its memory. It keeps a first window of
 // pages, since the next request brings as much: a reader that is always slow then wastes none.
 func (p *Peer) shelve(r *read) {
 	p.stopRead(r, errUnread)
@@ -212,8 +219,9 @@ func (p *Peer) shelve(r *read) {
 	}
 }
 
-// await waits until take, which runs under the lock, gets what it wants, or the read ends.
-func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit time.Duration, take func() bool) error {
+// await waits until take, which runs under the lock, gets what it wants, or the read ends. While its link brings no
+// pages, it waits for a limit and some round trips, but no longer than its caller has left.
+func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit, left time.Duration, take func() bool) error {
 	defer r.unread.Reset(unreadTime)
 	r.unread.Stop()
 	for stallAt := wire.Never; ; {
@@ -222,7 +230,7 @@ func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit 
 		if !taken && ended == nil {
 			checkAt = p.core.Uplink.Await(now, wait, r.queries)
 		}
-		stallAt = min(stallAt, now+limit+4*p.core.Uplink.RTT())
+		stallAt = max(min(stallAt, now+min(limit+4*p.core.Uplink.RTT(), left)), p.core.Uplink.BusyUntil(r.link))
 		p.hub.Unlock()
 		switch {
 		case taken:
@@ -248,7 +256,7 @@ func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*p
 		return nil, context.Cause(ctx)
 	}
 	var g *page
-	err := p.await(ctx, r, wait, uplink.PageTime, func() bool {
+	err := p.await(ctx, r, wait, uplink.PageTime, wire.Never, func() bool {
 		if len(r.pages) > 0 {
 			g, r.pages[0], r.pages = r.pages[0], nil, r.pages[1:]
 		}

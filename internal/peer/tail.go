@@ -36,10 +36,10 @@ func (p *Peer) Shards() int {
 // is worth a retry, until ctx ends or the failure is final. It asks for no more while take runs.
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
-	began := time.Now()
+	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
 	for size, tries := uint32(liveTailBytes), (uplink.ReadTries{}); ; {
-		if after != nil && after.Stamp == 0 && !after.Begun && time.Since(began) > startTime {
-			after = &wire.TailPlace{Epoch: after.Epoch, Begun: true}
+		if waited := time.Since(began); atStart && waited > startTime {
+			after = &wire.TailPlace{Epoch: after.Epoch, Begun: true, WaitedMs: uint64(waited.Milliseconds())}
 		}
 		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
@@ -55,7 +55,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 			size, pause = wire.MaxTailBytes, 0
 			fallthrough
 		default:
-			after, wait = answer.Next, uplink.ReadWait{}
+			after, wait, atStart = answer.Next, uplink.ReadWait{}, false
 			tries.Progressed()
 		}
 		take(answer, err)
@@ -91,7 +91,7 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 	if request.Bytes > liveTailBytes {
 		limit = uplink.PageTime
 	}
-	if err := p.await(ctx, r, wait, limit, func() bool { answer = r.tailed; return answer != nil }); err != nil {
+	if err := p.await(ctx, r, wait, limit, wire.Never, func() bool { answer = r.tailed; return answer != nil }); err != nil {
 		return nil, err
 	}
 	return answer, checkTailed(request, answer)

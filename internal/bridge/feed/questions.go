@@ -47,14 +47,22 @@ type locate struct {
 // calls answer once, within about CallTime, and at once if the home has been silent for that long already.
 func (r *Reader) Locate(now time.Duration, shard uint32, queries []*wire.Query, answer func(Answer)) {
 	h := &r.homes[shard]
-	if r.Electing(now, shard) == 0 && r.late(now, h) {
-		answer(r.noAnswer(h))
+	if problem := r.Stalled(now, shard); problem != nil {
+		answer(Answer{Problem: problem})
 		return
 	}
 	h.unasked = append(h.unasked, &question{queries, now + CallTime, answer})
 	if r.wantTurn(h); now >= h.nextTurn() {
 		r.speak(now, h, false)
 	}
+}
+
+// Stalled returns the answer to any question for a home that has given none for longer than an election takes, or nil.
+func (r *Reader) Stalled(now time.Duration, shard uint32) *wire.Problem {
+	if h := &r.homes[shard]; r.Electing(now, shard) == 0 && r.late(now, h) {
+		return r.noAnswer(h).Problem
+	}
+	return nil
 }
 
 // Electing returns for how much longer a home that gives no answer may only be electing. After that it is stalled.

@@ -80,20 +80,27 @@ func (a *answer) flush(ctx context.Context, end *wire.ReadEnd) *wire.Problem {
 // sendPiece sends a piece as one page, or as several if its payloads are large.
 func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priority) *wire.Problem {
 	a.inHand = next.View
-	var held []follow.Sealed
 	for rest := next; rest.after < rest.through; {
 		run, problem := a.take(ctx, rest)
 		if rest.after = run.Through(); problem == nil && a.Descending {
-			held = append(held, run)
-		} else if problem == nil {
+			problem, rest.through = a.sendBackward(ctx, rest, run.Len(), priority), rest.after
+		}
+		if problem == nil {
 			problem = a.sendPage(ctx, next, run, priority)
 		}
 		if problem != nil {
 			return problem
 		}
 	}
-	for _, run := range slices.Backward(held) {
-		if problem := a.sendPage(ctx, next, run, priority); problem != nil {
+	return nil
+}
+
+// sendBackward sends the rest of a piece from its end. A home gives a range from its start, so the parts have as
+// many messages as filled the first page.
+func (a *answer) sendBackward(ctx context.Context, rest step, stride int, priority crowd.Priority) *wire.Problem {
+	for part := rest; part.through > rest.after; part.through = part.after {
+		part.after = part.through - min(uint64(stride), part.through-rest.after)
+		if problem := a.sendPiece(ctx, part, priority); problem != nil {
 			return problem
 		}
 	}

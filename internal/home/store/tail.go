@@ -17,7 +17,8 @@ import (
 const (
 	// maxLatest is some seconds of a busy shard. A tail that is further behind looks through all the channels.
 	maxLatest = 1 << 14
-	maxWalks  = 4
+	// parkedBytes bounds the walks that wait for their tails.
+	parkedBytes = 4 * walkBytes
 	// walkLife is how long a walk waits for its tail's next request.
 	walkLife   = 30 * time.Second
 	slowSurvey = time.Second
@@ -91,12 +92,21 @@ func (t *tails) restart(epoch uint32, at chain.Stamp) {
 	t.latest, t.epoch, t.after, t.through = nil, epoch, at, at
 }
 
+// park makes room first by what the older walks have read ahead, which costs far less to redo than a survey.
 func (t *tails) park(w *walk) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.walks) == maxWalks {
+	w.rivals = len(t.walks)
+	over := w.bytes() - parkedBytes
+	for _, p := range t.walks {
+		over += p.bytes()
+	}
+	for i := 0; over > 0 && i < len(t.walks); i++ {
+		over -= t.walks[i].shed()
+	}
+	for ; over > 0 && len(t.walks) > 0; t.walks = slices.Delete(t.walks, 0, 1) {
 		t.walks[0].expiry.Stop()
-		t.walks = slices.Delete(t.walks, 0, 1)
+		over -= t.walks[0].bytes()
 	}
 	epoch, at := w.epoch, w.at
 	t.walks = append(t.walks, parked{w, time.AfterFunc(walkLife, func() { t.resume(epoch, at) })})
@@ -231,12 +241,18 @@ func (v tailView) survey(place *wire.TailPlace, size int) (*wire.Tailed, error) 
 	if err != nil {
 		return nil, v.shard.store.events.check(err)
 	}
-	if expired := w.at > after && (after > 0 || place.Begun); expired || time.Since(began) > slowSurvey && w.left > 0 {
+	if expired := w.at > after && v.wasOwed(place, w.at); expired || time.Since(began) > slowSurvey && w.left > 0 {
 		answer := &wire.Tailed{Next: v.place(w.at), More: true, Left: w.left, Expired: expired}
 		t.park(w)
 		return answer, nil
 	}
 	return v.answer(w, size, false)
+}
+
+// wasOwed reports whether a tail at a place was to get a message that retention has removed.
+func (v *View) wasOwed(place *wire.TailPlace, removed chain.Stamp) bool {
+	keptMs := max(chain.Stamp(v.Progress.Cutoff).UnixMilli()-removed.UnixMilli(), 0)
+	return place.Stamp > 0 || place.Begun && (place.WaitedMs == 0 || uint64(keptMs) <= place.WaitedMs)
 }
 
 // walkFrom begins after a stamp or, if that is later, after the last message that retention has removed.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -195,4 +196,38 @@ func BenchmarkTail(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/count, "ns/message")
+}
+
+func TestATailThatWaitedAtTheStartIsToldOnlyOfWhatExpiredMeanwhile(t *testing.T) {
+	s := open(t, vfs.Default, copyOf(t, agedFixture))
+	gone := must(s.Tail(s.epoch, &wire.Tail{After: &wire.TailPlace{Begun: true}})).Next.Stamp
+	since := chain.Stamp(s.progress.Cutoff).UnixMilli() - chain.Stamp(gone).UnixMilli()
+	for waited, notices := range map[int64]int{since - 1: 0, since + 1: 1} {
+		c := &tailer{place: &wire.TailPlace{Begun: true, WaitedMs: uint64(waited)}}
+		if c.catchUp(s); waited <= 0 || c.expired != notices || len(c.ids) != 21 {
+			t.Errorf("after %d ms it has %d messages, and %d notices", waited, len(c.ids), c.expired)
+		}
+	}
+}
+
+func TestManyTailsThatTakeTurnsEachKeepTheirWalk(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	want := s.postBatch(rand.New(rand.NewPCG(1, 2)), 2000)
+	s.tails.restart(s.epoch, chain.Stamp(s.progress.Stamp))
+	tails := make([]*tailer, 12)
+	for i := range tails {
+		tails[i] = tailFrom(0)
+		tails[i].ask(s, 1000*(i+1))
+	}
+	// No tail may need a survey now.
+	s.tails.surveying.Lock()
+	defer time.AfterFunc(10*time.Second, func() {
+		t.Error("a tail has lost its walk")
+		s.tails.surveying.Unlock()
+	}).Stop()
+	for _, c := range tails {
+		if c.catchUp(s); !slices.Equal(c.ids, want) {
+			t.Errorf("a tail has %d messages of %d", len(c.ids), len(want))
+		}
+	}
 }

@@ -17,6 +17,26 @@ type walk struct {
 	strands     strands
 	left        uint64
 	held        int
+	// rivals were parked when it last was.
+	rivals int
+}
+
+// room is what it may read ahead. Half of parkedBytes is left for the walks' strands.
+func (w *walk) room() int { return min(walkBytes, parkedBytes/2/(w.rivals+1)) }
+
+func (w *walk) bytes() int {
+	const ownBytes, strandBytes = 64 << 10, 256
+	return ownBytes + w.held + len(w.strands)*strandBytes
+}
+
+// shed drops what it has read ahead, and returns how much that was.
+func (w *walk) shed() (bytes int) {
+	if bytes = w.held; bytes > 0 {
+		for _, st := range w.strands {
+			w.hold(st, chain.Run{})
+		}
+	}
+	return bytes
 }
 
 // strand is what a walk has yet to yield of one channel.
@@ -85,7 +105,7 @@ func (w *walk) step(v tailView, st *strand) error {
 			return err
 		}
 	}
-	if st.next = st.ahead.Record(seq + 1).ID(); w.held > walkBytes {
+	if st.next = st.ahead.Record(seq + 1).ID(); w.held > w.room() {
 		w.hold(st, chain.Run{})
 	}
 	heap.Fix(&w.strands, 0)
@@ -96,8 +116,8 @@ func (w *walk) step(v tailView, st *strand) error {
 func (w *walk) readAhead(v tailView, st *strand, after uint64) error {
 	const usualRecordBytes = 1 << 10
 	count := uint64(1)
-	if w.held <= walkBytes {
-		const room = walkBytes / usualRecordBytes / 2
+	if w.held <= w.room() {
+		room := uint64(w.room()) / usualRecordBytes / 2
 		count += room/uint64(len(w.strands)) + room*(st.through-after)/w.left
 	}
 	run, err := v.shard.page(v.moment, st.name, after, min(after+count, st.through))

@@ -76,3 +76,12 @@ func (u *Uplink) ReadLink(preferStandby bool) wire.LinkID {
 	}
 	return u.primary.link
 }
+
+// BusyUntil returns until when an answer that has not come over a link may only be queued behind others. A bridge
+// that sends pages is alive, and ends by itself each request that it cannot answer.
+func (u *Uplink) BusyUntil(link wire.LinkID) time.Duration {
+	if c := u.find(link); c != nil && c.flowed > 0 {
+		return c.flowed + SpansTime
+	}
+	return 0
+}

@@ -2,7 +2,7 @@ package uplink
 
 import "time"
 
-// A read is asked again if its spans or its next page take this long, besides round trips.
+// A read is asked again if its spans or its next page take this long, besides round trips and other reads' pages.
 const (
 	SpansTime = 3 * time.Second
 	PageTime  = 8 * time.Second

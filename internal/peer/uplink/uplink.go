@@ -305,6 +305,10 @@ func (u *Uplink) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame)
 		u.welcomed(now, c, kind.Welcome)
 	case *wire.Frame_Page:
 		c.flowed = now
+	case *wire.Frame_Tailed:
+		if kind.Tailed.More {
+			c.flowed = now
+		}
 	case nil, *wire.Frame_Progress:
 		if c.welcomed {
 			u.noteSlowFrame(now, c, frame.GetProgress())

@@ -3934,7 +3934,9 @@ type TailPlace struct {
 	// A stamp of 0 with this asks for all that the shard has ever had, and without it for the oldest that is kept.
 	Begun bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
 	// Where the latest forces before this epoch cut theirs off, oldest first.
-	Ends          []*TailPlace `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends []*TailPlace `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
+	// With begun and a stamp of 0, it asks only for all that was still kept so long ago.
+	WaitedMs      uint64 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3995,6 +3997,13 @@ func (x *TailPlace) GetEnds() []*TailPlace {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *TailPlace) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 // Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
@@ -5633,12 +5642,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"J\n" +
 	"\aReadEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
-	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"z\n" +
+	"\aproblem\x18\x02 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\"\x97\x01\n" +
 	"\tTailPlace\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\bR\x05begun\x12+\n" +
-	"\x04ends\x18\x04 \x03(\v2\x17.shardline.v1.TailPlaceR\x04ends\"q\n" +
+	"\x04ends\x18\x04 \x03(\v2\x17.shardline.v1.TailPlaceR\x04ends\x12\x1b\n" +
+	"\twaited_ms\x18\x05 \x01(\x04R\bwaitedMs\"q\n" +
 	"\x04Tail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +

@@ -18,7 +18,8 @@ import (
 // Cables are TCP in memory. With them a whole network runs on synctest's clock, so a test can hold
 // it to a time on any machine. Hosts are known by name.
 type Cables struct {
-	roundTrip time.Duration
+	roundTrip   time.Duration
+	windowBytes int
 
 	mu        sync.Mutex
 	listeners map[string]*listener
@@ -43,8 +44,8 @@ func OnVirtualTime(t *testing.T, config Config, test func(*testing.T, *Network))
 	})
 }
 
-func newCables(roundTrip time.Duration) *Cables {
-	c := &Cables{roundTrip: roundTrip, listeners: map[string]*listener{}}
+func newCables(roundTrip time.Duration, windowBytes int) *Cables {
+	c := &Cables{roundTrip: roundTrip, windowBytes: windowBytes, listeners: map[string]*listener{}}
 	c.Heal()
 	return c
 }
@@ -114,7 +115,7 @@ func (c *Cables) Dial(host string) link.DialFunc {
 		if !reached || !shape.Sleep(c.roundTrip, ctx.Done()) {
 			return nil, ctx.Err()
 		}
-		path := shape.Path{Delay: c.roundTrip / 2}
+		path := shape.Path{Delay: c.roundTrip / 2, WindowBytes: c.windowBytes}
 		out, in := shape.NewLine(path), shape.NewLine(path)
 		select {
 		case l.arrived <- newEnd(out, in, there, l.address):

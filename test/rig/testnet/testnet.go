@@ -43,6 +43,8 @@ type Config struct {
 	SaveMap func(*netmap.Map) error
 	// RoundTrip, if set, puts the network on Cables in place of sockets.
 	RoundTrip time.Duration
+	// WindowBytes, if set, bounds what each of those holds.
+	WindowBytes int
 }
 
 // Peers is the host of the peers that are on Cables.
@@ -81,7 +83,7 @@ func Start(t T, config Config) *Network {
 	t.Helper()
 	n := &Network{Key: identity.Generate(), Issuer: identity.Generate(), Bridges: make([]*bridge.Bridge, config.Bridges)}
 	if config.RoundTrip > 0 {
-		n.Cables = newCables(config.RoundTrip)
+		n.Cables = newCables(config.RoundTrip, config.WindowBytes)
 	}
 	n.clock = func() time.Time { return time.Now().Add(config.Ahead) }
 	draft := netmap.Map{
