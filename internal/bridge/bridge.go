@@ -90,6 +90,7 @@ type Bridge struct {
 	// checkers leaves a quarter of the processors free of signature checks.
 	checkers  chan struct{}
 	budgets   userBudgets
+	backlogs  *link.Backlogs
 	errands   errands
 	failed    context.Context
 	fail      context.CancelCauseFunc
@@ -138,6 +139,7 @@ func Start(config Config) (*Bridge, error) {
 	b.failed, b.fail = context.WithCancelCause(context.Background())
 	b.hub, b.history, b.metrics = hub.New(driver{b}), history.NewServer(homes{b, b.notary}), newMetrics(b)
 	b.history.LimitCache(config.Memory.Pages())
+	b.backlogs = link.NewBacklogs(config.Memory.Backlogs())
 	b.door, b.peerLinks = b.newDoor(shares), shares.peerLinks
 	b.rollbacks = newRollbackSigns(config, b.metrics.registry)
 	b.feeds, b.trunks = feed.NewReader(b.name, config.Map, effects{b.hub, b}), feed.NewTrunks(b.name, effects{b.hub, b})

@@ -65,6 +65,7 @@ func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map)
 		return
 	}
 	l.Trust()
+	l.CountAgainst(b.backlogs)
 	id := b.hub.Add(l)
 	if m := b.netmap.Load(); m != greeted {
 		b.hub.Send(id, wire.SignedMap(m.Signed))

@@ -75,9 +75,10 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		return wire.Problemf(wire.Code_CODE_OVERLOADED, "a link can have %d reads at once", wire.MaxReads).WithRetry(startingWait)
 	case s.reads == nil:
 		s.reads, s.share = map[uint64]reading{}, history.NewShare()
-		s.link.KeepKernelQueueShort()
 	}
-	s.reads[read.Id] = r
+	if s.reads[read.Id] = r; len(s.reads) == 1 {
+		s.link.KeepKernelQueueShort(true)
+	}
 	return nil
 }
 
@@ -92,6 +93,9 @@ func (s *session) withRead(id uint64, use func(reading)) {
 func (s *session) endRead(id uint64) {
 	s.withRead(id, func(r reading) {
 		r.cancel()
-		delete(s.reads, id)
+		// Between reads, a burst of live messages is better held by the kernel.
+		if delete(s.reads, id); len(s.reads) == 0 {
+			s.link.KeepKernelQueueShort(false)
+		}
 	})
 }

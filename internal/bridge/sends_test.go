@@ -88,6 +88,46 @@ func TestTheAttemptsOnALostTrunkAreAnsweredAsUnknown(t *testing.T) {
 	})
 }
 
+func TestPicturesThatATrunkHasNoRoomForAreRefusedAndTextGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pictures = 1000
+		b := bareBridge(t)
+		near, far := link.Pipe(identity.Key{})
+		defer far.Close()
+		near.SetQueueLimit(trunkQueueBytes)
+		peer, passed := attach(b), 0
+		b.feeds = feed.NewReader("bare", &netmap.Map{Shards: make([]netmap.Shard, 1)}, effects{b.hub, b})
+		b.await(func(now time.Duration) {
+			b.trunks = feed.NewTrunks("bare", oneTrunk{effects{b.hub, b}, b.hub.Add(near)})
+			b.trunks.To("leader", wire.Role_ROLE_FEED).Heard(now)
+		})
+		refuses := func(attempt uint64, bytes int) bool {
+			b.await(func(now time.Duration) {
+				b.trunks.Forward(now, b.feeds, 0, false, &wire.Send{Attempt: attempt, Route: uint64(peer.id), Payload: make([]byte, bytes)})
+			})
+			if synctest.Wait(); len(peer.acks) == 0 {
+				return false
+			}
+			problem := (<-peer.acks).Problem
+			return problem.GetCode() == wire.Code_CODE_OVERLOADED && problem.Retry() >= time.Second
+		}
+		for attempt := range uint64(pictures) {
+			if !refuses(attempt, 100_000) {
+				passed++
+			}
+		}
+		if passed == 0 || passed*100_000 > trunkQueueBytes/2 || refuses(pictures, 100) {
+			t.Fatalf("%d pictures were passed on, or text was not", passed)
+		}
+		b.await(func(time.Duration) {
+			b.trunks.Return(b.trunks.To("leader", wire.Role_ROLE_FEED), &wire.Ack{Attempt: 1, Route: uint64(peer.id)})
+		})
+		if <-peer.acks; refuses(pictures+1, 100_000) {
+			t.Error("an answer made no room")
+		}
+	})
+}
+
 func TestErrandsThatWaitShareOneTurnAtTheLockInOrder(t *testing.T) {
 	b := bareBridge(t)
 	var order []int

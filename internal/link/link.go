@@ -136,9 +136,19 @@ func (l *Link) Send(message wire.Message) {
 // Drained waits until the kernel has taken all that was flushed. Bulk senders pace themselves by it.
 func (l *Link) Drained(ctx context.Context) error { return l.socket.drained(ctx) }
 
-// KeepKernelQueueShort has the kernel take little more than it can send at once. Drained then follows the path's
-// pace, and a frame that is not paced waits behind little.
-func (l *Link) KeepKernelQueueShort() { limitUnsent(l.socket.plain) }
+// KeepKernelQueueShort says whether the kernel is to take little more than it can send at once. Drained then follows
+// the path's pace, and a frame that is not paced waits behind little.
+func (l *Link) KeepKernelQueueShort(short bool) { limitUnsent(l.socket.plain, short) }
+
+// Backlog returns the bytes that count against the queue's limit.
+func (l *Link) Backlog() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queued == nil {
+		return l.socket.backlog()
+	}
+	return len(*l.queued) + l.socket.backlog()
+}
 
 // Unacknowledged returns the bytes that were flushed and that the other end's kernel has not yet
 // taken, as far as this one tells.

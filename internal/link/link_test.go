@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -164,7 +165,7 @@ func TestARunsRecordsDoNotHoldItsPadding(t *testing.T) {
 
 func TestALinkWithAShortQueueHasNotDrainedWhileItsKernelHoldsMuch(t *testing.T) {
 	sender, _, _ := pair(t, nil)
-	sender.KeepKernelQueueShort()
+	sender.KeepKernelQueueShort(true)
 	for err := error(nil); err == nil; {
 		sender.Send(&wire.Run{Records: make([]byte, 16<<10)})
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
@@ -174,4 +175,34 @@ func TestALinkWithAShortQueueHasNotDrainedWhileItsKernelHoldsMuch(t *testing.T) 
 	if held := sender.Unacknowledged(); held > 256<<10 {
 		t.Errorf("%d bytes would stand before a live message", held)
 	}
+}
+
+func TestReadersThatStopAreCutOffWhenTheirBacklogsFillTheSharedRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 4 << 20
+		backlogs, links := NewBacklogs(room), make([]*Link, 20)
+		for i := range links {
+			near, far := Pipe(identity.Key{})
+			near.CountAgainst(backlogs)
+			if links[i] = near; i == 0 {
+				go func() { _ = far.Serve(func(*wire.Frame) error { return nil }) }()
+			}
+			defer near.Close()
+		}
+		for range 20 {
+			held := 0
+			for _, l := range links {
+				l.Send(&wire.Run{Records: make([]byte, 100_000)})
+			}
+			synctest.Wait()
+			for _, l := range links {
+				if l.socket.cause(nil) == nil {
+					held += l.Backlog()
+				}
+			}
+			if err := links[0].socket.cause(nil); held > room || err != nil {
+				t.Fatalf("the links hold %d bytes, and the one that is read has ended with %v", held, err)
+			}
+		}
+	})
 }

@@ -57,6 +57,9 @@ type socket struct {
 	mu       sync.Mutex
 	gathered *[]byte
 	waiting  []byte
+	// writingBytes is the room of what the goroutine has in hand.
+	writingBytes int
+	backlogs     *Backlogs
 	// draining is set while the goroutine runs, and closed when it ends.
 	draining chan struct{}
 	failure  error
@@ -159,7 +162,10 @@ func (s *socket) send(p []byte) error {
 		rest = p[s.direct.tryWrite(p):]
 	}
 	if len(rest) > 0 {
-		s.waiting = append(s.waiting, rest...)
+		room := cap(s.waiting)
+		if s.waiting = append(s.waiting, rest...); cap(s.waiting) > room {
+			s.count()
+		}
 		s.unsent.Add(int64(len(rest)))
 		if s.draining == nil {
 			s.draining = make(chan struct{})
@@ -174,7 +180,8 @@ func (s *socket) drain() {
 	defer s.mu.Unlock()
 	for len(s.waiting) > 0 && s.failure == nil {
 		chunk := s.waiting
-		s.waiting = nil
+		s.waiting, s.writingBytes = nil, cap(chunk)
+		s.count()
 		s.mu.Unlock()
 		if _, err := s.Conn.Write(chunk); err != nil {
 			s.fail(err)
@@ -183,7 +190,14 @@ func (s *socket) drain() {
 		s.mu.Lock()
 	}
 	close(s.draining)
-	s.waiting, s.draining = nil, nil
+	s.waiting, s.writingBytes, s.draining = nil, 0, nil
+	s.count()
+}
+
+func (s *socket) count() {
+	if s.backlogs != nil {
+		s.backlogs.note(s, s.writingBytes+cap(s.waiting))
+	}
 }
 
 func (s *socket) backlog() int { return int(s.unsent.Load()) }

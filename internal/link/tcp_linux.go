@@ -36,8 +36,13 @@ func capBackOff(conn net.Conn) {
 	})
 }
 
-func limitUnsent(conn net.Conn) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) })
+func limitUnsent(conn net.Conn, limited bool) {
+	// Zero is the system's default.
+	bytes := 0
+	if limited {
+		bytes = unsentBytes
+	}
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 // hungUp reports whether the other end has closed, though what it sent before may be unread.

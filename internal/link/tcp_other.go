@@ -7,4 +7,4 @@ import "net"
 func capBackOff(net.Conn)  {}
 func hungUp(net.Conn) bool { return false }
 
-func limitUnsent(net.Conn) {}
+func limitUnsent(net.Conn, bool) {}

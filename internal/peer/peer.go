@@ -114,6 +114,7 @@ func Start(config Config) (*Peer, error) {
 	p.hub, p.live.peer, p.started = hub.New(driver{p}), p, time.Now()
 	p.core = peercore.New(attach, effects{p.hub, p}, p.checker)
 	p.core.Outbox.Boot, p.core.Outbox.Salts = rand.Uint64(), chain.NewSalts(config.Key)
+	p.core.Outbox.Backlog = p.hub.Backlog
 	p.core.Mesh.MaxChildren = cmp.Or(config.MaxChildren, mesh.DefaultChildren)
 	p.renewal = renewal.New(renewing{p}, attach.Rand, wallTime())
 	now := p.hub.Lock()

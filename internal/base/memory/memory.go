@@ -43,6 +43,9 @@ func (b Budget) MemTable() int { return b.part(1) }
 // Links is how many links of peers fit. What is left over is for queues and the collector's slack.
 func (b Budget) Links() int { return int(min(cmp.Or(b, Ample)/3/linkBytes, math.MaxInt32)) }
 
+// Backlogs is for what peers' links have yet to take. It grows with the links, and holds most of a picture for each.
+func (b Budget) Backlogs() int { return int(min(cmp.Or(b, Ample)/4, math.MaxInt)) }
+
 // Keep has the collector hold the process to the budget.
 func (b Budget) Keep() error {
 	if b < Least {

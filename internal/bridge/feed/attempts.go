@@ -12,6 +12,10 @@ const (
 	deposedSilence = 500 * time.Millisecond
 	// lostHint is time for the election that follows a leader's death.
 	lostHint = 50 * time.Millisecond
+	// A link's open attempts stay well within its queue, which the feeds share. Large ones stop first, so
+	// that pictures shut out no text.
+	openBytes, openBytesForLarge = 32 << 20, 12 << 20
+	largeBytes                   = 8 << 10
 )
 
 // AttemptOf returns a peer's send as it goes to the home. Only known fields go on. With unknown ones, a
@@ -35,7 +39,8 @@ type Attempts struct {
 	// From and To name the bridges at the link's ends.
 	From, To string
 
-	open ordered.Map[attemptName, passed]
+	open  ordered.Map[attemptName, passed]
+	bytes int
 }
 
 type attemptName struct{ attempt, route, via uint64 }
@@ -43,6 +48,7 @@ type attemptName struct{ attempt, route, via uint64 }
 type passed struct {
 	attemptName
 	Destination
+	bytes int
 }
 
 // Destination is an attempt's home, and who was taken to lead that when it was passed on.
@@ -54,13 +60,32 @@ type Destination struct {
 // Pass notes an attempt that goes over the link.
 func (a *Attempts) Pass(to Destination, send *wire.Send) {
 	name := attemptName{send.Attempt, send.Route, send.Via}
-	a.open.Put(name, passed{name, to})
+	a.bytes += send.HeldBytes() - a.open.Get(name).bytes
+	a.open.Put(name, passed{name, to, send.HeldBytes()})
+}
+
+// Refusal returns the answer to an attempt for which the link has no room, or nil. Only a leader could refuse
+// it otherwise, once it has queued for so long that its sender is in doubt.
+func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
+	if a.bytes < openBytesForLarge || a.bytes < openBytes && send.HeldBytes() <= largeBytes {
+		return nil
+	}
+	// Those who were refused together must not come back together.
+	const steps = 64
+	hint := time.Second + 4*time.Second*time.Duration((send.Route*37+send.Attempt)%steps)/steps
+	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has more sends on their way to %s than that can take", a.From, a.To)
+	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Channel, Problem: problem.WithRetry(hint)}
+}
+
+func (a *Attempts) close(name attemptName) {
+	a.bytes -= a.open.Get(name).bytes
+	a.open.Delete(name)
 }
 
 // Answer notes an ack that came over the link.
 func (a *Attempts) Answer(ack *wire.Ack) {
 	if !ack.Held {
-		a.open.Delete(attemptName{ack.Attempt, ack.Route, ack.Via})
+		a.close(attemptName{ack.Attempt, ack.Route, ack.Via})
 	}
 }
 
@@ -88,7 +113,7 @@ func (a *Attempts) giveUp(lost func(Destination) bool) (acks []*wire.Ack) {
 		if problem == nil {
 			problem = wire.Problemf(wire.Code_CODE_UNKNOWN, "%s lost touch with %s", a.From, a.To).WithRetry(lostHint)
 		}
-		a.open.Delete(p.attemptName)
+		a.close(p.attemptName)
 		acks = append(acks, &wire.Ack{Attempt: p.attempt, Route: p.route, Via: p.via, Problem: problem})
 	}
 	return acks

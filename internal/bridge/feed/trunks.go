@@ -111,27 +111,36 @@ func (ts *Trunks) PassOn(from wire.LinkID, to Destination, send *wire.Send) bool
 }
 
 func (ts *Trunks) pass(t *Trunk, to Destination, send *wire.Send) bool {
-	if t != nil {
-		t.Asked(ts.Now)
-		t.Pass(to, send)
-		ts.effects.Send(t.Link, send)
+	if t == nil {
+		return false
 	}
-	return t != nil
+	if refusal := t.Refusal(send); refusal != nil {
+		ts.sendBack(refusal)
+		return true
+	}
+	t.Asked(ts.Now)
+	t.Pass(to, send)
+	ts.effects.Send(t.Link, send)
+	return true
 }
 
 // Return sends each ack one step back along the way that its attempt came.
 func (ts *Trunks) Return(from *Trunk, acks ...*wire.Ack) {
 	for _, ack := range acks {
 		from.Answer(ack)
-		if asker := wire.LinkID(ack.Via); asker != 0 {
-			ack.Via = 0
-			ts.effects.Send(asker, ack)
-			continue
-		}
-		peer := wire.LinkID(ack.Route)
-		ack.Route, ack.Shard, ack.Leader = 0, 0, ""
-		ts.effects.AnswerPeer(peer, ack)
+		ts.sendBack(ack)
 	}
+}
+
+func (ts *Trunks) sendBack(ack *wire.Ack) {
+	if asker := wire.LinkID(ack.Via); asker != 0 {
+		ack.Via = 0
+		ts.effects.Send(asker, ack)
+		return
+	}
+	peer := wire.LinkID(ack.Route)
+	ack.Route, ack.Shard, ack.Leader = 0, 0, ""
+	ts.effects.AnswerPeer(peer, ack)
 }
 
 // Watch tests the trunks on which something waits, and moves the feeds off those that fail. It is due

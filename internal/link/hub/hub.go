@@ -179,6 +179,14 @@ func (h *Hub) Close(id wire.LinkID, goodbye *wire.Problem) {
 // Has reports whether a link is open or being dialled. It needs the lock.
 func (h *Hub) Has(id wire.LinkID) bool { return h.slots[id] != nil }
 
+// Backlog returns the bytes that wait to leave over a link. It needs the lock.
+func (h *Hub) Backlog(id wire.LinkID) int {
+	if s := h.slots[id]; s != nil && s.link != nil {
+		return s.link.Backlog()
+	}
+	return 0
+}
+
 // Len returns the number of links. It needs the lock.
 func (h *Hub) Len() int { return len(h.slots) }
 

@@ -12,8 +12,6 @@ import (
 const (
 	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
 	lifetime = 3 * time.Second
-	// allFlightBytes keeps the attempts to all homes inside a link's queue.
-	allFlightBytes = 2 * wire.MaxWindow
 	// reviewEvery is how often the sends that wait are looked at.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -31,6 +29,8 @@ type home struct {
 	link wire.LinkID
 	// stall is nil while it flows.
 	stall *stall
+	// inLine is set while it waits for the room that all homes share.
+	inLine bool
 
 	lanes ordered.Map[string, *lane]
 	// lanesMade numbers the lanes.
@@ -97,8 +97,6 @@ func (h *home) hasRoom(now time.Duration, inDoubt bool) bool {
 	}
 	if h.stall != nil {
 		room = min(room, 1+int(scoutBytes*min(h.uplink.RTT(), farthest)/farthest))
-	} else if h.allFlying >= allFlightBytes {
-		room = min(room, leastFlightBytes)
 	}
 	return h.flying < room
 }
@@ -118,6 +116,9 @@ func (h *home) fill(now time.Duration) {
 			return
 		}
 		l := (*line)[0]
+		if l.ready() && !h.takeRoom(l.queue[l.sent]) {
+			return
+		}
 		if *line, l.inTurn = (*line)[1:], false; l.ready() {
 			h.launch(now, l, links)
 			l.takeTurn()
@@ -290,7 +291,7 @@ func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
 
 func (h *home) tick(now time.Duration) {
 	if now >= h.reviewAt {
-		if h.reviewAt = now + reviewEvery; h.stall != nil || len(h.routes()) == 0 {
+		if h.reviewAt = now + reviewEvery; h.stall != nil || h.inLine || len(h.routes()) == 0 {
 			h.flowsSince = now
 		}
 		for l := range h.lanes.All {

@@ -166,6 +166,8 @@ func (h *home) giveUp(now time.Duration, l *lane) {
 	cause := l.setback
 	if h.stall != nil {
 		cause = h.stall.cause
+	} else if h.inLine {
+		cause = linkFull
 	}
 	if cause != nil && len(l.queue[0].open) == 0 {
 		h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", cause.Detail).WithRetry(time.Second))

@@ -83,7 +83,9 @@ type Outbox struct {
 	// attempts of the user's earlier runs from landing behind these.
 	Boot uint64
 	// Salts gives a send without a salt one at its first attempt, when network time is known.
-	Salts   *chain.Salts
+	Salts *chain.Salts
+	// Backlog returns the bytes that wait to leave over a link.
+	Backlog func(wire.LinkID) int
 	beganAt time.Duration
 
 	links  wire.Links
@@ -96,9 +98,10 @@ type Outbox struct {
 	// attempts are those that await an answer.
 	attempts    map[uint64]*attempt
 	lastAttempt uint64
-	// sends and bytes count what is unsettled, and allFlying what is in flight to all homes.
-	sends, bytes, allFlying int
-	seen                    linkState
+	// sends and bytes count what is unsettled.
+	sends, bytes int
+	room
+	seen linkState
 }
 
 type linkState struct {
@@ -110,7 +113,8 @@ type linkState struct {
 func New(links wire.Links, uplink Uplink) *Outbox {
 	return &Outbox{
 		links: links, uplink: uplink, homeOf: func(string) Home { return Home{} },
-		homes: map[uint32]*home{}, attempts: map[uint64]*attempt{},
+		Backlog: func(wire.LinkID) int { return 0 },
+		homes:   map[uint32]*home{}, attempts: map[uint64]*attempt{},
 	}
 }
 
@@ -137,6 +141,7 @@ func (o *Outbox) SetHomes(now time.Duration, homeOf func(channel string) Home) {
 	for h := range o.busy.All {
 		h.fill(now)
 	}
+	o.callLine(now)
 }
 
 func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
@@ -163,6 +168,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	l := o.laneOf(now, send.Frame.Channel)
 	l.push(send)
 	l.home.fill(now)
+	o.callLine(now)
 }
 
 // Sending reports whether any send is unsettled.
@@ -183,13 +189,14 @@ func (o *Outbox) Ack(now time.Duration, ack *wire.Ack) {
 		return
 	}
 	h := made.send.lane.home
-	if !ack.Held {
+	if o.notePassed(now, made); !ack.Held {
 		o.close(made, ack.Problem)
 	}
 	// Were an old epoch's answer to settle the send, a new attempt could still save it, behind later sends.
 	if made.epoch == h.Epoch {
 		h.take(now, made, ack)
 		h.fill(now)
+		o.callLine(now)
 	}
 }
 
@@ -226,6 +233,7 @@ func (o *Outbox) CheckLinks(now time.Duration) {
 		}
 		h.fill(now)
 	}
+	o.callLine(now)
 }
 
 // Tick repeats what seems lost, and ends the sends that are out of time.
@@ -233,6 +241,7 @@ func (o *Outbox) Tick(now time.Duration) {
 	for h := range o.busy.All {
 		h.tick(now)
 	}
+	o.callLine(now)
 }
 
 // Deadline returns when Tick is next due.

@@ -53,7 +53,7 @@ func (h *home) resendAt() time.Duration {
 	}
 	due := wire.Never
 	if first := h.unheld.oldest(h.held); first != nil {
-		since := max(first.at, h.progressAt)
+		since := max(first.at, h.progressAt, h.queuedUntil(first))
 		due = since + h.patience(since) + ackRoundTrips*h.uplink.RTT()
 	}
 	if first := h.flight.oldest(0); first != nil && first.number <= h.held {
@@ -81,7 +81,8 @@ func (h *home) changeLink(now time.Duration) {
 	stalled := h.stall
 	h.stall = nil
 	h.restart(0, h.lastAttempt+1)
-	if h.fill(now); stalled != nil && h.flying > 0 {
+	h.fill(now)
+	if h.callLine(now); stalled != nil && h.flying > 0 {
 		h.stall, stalled.scoutAt = stalled, now+h.patience(now)
 	}
 }
@@ -112,13 +113,8 @@ func (h *home) scout(now time.Duration) {
 	}
 	h.restart(h.link, h.lastAttempt+1)
 	h.fill(now)
-	scouting := 0
-	for _, other := range h.busy.Values() {
-		if other.stall != nil {
-			scouting += other.flying
-		}
-	}
-	upload := time.Duration(scouting*len(h.routes())) * time.Second / scoutRate
+	h.callLine(now)
+	upload := time.Duration(h.scouting()*len(h.routes())) * time.Second / scoutRate
 	h.stall.scoutAt = now + min(h.patience(now)*h.stall.slowdown(now), longestSilence) + upload.Truncate(time.Millisecond)
 }
 
