@@ -110,7 +110,7 @@ type Bridge struct {
 // Start opens the bridge's store and begins to serve. It does not wait for the other bridges.
 func Start(config Config) (*Bridge, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	signed, rivals, err := recallMaps(config)
+	signed, rivals, err := RecallMaps(config)
 	if err != nil {
 		return nil, err
 	}

@@ -110,9 +110,9 @@ func (b *Bridge) backUpMaps(dir string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// recallMaps returns the newest map that follows the given one, of those that the bridge or its backup
+// RecallMaps returns the newest map that follows the given one, of those that the bridge or its backup
 // has known, and the rivals of that. It skips those of another network, such as an earlier one in the same place.
-func recallMaps(config Config) (own *netmap.Map, rivals []*netmap.Map, err error) {
+func RecallMaps(config Config) (own *netmap.Map, rivals []*netmap.Map, err error) {
 	disk := cmp.Or(config.FS, vfs.Default)
 	beside, errBeside := readMaps(vfs.Default, config.ForksFile)
 	backedUp, errBackedUp := readMaps(disk, disk.PathJoin(config.Dir, backedUpMaps))

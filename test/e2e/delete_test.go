@@ -151,3 +151,40 @@ func TestAnOperatorErasesAUserWhileABridgeIsDown(t *testing.T) {
 	awaitOffTheDisks(t, c, "secret")
 	wantText(t, c.Operate("erase", "ada", "--yes"), "deleted 0 messages")
 }
+
+func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
+	t.Parallel()
+	c, backup := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), filepath.Join(t.TempDir(), "backup")
+	survivor, ada := c.Bridges[0], c.Open(c.Options("ada"))
+	restore := func() {
+		for _, bridge := range c.Bridges {
+			bridge.Kill()
+			bridge.Wipe()
+		}
+		must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+		eachNode(c.Bridges, (*cluster.Node).Launch)
+		awaitStall(t, c, "an operator")
+		c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+	}
+	wantTexts := func(want string) {
+		t.Helper()
+		history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"club"}})
+		if got := outline(slices.DeleteFunc(history, func(m httpapi.Message) bool { return m.Text == nil })); got != want {
+			t.Errorf("the texts are %q, not %q", got, want)
+		}
+	}
+	cluster.Must(ada.Send(patient(t), "club", []byte("secret")))
+	sendSurely(t, c.Peers[0], "club", "first", "kept")
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+	c.Operate("erase", "ada", "--yes")
+	restore()
+	wantTexts("kept")
+
+	// What the user posts after the order outlasts its repeats.
+	c.AwaitHealthy()
+	cluster.Must(c.Open(c.Options("ada")).Send(patient(t), "club", []byte("later")))
+	backup += "-2"
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+	restore()
+	wantTexts("kept, later")
+}

@@ -95,12 +95,16 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 	if config.Map, err = operate.ReadMap(f.mapFile); err != nil {
 		return config, err
 	}
+	config.SaveMap = func(m *netmap.Map) error { return operate.WriteMap(f.mapFile, m) }
+	config.Dir, config.ForksFile, config.Logger = f.dir, f.mapFile+forksSuffix, logger
+	if config.Map, _, err = bridge.RecallMaps(config); err != nil {
+		return config, err
+	}
 	self := config.Map.WithKey(identity.Of(config.Key))
 	if self == nil {
 		return config, fmt.Errorf("the key in %s (%s) is not a bridge's in version %d of the map in %s",
 			f.key, identity.Of(config.Key), config.Map.Version, f.mapFile)
 	}
-	config.SaveMap = func(m *netmap.Map) error { return operate.WriteMap(f.mapFile, m) }
 	// Better to fail now than at the first change of map.
 	if err := config.SaveMap(config.Map); err != nil {
 		return config, fmt.Errorf("the bridge must be able to replace its map: %w", err)
@@ -109,8 +113,8 @@ func (f bridgeFlags) config(logger *slog.Logger) (config bridge.Config, err erro
 		_, port, _ := net.SplitHostPort(self.Address)
 		f.listen = ":" + port
 	}
-	config.Dir, config.WitnessFile, config.Logger = f.dir, f.mapFile+witnessSuffix, logger.With("bridge", self.Name)
-	config.ForksFile, config.RollbacksFile, config.BansFile = f.mapFile+forksSuffix, f.mapFile+rollbacksSuffix, banfile.Beside(f.mapFile)
+	config.WitnessFile, config.Logger = f.mapFile+witnessSuffix, logger.With("bridge", self.Name)
+	config.RollbacksFile, config.BansFile = f.mapFile+rollbacksSuffix, banfile.Beside(f.mapFile)
 	config.Listener, err = cli.Listen("listen", f.listen)
 	return config, err
 }

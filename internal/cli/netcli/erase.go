@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -29,4 +30,15 @@ func eraseCommand() *cobra.Command {
 		say(fmt.Sprintf("deleted %d messages of %q", deleted, args[0]))
 		return nil
 	})
+}
+
+func repeatErasures(ctx context.Context, network *operate.Network) error {
+	deleted, err := network.RepeatErasures(ctx)
+	if deleted > 0 {
+		say(fmt.Sprintf("deleted %d messages of erased users again", deleted))
+	}
+	if err != nil {
+		return fmt.Errorf("a force may have brought back messages of erased users, which `shardline network check` deletes again once the shards run: %w", err)
+	}
+	return nil
 }

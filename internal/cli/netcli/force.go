@@ -66,6 +66,9 @@ func forceCommand() *cobra.Command {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")
+		if err := repeatErasures(cmd.Context(), network); err != nil {
+			warn([]string{err.Error()})
+		}
 		return nil
 	})
 }

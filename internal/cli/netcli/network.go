@@ -165,6 +165,9 @@ func checkCommand() *cobra.Command {
 		if faults := survey.Faults(network.Map); len(faults) > 0 {
 			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
 		}
+		if err := repeatErasures(cmd.Context(), network); err != nil {
+			return err
+		}
 		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
 		settle(cmd.Context(), network, survey)
 		return nil

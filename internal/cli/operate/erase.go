@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +23,12 @@ const (
 	eraseRetry    = 100 * time.Millisecond
 )
 
-// eraser deletes one user's messages.
+// eraser deletes users' messages, and notes in the folder what it has done.
 type eraser struct {
-	user, grant string
-	netmap      *netmap.Map
-	endpoint    *link.Endpoint
-	deleted     atomic.Uint64
+	*Network
+	grant    string
+	endpoint *link.Endpoint
+	deleted  atomic.Uint64
 }
 
 // Erase has each shard's leader delete all of a user's messages, and returns how many that were. After an
@@ -40,7 +41,31 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if _, err := n.Survey(ctx, ""); err != nil {
 		return 0, err
 	}
-	guest, e := identity.Generate(), &eraser{user: user, netmap: n.Map}
+	orders := make([][]*wire.Erase, len(n.Map.Shards))
+	for shard := range orders {
+		orders[shard] = []*wire.Erase{{User: user, Shard: uint32(shard)}}
+	}
+	return n.carryOut(ctx, orders)
+}
+
+// RepeatErasures deletes again what a force has brought back of the users who were erased from this folder.
+func (n *Network) RepeatErasures(ctx context.Context) (deleted uint64, err error) {
+	erasures, err := n.readErasures()
+	orders, due := make([][]*wire.Erase, len(n.Map.Shards)), false
+	for _, e := range erasures {
+		if int(e.Shard) < len(orders) && e.Epoch < n.Map.Shards[e.Shard].Epoch {
+			orders[e.Shard], due = append(orders[e.Shard], &wire.Erase{Shard: e.Shard, Again: &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs}}), true
+		}
+	}
+	if err != nil || !due {
+		return 0, err
+	}
+	return n.carryOut(ctx, orders)
+}
+
+// carryOut takes each shard's orders.
+func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted uint64, err error) {
+	guest, e := identity.Generate(), &eraser{Network: n}
 	rights := access.Grant{Identity: identity.Of(guest), Operator: true, Moderate: access.Everything()}
 	if e.grant, err = n.Grant("operator", rights, 24*time.Hour); err != nil {
 		return 0, err
@@ -48,23 +73,35 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if e.endpoint, err = link.NewEndpoint(guest, nil); err != nil {
 		return 0, err
 	}
-	failures := make([]error, len(n.Map.Shards))
+	failures, done := make([]error, len(orders)), make([][]erasure, len(orders))
 	var shards sync.WaitGroup
-	for shard := range failures {
-		shards.Go(func() { failures[shard] = e.eraseIn(ctx, uint32(shard)) })
+	for shard, own := range orders {
+		shards.Go(func() {
+			for _, order := range own {
+				var last *wire.Erasure
+				if last, failures[shard] = e.eraseIn(ctx, order); failures[shard] != nil {
+					return
+				} else if last != nil {
+					done[shard] = append(done[shard], erasure{last.User, order.Shard, last.Epoch, last.ThroughMs})
+				}
+			}
+		})
 	}
 	shards.Wait()
-	return e.deleted.Load(), errors.Join(failures...)
+	return e.deleted.Load(), errors.Join(append(failures, n.noteErasures(slices.Concat(done...)))...)
 }
 
-// eraseIn stays with a seat for as long as that makes progress.
-func (e *eraser) eraseIn(ctx context.Context, shard uint32) error {
-	order, seats := &wire.Erase{User: e.user, Shard: shard}, e.netmap.Seated(shard)
+// eraseIn stays with a seat for as long as that makes progress. A bridge of release 0.4.0 does not say what it has done.
+func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Erasure, _ error) {
+	shard, seats := order.Shard, e.Map.Seated(order.Shard)
 	for seat, movedAt := 0, time.Now(); ; {
 		answer, err := e.ask(ctx, seats[seat], order)
 		e.deleted.Add(answer.GetDeleted())
+		if err == nil && order.Again != nil && (answer.Done == nil || answer.Done.Epoch < e.Map.Shards[shard].Epoch) {
+			err = errors.New("it runs an older release, or an older epoch")
+		}
 		if err == nil && len(answer.Next) == 0 {
-			return nil
+			return answer.Done, nil
 		}
 		if err == nil || answer.GetDeleted() > 0 {
 			movedAt = time.Now()
@@ -74,7 +111,7 @@ func (e *eraser) eraseIn(ctx context.Context, shard uint32) error {
 			continue
 		}
 		if ctx.Err() != nil || time.Since(movedAt) > erasePatience {
-			return fmt.Errorf("shard %d may still have some: %s: %w", shard, seats[seat].Name, err)
+			return nil, fmt.Errorf("shard %d may still have some: %s: %w", shard, seats[seat].Name, err)
 		}
 		seat = (seat + 1) % netmap.Seats
 		select {
@@ -93,7 +130,7 @@ func (e *eraser) ask(ctx context.Context, seat *netmap.Bridge, order *wire.Erase
 	}
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Close)()
-	l.Queue(&wire.Hello{Version: wire.Version, Network: e.netmap.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{e.grant}})
+	l.Queue(&wire.Hello{Version: wire.Version, Network: e.Map.Network[:], Role: wire.Role_ROLE_GUEST, Grants: []string{e.grant}})
 	l.Send(order)
 	for {
 		frame, err := l.ReadWithin(erasePatience / 2)

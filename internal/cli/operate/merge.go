@@ -66,6 +66,13 @@ func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 			draft.IssuerTurns[key] = max(draft.IssuerTurns[key], turns)
 		}
 	}
+	// Release 0.3.0 recorded no turns, so only the operator can say whether such a key was added or dropped.
+	unrecorded := func(key identity.Key) bool { return draft.IssuerTurns[key] == 0 }
+	for _, key := range sides[0].Issuers {
+		if sides[0].kept && unrecorded(key) {
+			draft.Issuers = append(draft.Issuers, key)
+		}
+	}
 	if draft.Issuers = distinct(draft.Issuers); len(draft.Issuers) == 0 && sides[0].kept {
 		draft.Issuers = sides[0].Issuers
 	}
@@ -73,12 +80,16 @@ func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 		if !slices.ContainsFunc(sides, func(s side) bool { return !slices.Contains(s.Issuers, key) }) {
 			continue
 		}
-		// This decision outranks every side's.
-		if draft.IssuerTurns[key]++; slices.Contains(draft.Issuers, key) {
+		switch {
+		case slices.Contains(draft.Issuers, key):
 			say(fmt.Sprintf("issuer %s is trusted, though not every side lists it", key))
-		} else {
+		case unrecorded(key):
+			say(fmt.Sprintf("issuer %s is not trusted, since a side may have dropped it: if it was added, --keep a side that lists it", key))
+		default:
 			say(fmt.Sprintf("issuer %s is not trusted, since a side has dropped it", key))
 		}
+		// This decision outranks every side's.
+		draft.IssuerTurns[key]++
 	}
 }
 

@@ -99,6 +99,20 @@ func TestAMergeTrustsNoIssuerThatEitherSideHasDropped(t *testing.T) {
 	}
 }
 
+func TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord(t *testing.T) {
+	h := newHistory(t, 1)
+	own, leaked, added := h.first.Issuers[0], h.first.Issuers[1], newKey()
+	// Release 0.3.0 counted no turns.
+	draft, err := (&Network{Map: h.first}).Preview(setIssuers(own, leaked, added))
+	draft.IssuerTurns = nil
+	old, other := h.sign(draft, err), h.after(h.stale(h.first), setIssuers(own))
+	for kept, want := range map[bool][]identity.Key{false: {own}, true: {own, added}} {
+		if m := h.merge(side{Map: old, kept: kept}, side{Map: other}); !slices.Equal(m.Issuers, want) {
+			t.Errorf("kept %v: the issuers are %v, not %v", kept, m.Issuers, want)
+		}
+	}
+}
+
 func TestAMergeKeepsTheSettingsThatWereMadeLast(t *testing.T) {
 	h := newHistory(t, 1)
 	narrowed := h.after(h.first, func(m *netmap.Map) error {

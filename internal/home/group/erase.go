@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/store"
@@ -21,13 +22,20 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		return &wire.Erased{Problem: unavailable("this bridge does not lead shard %d", order.Shard)}
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
+	done := &wire.Erasure{User: order.User, ThroughMs: now.groupMs, Epoch: now.Epoch}
+	if again := order.Again; again != nil {
+		done.User, done.ThroughMs = again.User, again.ThroughMs
+	}
 	var posts []store.Post
 	var next []byte
 	if problem == nil {
 		problem = s.read(now.Epoch, func() (err error) {
-			posts, next, err = s.disk.PostsBy(order.User, order.From)
+			posts, next, err = s.disk.PostsBy(done.User, order.From)
 			return err
 		})
+	}
+	if order.Again != nil {
+		posts = slices.DeleteFunc(posts, func(post store.Post) bool { return post.ID.Stamp().UnixMilli() > done.ThroughMs })
 	}
 	type result struct {
 		id      chain.ID
@@ -45,7 +53,7 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 			}
 		})
 	}
-	answer := &wire.Erased{Problem: problem, Next: next}
+	answer := &wire.Erased{Problem: problem, Next: next, Done: done}
 	for range posts {
 		switch r := <-results; {
 		case r.problem == nil:

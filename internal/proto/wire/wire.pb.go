@@ -4820,7 +4820,9 @@ type Erase struct {
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The last answer's next, from any seat, or empty at the start.
-	From          []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	From []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// In place of user, for an order that is repeated. A bridge that does not know this field thus deletes nothing.
+	Again         *Erasure `protobuf:"bytes,4,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4876,19 +4878,88 @@ func (x *Erase) GetFrom() []byte {
 	return nil
 }
 
+func (x *Erase) GetAgain() *Erasure {
+	if x != nil {
+		return x.Again
+	}
+	return nil
+}
+
+// A user's messages in a shard, through a group time, have been deleted in an epoch.
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	ThroughMs     int64                  `protobuf:"varint,2,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Erasure) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Erasure) GetThroughMs() int64 {
+	if x != nil {
+		return x.ThroughMs
+	}
+	return 0
+}
+
+func (x *Erasure) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type Erased struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Problem *Problem               `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
 	Deleted uint64                 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Empty once the whole shard has been looked through.
-	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next          []byte   `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Done          *Erasure `protobuf:"bytes,4,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +4971,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[52]
+	mi := &file_proto_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +4984,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Erased) GetProblem() *Problem {
@@ -4937,6 +5008,13 @@ func (x *Erased) GetNext() []byte {
 	return nil
 }
 
+func (x *Erased) GetDone() *Erasure {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
 // On a guest's link. Answered by Revoked.
 type Revoke struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4950,7 +5028,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5040,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[53]
+	mi := &file_proto_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5053,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Revoke) GetToken() string {
@@ -5006,7 +5084,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5096,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[54]
+	mi := &file_proto_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5109,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Revoked) GetProblem() *Problem {
@@ -5079,7 +5157,7 @@ type Ban struct {
 
 func (x *Ban) Reset() {
 	*x = Ban{}
-	mi := &file_proto_wire_wire_proto_msgTypes[55]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5169,7 @@ func (x *Ban) String() string {
 func (*Ban) ProtoMessage() {}
 
 func (x *Ban) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[55]
+	mi := &file_proto_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5182,7 @@ func (x *Ban) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ban.ProtoReflect.Descriptor instead.
 func (*Ban) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Ban) GetUser() string {
@@ -5158,7 +5236,7 @@ type BanQuery struct {
 
 func (x *BanQuery) Reset() {
 	*x = BanQuery{}
-	mi := &file_proto_wire_wire_proto_msgTypes[56]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5248,7 @@ func (x *BanQuery) String() string {
 func (*BanQuery) ProtoMessage() {}
 
 func (x *BanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[56]
+	mi := &file_proto_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5183,7 +5261,7 @@ func (x *BanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanQuery.ProtoReflect.Descriptor instead.
 func (*BanQuery) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BanQuery) GetId() uint64 {
@@ -5239,7 +5317,7 @@ type BanAnswer struct {
 
 func (x *BanAnswer) Reset() {
 	*x = BanAnswer{}
-	mi := &file_proto_wire_wire_proto_msgTypes[57]
+	mi := &file_proto_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5251,7 +5329,7 @@ func (x *BanAnswer) String() string {
 func (*BanAnswer) ProtoMessage() {}
 
 func (x *BanAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[57]
+	mi := &file_proto_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5342,7 @@ func (x *BanAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BanAnswer.ProtoReflect.Descriptor instead.
 func (*BanAnswer) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BanAnswer) GetId() uint64 {
@@ -5319,7 +5397,7 @@ type Banned struct {
 
 func (x *Banned) Reset() {
 	*x = Banned{}
-	mi := &file_proto_wire_wire_proto_msgTypes[58]
+	mi := &file_proto_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5409,7 @@ func (x *Banned) String() string {
 func (*Banned) ProtoMessage() {}
 
 func (x *Banned) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_wire_wire_proto_msgTypes[58]
+	mi := &file_proto_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5422,7 @@ func (x *Banned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Banned.ProtoReflect.Descriptor instead.
 func (*Banned) Descriptor() ([]byte, []int) {
-	return file_proto_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_proto_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Banned) GetUsers() []uint64 {
@@ -5712,15 +5790,22 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\aInspect\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
-	"\areserve\x18\x03 \x01(\bR\areserve\"E\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"r\n" +
 	"\x05Erase\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"g\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12+\n" +
+	"\x05again\x18\x04 \x01(\v2\x15.shardline.v1.ErasureR\x05again\"R\n" +
+	"\aErasure\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"through_ms\x18\x02 \x01(\x03R\tthroughMs\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x92\x01\n" +
 	"\x06Erased\x12/\n" +
 	"\aproblem\x18\x01 \x01(\v2\x15.shardline.v1.ProblemR\aproblem\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\x04R\adeleted\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\";\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12)\n" +
+	"\x04done\x18\x04 \x01(\v2\x15.shardline.v1.ErasureR\x04done\";\n" +
 	"\x06Revoke\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tonly_here\x18\x02 \x01(\bR\bonlyHere\"\x8a\x01\n" +
@@ -5793,7 +5878,7 @@ func file_proto_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_proto_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_proto_wire_wire_proto_goTypes = []any{
 	(Code)(0),         // 0: shardline.v1.Code
 	(Role)(0),         // 1: shardline.v1.Role
@@ -5849,13 +5934,14 @@ var file_proto_wire_wire_proto_goTypes = []any{
 	(*Census)(nil),    // 51: shardline.v1.Census
 	(*Inspect)(nil),   // 52: shardline.v1.Inspect
 	(*Erase)(nil),     // 53: shardline.v1.Erase
-	(*Erased)(nil),    // 54: shardline.v1.Erased
-	(*Revoke)(nil),    // 55: shardline.v1.Revoke
-	(*Revoked)(nil),   // 56: shardline.v1.Revoked
-	(*Ban)(nil),       // 57: shardline.v1.Ban
-	(*BanQuery)(nil),  // 58: shardline.v1.BanQuery
-	(*BanAnswer)(nil), // 59: shardline.v1.BanAnswer
-	(*Banned)(nil),    // 60: shardline.v1.Banned
+	(*Erasure)(nil),   // 54: shardline.v1.Erasure
+	(*Erased)(nil),    // 55: shardline.v1.Erased
+	(*Revoke)(nil),    // 56: shardline.v1.Revoke
+	(*Revoked)(nil),   // 57: shardline.v1.Revoked
+	(*Ban)(nil),       // 58: shardline.v1.Ban
+	(*BanQuery)(nil),  // 59: shardline.v1.BanQuery
+	(*BanAnswer)(nil), // 60: shardline.v1.BanAnswer
+	(*Banned)(nil),    // 61: shardline.v1.Banned
 }
 var file_proto_wire_wire_proto_depIdxs = []int32{
 	13, // 0: shardline.v1.Frame.run:type_name -> shardline.v1.Run
@@ -5885,13 +5971,13 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	3,  // 24: shardline.v1.Frame.goodbye:type_name -> shardline.v1.Problem
 	8,  // 25: shardline.v1.Frame.promote:type_name -> shardline.v1.Promote
 	11, // 26: shardline.v1.Frame.rejected:type_name -> shardline.v1.Rejected
-	55, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
-	56, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
-	58, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
-	59, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
-	60, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
+	56, // 27: shardline.v1.Frame.revoke:type_name -> shardline.v1.Revoke
+	57, // 28: shardline.v1.Frame.revoked:type_name -> shardline.v1.Revoked
+	59, // 29: shardline.v1.Frame.ban_query:type_name -> shardline.v1.BanQuery
+	60, // 30: shardline.v1.Frame.ban_answer:type_name -> shardline.v1.BanAnswer
+	61, // 31: shardline.v1.Frame.banned:type_name -> shardline.v1.Banned
 	53, // 32: shardline.v1.Frame.erase:type_name -> shardline.v1.Erase
-	54, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
+	55, // 33: shardline.v1.Frame.erased:type_name -> shardline.v1.Erased
 	43, // 34: shardline.v1.Frame.tail:type_name -> shardline.v1.Tail
 	44, // 35: shardline.v1.Frame.tailed:type_name -> shardline.v1.Tailed
 	45, // 36: shardline.v1.Frame.follow:type_name -> shardline.v1.Follow
@@ -5907,7 +5993,7 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	0,  // 46: shardline.v1.Problem.code:type_name -> shardline.v1.Code
 	1,  // 47: shardline.v1.Hello.role:type_name -> shardline.v1.Role
 	24, // 48: shardline.v1.Hello.pass:type_name -> shardline.v1.Ticket
-	58, // 49: shardline.v1.Hello.bans:type_name -> shardline.v1.BanQuery
+	59, // 49: shardline.v1.Hello.bans:type_name -> shardline.v1.BanQuery
 	24, // 50: shardline.v1.Welcome.pass:type_name -> shardline.v1.Ticket
 	3,  // 51: shardline.v1.Rejected.problem:type_name -> shardline.v1.Problem
 	12, // 52: shardline.v1.Run.seal:type_name -> shardline.v1.Seal
@@ -5936,15 +6022,17 @@ var file_proto_wire_wire_proto_depIdxs = []int32{
 	16, // 75: shardline.v1.Follow.wants:type_name -> shardline.v1.Want
 	15, // 76: shardline.v1.Probe.audiences:type_name -> shardline.v1.Head
 	35, // 77: shardline.v1.Locate.queries:type_name -> shardline.v1.Query
-	3,  // 78: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
-	3,  // 79: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
-	57, // 80: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
-	57, // 81: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	54, // 78: shardline.v1.Erase.again:type_name -> shardline.v1.Erasure
+	3,  // 79: shardline.v1.Erased.problem:type_name -> shardline.v1.Problem
+	54, // 80: shardline.v1.Erased.done:type_name -> shardline.v1.Erasure
+	3,  // 81: shardline.v1.Revoked.problem:type_name -> shardline.v1.Problem
+	58, // 82: shardline.v1.BanQuery.bans:type_name -> shardline.v1.Ban
+	58, // 83: shardline.v1.BanAnswer.bans:type_name -> shardline.v1.Ban
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_proto_wire_wire_proto_init() }
@@ -6012,7 +6100,7 @@ func file_proto_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_wire_wire_proto_rawDesc), len(file_proto_wire_wire_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
