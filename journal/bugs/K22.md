@@ -2,9 +2,19 @@
 
 **State:** open
 
-A load run showed it, with 4,500 peers on three bridges at 70 to 88% of their packets: no quorum, and 40 s behind until the limit was lifted.
-The failover overfills the survivors' queues, the link between them loses packets, and repeats of sends keep the queues full. [Strain](../strain.md) has what was tried. Nothing more was tried in this round.
+**Found** in a load run, with 4,500 peers on three bridges at 70 to 88% of their packets: no quorum, and 40 s behind until the limit was lifted.
 
-Test, expected to fail: `TestKnownLateness/K22` in `test/sim`. Three bridges use 75% of their packets. Its two seeds take 33 and 28 s with the kill, and 0.3 and 0.7 s without.
+**Cause.** The failover overfills the survivors' queues, the link between them loses packets, and repeats of sends keep the queues full. [Strain](../strain.md) has what was tried.
 
-My first form used 85%, and collapsed just as well with no kill. Even at 75%, two of eight seeds collapse with no fault at all. At 70% four seeds held in calm, and one of them took 7 s with the kill.
+**Test,** expected to fail: `TestKnownLateness/K22` in `test/sim`. It plays each seed with the kill (`full-bridge-killed`) and without (`full-bridges`), and the latter must hold.
+Three bridges use 65% of their packets in calm, so two have next to nothing to spare. Runs with 160 peers that broke a promise:
+
+| share of packets | without the kill | with it |
+| --- | --- | --- |
+| 75% | 5 of 12 | 8 of 12 |
+| 70% | 2 of 12 | 7 of 12 |
+| **65%** | 0 of 40, and 1.1 s at worst | 10 of 40, and 35 s |
+| 60% | 0 of 12 | 0 of 12 |
+
+**Wrong guesses.** The test first used 85%, and then 75%. Both collapse with no fault, so they did not show what the kill does.
+The seeds that it had at 75% did hold in calm, but only by the choice of seeds, and nothing checked it.

@@ -2,10 +2,12 @@ package sim
 
 import "github.com/shardline/shardline/test/lab/trace"
 
-var fullBridges = Load{PeersPerMachine: 100, Peers: 0.3, Bridges: 0.75, PacketsOnly: true}
+// fullBridges holds in calm, and leaves two of three bridges next to nothing to spare.
+var fullBridges = Load{PeersPerMachine: 100, Peers: 0.3, Bridges: 0.65, PacketsOnly: true}
 
-// openBugs are scenarios that break a promise. Run plays them, and known_test.go expects them to fail.
+// openBugs are scenarios that break a promise, and their controls. Run plays them, and known_test.go expects the former to fail.
 var openBugs = []Scenario{
+	{Name: "full-bridges", target: promise, load: fullBridges, script: func(*world) {}},
 	{Name: "full-bridge-killed", target: promise, load: fullBridges, script: single("", promise, killBridge).script},
 	{Name: "starved-peers-timed", target: promise, load: smallMachines, script: func(w *world) { starveMachine(w, false) }},
 	{Name: "bridges-split", target: promise, script: single("", promise, splitBridges).script},

@@ -18,24 +18,32 @@ func TestKnownLateness(t *testing.T) {
 		seeds []int64
 		// collapses is set if the run ends before its readers have caught up.
 		collapses bool
+		// control is the scenario without its fault, which must hold on the same seeds.
+		control string
 	}{
-		{"K22", "full-bridge-killed", near, 3, []int64{2, 3}, true},
-		{"K27", "crowded-door", near, 4, []int64{1}, true},
-		{"K28", "starved-peers-timed", near, 4, []int64{1, 3}, true},
-		{"K29", "mixed", far, 4, []int64{19, 20, 39}, false},
-		{"K32", "epoch-forced", far, 4, []int64{1}, false},
-		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}, false},
+		{"K22", "full-bridge-killed", near, 3, []int64{9, 10, 25}, true, "full-bridges"},
+		{"K27", "crowded-door", near, 4, []int64{1}, true, ""},
+		{"K28", "starved-peers-timed", near, 4, []int64{1, 3}, true, ""},
+		{"K29", "mixed", far, 4, []int64{19, 20, 39}, false, ""},
+		{"K32", "epoch-forced", far, 4, []int64{1}, false, ""},
+		{"K33", "bridges-split", near, 4, []int64{3, 4, 6}, false, ""},
 	} {
 		t.Run(known.bug, func(t *testing.T) {
 			t.Parallel()
 			late := false
 			for _, seed := range known.seeds {
-				report := run(t, sim.Config{
+				config := sim.Config{
 					Scenario: known.scenario, Seed: seed, Peers: 160, Shards: 2, Bridges: known.bridges,
 					RoundTrip: known.roundTrip, Warmup: 15 * time.Second, Duration: 40 * time.Second,
-				})
+				}
+				report := run(t, config)
 				if late = late || report.Late > 0; report.Wrong > 0 || !known.collapses && len(report.Violations) > report.Late {
 					t.Error(report)
+				}
+				if config.Scenario = known.control; known.control != "" {
+					if report := run(t, config); len(report.Violations) > 0 {
+						t.Error("the control does not hold\n", report)
+					}
 				}
 			}
 			if !late {
