@@ -44,7 +44,21 @@ func (b userBudgets) of(user string) userBudget {
 	return budget
 }
 
-func (s *session) payForJoins(channels int) *wire.Problem {
+// payForJoins charges little for the channels that have a feed already, as most have when a peer fails over.
+func (s *session) payForJoins(wants []*wire.Want) *wire.Problem {
+	// A short list is not worth a turn at the lock.
+	const short, fedPerJoin = 64, 32
+	channels, fed := len(wants), 0
+	if channels > short {
+		s.hub.LockBehind()
+		for _, want := range wants {
+			if s.feeds.Follows(want.Channel) {
+				fed++
+			}
+		}
+		s.hub.Unlock()
+	}
+	channels -= fed - fed/fedPerJoin
 	return s.pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")
 }
 

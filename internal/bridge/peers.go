@@ -135,7 +135,7 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		s.await(func(now time.Duration) { s.roster.Receive(now, id, frame) })
 	default:
 		if join := frame.GetJoin(); join != nil {
-			if problem := s.payForJoins(len(join.Wants)); problem != nil {
+			if problem := s.payForJoins(join.Wants); problem != nil {
 				s.link.Goodbye(problem)
 				return nil
 			}

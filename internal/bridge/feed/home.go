@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -62,7 +64,8 @@ type home struct {
 	// committed is the group time that a seat had applied, by the latest word.
 	committed chain.Stamp
 	// load is the source's last word. peers changes only when all audiences are counted, since the source divides them by it.
-	load, peers uint32
+	load  surge.Prices
+	peers uint32
 
 	// joined and left are what the source has yet to be told, and turnAt paces the telling.
 	joined []*cursor
@@ -98,7 +101,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source && min(echo, checked) >= h.since:
 		h.detoured = false
 		r.settleAhead(now, h)
-		h.load = fresh.Load
+		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(cmp.Or(fresh.MessageLoad, fresh.Load))}
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
 		} else if echo >= h.unechoed {

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/surge"
 )
@@ -19,34 +20,36 @@ const (
 // SetLimits gives the map's limits.
 func (s *Source) SetLimits(limits netmap.Limits) { s.limits = limits.Filled() }
 
-// meter counts saved bytes in the home's load. A seat's followers stand for the whole network.
-func (s *Source) meter(now time.Duration, c *channel, bytes int) {
-	s.load.Add(now, &c.load, surge.Saved{Bytes: bytes, Audience: c.members * netmap.Seats, Peers: s.peers * netmap.Seats}, s.limits)
+// meter counts saved messages in the home's load. A seat's followers stand for the whole network.
+func (s *Source) meter(now time.Duration, c *channel, run chain.Run) {
+	s.load.Add(now, &c.load, surge.Saved{Messages: run.Len(), Bytes: run.Bytes(), Audience: c.members * netmap.Seats, Peers: s.peers * netmap.Seats}, s.limits)
 }
 
 func (s *Source) countPeers(f *follower, peers int) { s.peers, f.peers = s.peers+peers-f.peers, peers }
 
-// surging counts bytes that the bridge is about to deliver, and reports whether even small channels are to
+// surging counts messages that the bridge is about to deliver, and reports whether even small channels are to
 // wait for rounds. They would multiply the packets long before the homes have heard of each other's load.
-func (r *Reader) surging(now time.Duration, c *cursor, bytes int) bool {
+func (r *Reader) surging(now time.Duration, c *cursor, run chain.Run) bool {
 	limits, bridges := r.netmap.Limits.Filled(), len(r.netmap.Bridges)
-	r.own.Add(now, &c.load, surge.Saved{Bytes: bytes, Audience: c.members * bridges, Peers: r.effects.Peers() * bridges}, limits)
-	return r.Pressure() > 0 || r.own.At(now) > ownSlack*float64(limits.PeerDeliveryRate)
+	r.own.Add(now, &c.load, surge.Saved{Messages: run.Len(), Bytes: run.Bytes(), Audience: c.members * bridges, Peers: r.effects.Peers() * bridges}, limits)
+	return r.Pressure() > 0 || r.packets.Own() > 0 || r.own.At(now).ByPacket > ownSlack*float64(limits.PeerDeliveryRate)
 }
 
 // gaugeLoad is due at each of the bridge's rounds, just before which the homes have spoken.
 func (r *Reader) gaugeLoad(now time.Duration) {
-	tick, load := r.netmap.Limits.Tick(), 0.0
+	tick, load := r.netmap.Limits.Tick(), surge.Prices{}
 	for shard := range r.homes {
 		// Words come late when the network is fullest, so a late one keeps up the pressure. It starts none,
 		// since a home that is electing saves nothing.
 		if h := &r.homes[shard]; now-h.freshAt < loadTicks*tick+h.rtt || r.gauge.Own() > 0 && now-h.freshAt < lateLoadTime {
-			load += float64(h.load)
+			load = load.Plus(h.load)
 		}
 	}
-	r.gauge.Add(tick, load, float64(r.netmap.Limits.Filled().PeerDeliveryRate))
+	budget := float64(r.netmap.Limits.Filled().PeerDeliveryRate)
+	r.gauge.Add(tick, load.Least(), budget)
+	r.packets.Add(tick, load.ByPacket, budget)
 	r.gaugeAt = r.netmap.NextTick(r.name, now)
-	if r.Counters.LoadBytes += uint64(load * tick.Seconds()); r.Pressure() > 0 {
+	if r.Counters.LoadBytes += uint64(load.Least() * tick.Seconds()); r.Pressure() > 0 {
 		r.Counters.PressedMs += uint64(tick.Milliseconds())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/surge"
 )
 
 func TestEveryBridgeFindsASurgeAndOnlyASurge(t *testing.T) {
@@ -71,7 +72,7 @@ func TestAHomeThatStallsInASurgeDoesNotPressTheOthersForGood(t *testing.T) {
 	n := newNetwork(3, 1, 2*time.Millisecond)
 	b := n.nodes["b0"]
 	budget := float64(n.netmap.Limits.Filled().PeerDeliveryRate)
-	b.homes[0].load = uint32(10 * budget)
+	b.homes[0].load = surge.Prices{ByPacket: 10 * budget, ByMessage: 10 * budget}
 	b.gauge.Add(time.Second, 10*budget, budget)
 	for _, step := range []struct {
 		silence time.Duration
@@ -83,5 +84,32 @@ func TestAHomeThatStallsInASurgeDoesNotPressTheOthersForGood(t *testing.T) {
 		if b.Pressure() > 0 != step.pressed {
 			t.Errorf("after %v of silence the pressure is %v", step.silence, b.Pressure())
 		}
+	}
+}
+
+func TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge(t *testing.T) {
+	n, random := newNetwork(9, 6, 2*time.Millisecond), rand.New(rand.NewPCG(3, 4))
+	// Each peer is in a fiftieth of them, and so gets seven posts a second.
+	for i := range 700 {
+		for _, b := range n.nodes {
+			b.join(fmt.Sprint("club", i), 1000)
+		}
+		n.chat(random, fmt.Sprint("club", i), 0.5)
+	}
+	for range 20 {
+		n.run(time.Second)
+		for _, b := range n.nodes {
+			if b.Pressure() > 0 {
+				t.Fatalf("%s has the pressure %v", b.name, b.Pressure())
+			}
+		}
+	}
+	waits := false
+	n.nodes["b0"].join("small", 20)
+	n.delivered = func(_ *node, channel string, _ chain.Run, held bool) { waits = waits || held && channel == "small" }
+	n.run(time.Second)
+	n.post("small")
+	if n.run(time.Second); !waits {
+		t.Error("a small channel does not wait for the round")
 	}
 }

@@ -70,6 +70,8 @@ type Reader struct {
 	gaugeAt time.Duration
 	// own is the load of the bridge's own peers.
 	own surge.Load
+	// packets goes by their price alone. It makes channels wait for rounds, and refuses nothing.
+	packets surge.Gauge
 }
 
 type cursor struct {
@@ -123,6 +125,9 @@ func (r *Reader) Follow(channel string, fromEarlier bool) {
 	}
 }
 
+// Follows reports whether a channel has a feed.
+func (r *Reader) Follows(channel string) bool { return r.channels[channel] != nil }
+
 // Unfollow ends a channel's feed.
 func (r *Reader) Unfollow(channel string) {
 	h := &r.homes[r.channels[channel].home]
@@ -159,7 +164,7 @@ func (r *Reader) take(now time.Duration, c *cursor, run chain.Run, held bool) in
 	}
 	news := run.Since(c.head.Seq)
 	c.head = c.sent
-	r.effects.Deliver(now, c.channel, news, r.surging(now, c, news.Bytes()) || held)
+	r.effects.Deliver(now, c.channel, news, r.surging(now, c, news) || held)
 	return news.Len()
 }
 

@@ -168,7 +168,7 @@ func (s *Source) Applied(now time.Duration, channel string, epoch uint32, run ch
 	if c == nil {
 		return
 	}
-	s.meter(now, c, run.Bytes())
+	s.meter(now, c, run)
 	held := !c.thrift.Prompt(now, run.Len(), s.Audience(channel))
 	waits := held || c.taps.Len() >= wideFollowers && c.members >= wideAudience
 	whole := c.frames(epoch, run, held)

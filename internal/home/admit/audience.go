@@ -33,9 +33,11 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	alone := charge{&c.deliveries, bytes / max(spare, leastChannelRate), share * deliveryBurstTime.Seconds(), 1, "the channel is over the limit for an audience of its size"}
 	// This also runs down in calm, so the posts that make the pressure have used up their channels' bursts.
 	together := charge{&c.surges, c.habit.Cost(now, send.HeldBytes(), r.Tick()), share * burst, rate, "the network is delivering all that it can, and the channel is busier than usual"}
-	if c.surges.spent = min(c.surges.spent, 2*burst); r.weather.Pressure == 0 {
-		c.surges.spent = min(c.surges.spent, burst)
+	debt := 2 * burst
+	if r.weather.Pressure == 0 {
+		debt = burst
 	}
+	c.surges.spent, c.withFloods.spent = min(c.surges.spent, debt), min(c.withFloods.spent, debt)
 	// A refusal cannot settle a send in doubt, so it goes first. It is still charged, since slow answers put a whole crowd in doubt.
 	excuse := charge{&u.excuses, bytes, excusedBytes, excusedRate, ""}
 	excused := send.InDoubt && excuse.wait(now) == 0
@@ -45,35 +47,32 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 
 	wait, over := alone.wait(now), alone.over
 	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
-	if surgeWait := r.surgeWait(now, together, c, u.floods(now) && !excused); surgeWait > wait {
+	floods := u.floods(now) && !excused
+	if floods && !c.flooder.floods(now) {
+		// It has spent its neighbours' burst before it showed.
+		c.flooder, c.surges.spent = u, 0
+	}
+	// A flood gets only what the channel's other users leave, and they are measured only against each other.
+	all, counted := charge{&c.withFloods, together.cost, 0, rate, ""}, together
+	if all.refill(now); floods {
+		counted = all
+	}
+	if surgeWait := counted.wait(now); r.weather.Pressure == 0 {
+		counted.promised = 0
+	} else if surgeWait > wait {
 		wait, over = surgeWait, together.over
 	}
 	if c.limits.ByteRate == 0 {
 		if wait > 0 {
 			return overloaded(over, wait)
 		}
-		alone.spent, together.spent = alone.spent+alone.cost, together.spent+together.cost
+		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods {
+			together.spent += together.cost
+		}
 	}
 	if excused {
 		excuse.spent += excuse.cost
 	}
-	c.poster = u
 	c.habit.Add(now, &r.weather, together.cost)
 	return nil
-}
-
-// surgeWait returns how long the network's pressure puts a post off. A flood gets only what the channel's other users leave.
-func (r *rates) surgeWait(now time.Duration, together charge, c *channel, floods bool) time.Duration {
-	if floods {
-		together.burst = 0
-		// The neighbours' hints do not queue behind its own.
-		defer func(promised float64) { together.promised = min(together.promised, promised) }(together.promised)
-	}
-	wait := together.wait(now)
-	// A flood has spent a quiet channel's burst before it shows, and would never leave room for a large post.
-	if r.weather.Pressure == 0 || !floods && c.poster.floods(now) {
-		together.promised = 0
-		return 0
-	}
-	return wait
 }

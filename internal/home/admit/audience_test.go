@@ -95,3 +95,18 @@ func TestACrowdInDoubtIsHeldLikeAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestALightPostThatFollowsAnotherPaysNoFloodsDebt(t *testing.T) {
+	r := newRig(nil)
+	r.audience = 5000
+	mallory := func() string { return "mallory" }
+	r.flood(time.Second, mallory, false)
+	r.SetPressure(r.clock, 1)
+	r.flood(time.Second, mallory, false)
+	for i := range 3 {
+		if o := r.post(fmt.Sprint("neighbour", i), "square", 1024, false); !o.saved() {
+			t.Errorf("post %d of the neighbours got %v", i, o)
+		}
+		r.clock += 100 * time.Millisecond
+	}
+}

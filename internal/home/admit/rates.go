@@ -33,10 +33,14 @@ type charge struct {
 	over              string
 }
 
-// wait returns zero if the cost fits within the burst, and else a hint that queues behind earlier hints.
-func (c charge) wait(now time.Duration) time.Duration {
+func (c charge) refill(now time.Duration) {
 	refill := (now - c.at).Seconds() * c.rate
 	c.spent, c.promised, c.at = max(c.spent-refill, 0), max(c.promised-refill, 0), now
+}
+
+// wait returns zero if the cost fits within the burst, and else a hint that queues behind earlier hints.
+func (c charge) wait(now time.Duration) time.Duration {
+	c.refill(now)
 	short := c.spent + c.cost - max(c.burst, c.cost)
 	if short <= 0 {
 		return 0
@@ -56,6 +60,8 @@ type rates struct {
 	maps int
 	// posters has when each user may post again in a channel that is in slow mode.
 	posters accounts[time.Duration]
+	// askers has how much of a channel's bursts each user has asked for while those were half spent.
+	askers accounts[fading]
 }
 
 func (r *rates) limitsOf(name string, c *channel) netmap.ChannelLimits {
@@ -83,7 +89,7 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	if *mayPostAt = min(*mayPostAt, now+slow); now < *mayPostAt {
 		return overloaded(fmt.Sprintf("the channel is in slow mode: each user may post once in %v", slow), *mayPostAt-now)
 	}
-	share := 1 - channelReserve*(1-favour)
+	share := 1 - channelReserve*(1-min(favour, r.favourIn(now, send, c)))
 	charges := r.charges(send, u, c, share)
 	for _, charge := range charges {
 		if wait := charge.wait(now); wait > 0 {
@@ -100,6 +106,21 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 	return nil
 }
 
+// favourIn goes by what a user asks of a channel, and ends at a whole burst. One whom a small limit holds back has
+// had little, however much it asks.
+func (r *rates) favourIn(now time.Duration, send *wire.Send, c *channel) float64 {
+	const wholeBurst = 1 << 30
+	messageBurst, byteBurst := float64(cmp.Or(c.limits.MessageBurst, r.ChannelMessageBurst)), float64(cmp.Or(c.limits.ByteBurst, r.ChannelByteBurst))
+	cost := min(max(1/messageBurst, float64(len(send.Payload))/byteBurst), 1)
+	if max(c.messages.spent/messageBurst, c.bytes.spent/byteBurst)+cost <= 0.5 {
+		return 1
+	}
+	asked := r.askers.open(userIn(send.User, send.Channel))
+	before := asked.value(now)
+	asked.add(now, int(wholeBurst*cost))
+	return favour(before, wholeBurst)
+}
+
 // charges lists what a send costs, for a user who may have a share of its channel's bursts.
 func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]charge {
 	size, bursts, own := float64(len(send.Payload)), 1.0, c.limits
@@ -108,7 +129,8 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 		bursts = 2
 	}
 	either := func(own, network int) float64 { return float64(cmp.Or(own, network)) }
-	messageBurst := math.Ceil(share * either(own.MessageBurst, r.ChannelMessageBurst))
+	// A half is rounded down, so that even a burst of two has a reserve.
+	messageBurst := math.Ceil(share*either(own.MessageBurst, r.ChannelMessageBurst) - 0.5)
 	return [...]charge{
 		{&u.messages, 1, bursts * float64(r.UserMessageBurst), float64(r.UserMessageRate), "the user is over the limit of messages a second"},
 		{&u.bytes, size, bursts * float64(r.UserByteBurst), float64(r.UserByteRate), "the user is over the limit of bytes a second"},

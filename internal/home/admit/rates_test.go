@@ -172,3 +172,25 @@ func TestADeletionStartsNoSlowModeAtAFollower(t *testing.T) {
 		t.Error("a user who has only deleted must wait")
 	}
 }
+
+func TestInALimitedChannelAFlooderGetsOnlyWhatItsNeighboursLeave(t *testing.T) {
+	for name, own := range map[string]netmap.ChannelLimits{
+		"posts":        {Name: "room", MessageRate: 5, MessageBurst: 20},
+		"a tiny burst": {Name: "room", MessageRate: 5, MessageBurst: 2},
+		"bytes":        {Name: "room", ByteRate: 500, ByteBurst: 2000},
+	} {
+		r, flooded := newRig(nil), 0
+		r.SetOwnLimits(netmap.OwnLimits{own})
+		for tick := 1; tick <= 6000; tick, r.clock = tick+1, r.clock+10*time.Millisecond {
+			if r.post("mallory", "room", 100, false).saved() {
+				flooded++
+			}
+			if tick%100 == 0 && !r.post(fmt.Sprint("neighbour", tick/100%10), "room", 100, false).saved() {
+				t.Fatalf("%s: a neighbour was refused after %v", name, r.clock)
+			}
+		}
+		if flooded < 200 || flooded > 260 {
+			t.Errorf("%s: the flooder had %d posts saved, where the limit leaves 240", name, flooded)
+		}
+	}
+}

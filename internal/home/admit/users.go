@@ -59,8 +59,9 @@ type channel struct {
 	audience           int
 	limits             netmap.ChannelLimits
 	limitsFrom         int
-	// poster is the last whose post was admitted.
-	poster *user
+	// withFloods counts the posts of flooders too, which surges leaves out. flooder is the first of those.
+	withFloods bucket
+	flooder    *user
 }
 
 // accounts holds those that were last seen.

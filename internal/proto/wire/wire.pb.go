@@ -4411,7 +4411,9 @@ type Fresh struct {
 	// What the shard's newest messages cost the mean peer, in bytes a second with an allowance for packets.
 	Load uint32 `protobuf:"varint,9,opt,name=load,proto3" json:"load,omitempty"`
 	// The committed group time that the seat had applied.
-	Committed     uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The same as load, with an allowance for each message in place of each packet. If it is 0, load stands for it.
+	MessageLoad   uint32 `protobuf:"varint,11,opt,name=message_load,json=messageLoad,proto3" json:"message_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4512,6 +4514,13 @@ func (x *Fresh) GetLoad() uint32 {
 func (x *Fresh) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
+	}
+	return 0
+}
+
+func (x *Fresh) GetMessageLoad() uint32 {
+	if x != nil {
+		return x.MessageLoad
 	}
 	return 0
 }
@@ -5755,7 +5764,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x03due\x18\x05 \x01(\x12R\x03due\x12\x17\n" +
 	"\atick_ms\x18\x06 \x01(\rR\x06tickMs\x120\n" +
 	"\taudiences\x18\a \x03(\v2\x12.shardline.v1.HeadR\taudiences\x12\x14\n" +
-	"\x05peers\x18\b \x01(\rR\x05peers\"\xf6\x01\n" +
+	"\x05peers\x18\b \x01(\rR\x05peers\"\x99\x02\n" +
 	"\x05Fresh\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12\x17\n" +
@@ -5767,7 +5776,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\aheld_ms\x18\b \x01(\rR\x06heldMs\x12\x12\n" +
 	"\x04load\x18\t \x01(\rR\x04load\x12\x1c\n" +
 	"\tcommitted\x18\n" +
-	" \x01(\x06R\tcommitted\"]\n" +
+	" \x01(\x06R\tcommitted\x12!\n" +
+	"\fmessage_load\x18\v \x01(\rR\vmessageLoad\"]\n" +
 	"\x06Locate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +

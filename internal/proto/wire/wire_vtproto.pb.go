@@ -4035,6 +4035,11 @@ func (m *Fresh) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MessageLoad != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessageLoad))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Committed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Committed))
@@ -6697,6 +6702,9 @@ func (m *Fresh) SizeVT() (n int) {
 	}
 	if m.Committed != 0 {
 		n += 9
+	}
+	if m.MessageLoad != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessageLoad))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16628,6 +16636,25 @@ func (m *Fresh) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Committed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessageLoad", wireType)
+			}
+			m.MessageLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MessageLoad |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,14 +119,14 @@ func (n *network) postAt(at time.Duration, post trace.Event) {
 
 func (n *network) step() {
 	limits, count := n.netmap.Limits, &n.seconds[n.now/second]
-	load := 0.0
+	var load surge.Prices
 	for _, h := range n.homes {
-		load += h.load.At(n.now)
+		load = load.Plus(h.load.At(n.now))
 	}
 	if n.now%limits.Tick() == 0 {
-		n.gauge.Add(limits.Tick(), load, float64(limits.PeerDeliveryRate))
+		n.gauge.Add(limits.Tick(), load.Least(), float64(limits.PeerDeliveryRate))
 	}
-	count.load += load * step.Seconds() / float64(limits.PeerDeliveryRate)
+	count.load += load.ByPacket * step.Seconds() / float64(limits.PeerDeliveryRate)
 	count.pressure = max(count.pressure, n.gauge.Pressure())
 	for _, h := range n.homes {
 		h.SetPressure(n.now, n.gauge.Pressure())
@@ -139,7 +139,7 @@ func (n *network) step() {
 		h.Offer(n.now, admit.Request{Send: send, Arrived: n.now, Done: func(ack *wire.Ack) {
 			if ack.Problem == nil {
 				count.deliveries += n.audience[post.Channel]
-				h.load.Add(n.now, n.loads[post.Channel], surge.Saved{Bytes: post.Bytes + recordBytes, Audience: n.audience[post.Channel], Peers: n.peers}, limits)
+				h.load.Add(n.now, n.loads[post.Channel], surge.Saved{Messages: 1, Bytes: post.Bytes + recordBytes, Audience: n.audience[post.Channel], Peers: n.peers}, limits)
 				return
 			}
 			count.refusals++
