@@ -1,11 +1,13 @@
 # A descending `History` of large messages fails from a far home
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of delivery, on the real programs.
 
-**Cause.** The bridge gathers a whole piece of 128 messages, one round trip after another, before it sends any. The peer gives up after 12 s of silence.
+**Cause.** The bridge gathered all 128 messages of a piece, a round trip for each two, before it sent the first.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** It fetches the piece's first page, and then the rest from the end, in parts of as many messages. Each goes out as it comes.
 
-**Test.** `test/known/run delivery-descending-large-history-fails`, which is expected to fail.
+**Cost.** The whole read is no quicker: 34 s for the find's 16 MB at 300 ms.
+
+**Test.** `TestDescendingHistoryOfLargeMessagesBeginsAtOnceFromAFarHome`, which failed first. The find holds.

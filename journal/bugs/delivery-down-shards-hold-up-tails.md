@@ -1,11 +1,13 @@
 # Shards that are down hold up the sound ones in a tail
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of delivery, on the real programs.
 
-**Cause.** All shards share 21 places, first come, first served, and a request to a stalled one keeps its place for a second.
+**Cause.** A request to a shard without a quorum held its part of the peer's room for over a second, again and again.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** The bridge answers a tail of a stalled home at once, as it does a read.
 
-**Test.** `test/known/run delivery-down-shards-hold-up-tails`, which is expected to fail.
+**Cost.** None. In a stall's first 2.5 s the requests still wait.
+
+**Test.** `TestShardsThatAreDownHoldUpNoOtherInATail`, which failed first. The find's messages take 0.24 s, where they took 12.

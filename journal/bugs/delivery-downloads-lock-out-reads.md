@@ -1,11 +1,13 @@
 # 24 downloads lock every other read and `Subscribe` out of a peer
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of delivery, on the real programs.
 
-**Cause.** A download keeps one of the peer's 24 places to its end when the link is what limits it, and the wait for a place counts against the caller's 12 s.
+**Cause.** A read gave up its place only if its pages waited for its reader, and on a full link none do.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** After a second's wait for a place, the oldest download that has had a page gives up its own, and goes on from its cursor later. That counts as no failure.
 
-**Test.** `test/known/run delivery-downloads-lock-out-reads`, which is expected to fail.
+**Cost.** A page that is on its way to such a download is sent twice.
+
+**Test.** `TestDownloadsInEveryPlaceShutNoReadOut`, which failed first. The find holds.

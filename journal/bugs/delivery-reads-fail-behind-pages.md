@@ -1,11 +1,13 @@
 # Coming back online over a slow link, most screenfuls fail
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of delivery, on the real programs.
 
-**Cause.** A read's first answer queues behind other reads' pages, and the peer waits a fixed 3 s for it although bytes are arriving.
+**Cause.** The waits for spans and pages were fixed, and so was a call's patience. A read was cancelled behind pages that were still arriving, and asked for again behind those.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** [The same](delivery-slow-link-catch-up-never-ends.md). The wait for one of the peer's places does not count either while pages arrive.
 
-**Test.** `test/known/run delivery-reads-fail-behind-pages`, which is expected to fail.
+**Cost.** None beyond that.
+
+**Test.** `TestScreenfulsThatQueueOnASlowLinkAllArrive`, which failed first. The find's 20 screenfuls come in 28.5 s.

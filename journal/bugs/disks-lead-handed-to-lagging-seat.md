@@ -1,11 +1,13 @@
 # A leader hands the lead to a seat that is far behind in applying, and the shard stalls
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of disks, on the real programs.
 
-**Cause.** The heir is judged by its log alone, and a new leader takes no send until it has applied its first entry.
+**Cause.** A leader checked only its heir's log, and the heir cannot settle before it has applied that.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** [The same](store-slow-reading-leader.md): a seat that is behind in applying says that it is reluctant.
 
-**Test.** `test/known/run disks-lead-handed-to-lagging-seat`, which is expected to fail.
+**Cost.** The first seat gets its lead back 30 s after it has caught up, if that was slow.
+
+**Test.** `TestASeatThatIsFarBehindInApplyingIsNotHandedTheLead`, which failed first. The find holds.

@@ -1,11 +1,13 @@
 # A peer's own retries for stalled channels use up its user's read limit
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the readers, on the real programs.
 
-**Cause.** The bridge charges every channel of every try, although it looks none up.
+**Cause.** Each subscription asked again for all its stalled channels, and each try was charged.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** One channel asks for each stalled home, and the rest follow once that is answered. A channel whose denial waits for a new grant says nothing of its home, so it holds no others back. My first form missed that.
 
-**Test.** `test/known/run readers-stalled-retries-use-read-budget`, which is expected to fail.
+**Cost.** One more round trip when a home is back.
+
+**Test.** `TestStalledChannelsDoNotUseUpTheirUsersReads`, which failed first. The find holds.

@@ -1,11 +1,13 @@
 # Eight tails that catch up through one bridge get a twentieth of what four get
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the readers, on the real programs.
 
-**Cause.** A shard keeps four walks. With more tails, each answer begins by surveying every channel.
+**Cause.** A shard kept four walks, so with five tails each answer began with a survey of all channels.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** Walks are bounded by their memory, 128 MiB as before. They share the room to read ahead, and that is dropped before any walk is.
 
-**Test.** `test/known/run readers-tails-evict-each-other`, which is expected to fail.
+**Cost.** With 10,000 channels that is about 50 tails for each seat. Beyond that they still evict each other.
+
+**Test.** `TestManyTailsThatTakeTurnsEachKeepTheirWalk`. The find holds.

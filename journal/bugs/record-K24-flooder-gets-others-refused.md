@@ -1,11 +1,13 @@
 # One user who floods many channels gets light users refused (K24)
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the clients' records, on the real programs.
 
-**Cause.** A light user is spared only if the flooder made the channel's last post.
+**Cause.** A flood had spent each channel's allowance, and only the post just after the flooder's was spared that debt.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** A flooder's posts have an allowance of their own, which counts everyone's. The others are measured only against each other, afresh from when the flooder shows.
 
-**Test.** `test/known/run record-K24-flooder-gets-others-refused`, which is expected to fail.
+**Cost.** A channel can take one more burst in a flood. Before the flooder shows, which takes 256 posts in a shard, its neighbours can still be refused.
+
+**Test.** `TestALightPostThatFollowsAnotherPaysNoFloodsDebt`, which failed first. The find holds.

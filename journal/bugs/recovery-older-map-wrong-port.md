@@ -1,11 +1,13 @@
 # A bridge that is given an older map listens at that map's port
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the fixes to recovery.
 
-**Cause.** The command takes the port from the given map, before the bridge recalls its newer one.
+**Cause.** The command took the port from the given map, before the bridge recalled its newer one.
 
-**Tried.** Nothing yet.
+**Fix.** It recalls the map first.
 
-**Test.** `test/known/run recovery-older-map-wrong-port`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn`, which failed first. The find holds.

@@ -1,11 +1,13 @@
 # A leader whose disk reads slowly keeps the lead, and its shard acknowledges nothing
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the store, on the real programs.
 
-**Cause.** Fitness times the log's writes, and not applying, from which the acks come.
+**Cause.** Acks come from the leader's own apply, which reads each deletion's target from the disk. Fitness timed only the log's writes.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** A seat also times how long it takes to apply what it knows to be committed. Twice a slow write's time makes it reluctant, and a leader then hands over, also with the third seat down. Timing each apply alone would have missed a long queue of quick ones.
 
-**Test.** `test/known/run store-slow-reading-leader`, which is expected to fail.
+**Cost.** A seat that was that slow is not given the lead for 30 s.
+
+**Test.** `TestALeaderWhoseAppliesAreSlowHandsOver`, which failed first. The find's slowest post now takes 1.3 s.

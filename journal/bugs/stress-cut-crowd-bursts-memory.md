@@ -1,11 +1,13 @@
 # A partition of 900 peers takes all three bridges to four times their `--memory`
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of load, on the real programs.
 
-**Cause.** Each link may queue 6 MiB for a silent peer, and nothing bounds the sum.
+**Cause.** Each link could hold 6 MiB for a peer that did not read, and nothing bounded the sum.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** Peers' links share a quarter of `--memory`. When that is spent the fullest are closed, and their peers catch up by cursor. A smaller part would close sound links at every picture in a large channel.
 
-**Test.** `test/known/run stress-cut-crowd-bursts-memory`, which is expected to fail.
+**Cost.** A cut-off peer of a busy channel can lose its link before the 35 s. A relay's links to its children have no shared bound.
+
+**Test.** `TestReadersThatStopAreCutOffWhenTheirBacklogsFillTheSharedRoom`. The find's bridges peak at 370 MiB of 512, where they took 2,300.

@@ -1,11 +1,13 @@
 # Draining one bridge puts an unchanged load over the budget, and sends are refused
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of load, on the real programs.
 
-**Cause.** The load is estimated as if three seats always fed a third of the peers each.
+**Cause.** A seat takes its followers for a third of the network, so under 2,000 peers a drain makes the load read up to half as much again.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** [The second price](stress-steady-load-refused.md) leaves target load inside the budget with that error. The error ends at the true load of the mean peer.
 
-**Test.** `test/known/run stress-drain-starts-refusals`, which is expected to fail.
+**Cost.** Such a small network that is already near its budget can still be pressed by a fault.
+
+**Test.** `TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge`. The find holds.

@@ -1,11 +1,13 @@
 # A failover is charged to its user's join limit, so a large fleet is 12 s late after one fault
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of load, on the real programs.
 
-**Cause.** Channels that are joined again count as new, and a join that waits blocks its link.
+**Cause.** A failover joins all channels again, and each was charged as if it started a feed.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** A channel that the bridge already follows costs a 32nd.
 
-**Test.** `test/known/run stress-failover-waits-for-join-budget`, which is expected to fail.
+**Cost.** Channels that only the failing devices are in still cost the whole, and a join that waits still holds up its link.
+
+**Test.** `TestAllOfAUsersDevicesJoinChannelsThatAreFedWithoutAWait`. The find holds.

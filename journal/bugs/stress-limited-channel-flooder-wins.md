@@ -1,11 +1,13 @@
 # In a channel with a small limit, one flooder gets every post
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of load, on the real programs.
 
-**Cause.** The reserve goes by saved bytes, of which a limited flooder has few, so it counts as a light user.
+**Cause.** The reserve of a channel's burst went by what a user had had saved, and a small limit keeps that small.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** Once a burst is half spent, the reserve also goes by what each user has asked of that channel.
 
-**Test.** `test/known/run stress-limited-channel-flooder-wins`, which is expected to fail.
+**Cost.** A user who is alone in a limited channel gets a little over three quarters of its burst at once. A burst of one has no reserve.
+
+**Test.** `TestInALimitedChannelAFlooderGetsOnlyWhatItsNeighboursLeave`, which failed first. The find holds.

@@ -1,1 +1,0 @@
-../../rigs/delivery/rig.go

@@ -1,1 +1,0 @@
-../../rigs/disks/cluster.py

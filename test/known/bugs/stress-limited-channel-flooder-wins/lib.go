@@ -1,1 +1,0 @@
-../../rigs/stress/lib.go
