@@ -114,7 +114,7 @@ func Start(config Config) (*Bridge, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Map = signed.Heeding(rivals...)
+	config.Map = signed.HeededBy(identity.Of(config.Key), rivals...)
 	self := config.Map.WithKey(identity.Of(config.Key))
 	if self == nil {
 		return nil, fmt.Errorf("the key %s is no bridge's in map version %d", identity.Of(config.Key), config.Map.Version)

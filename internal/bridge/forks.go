@@ -33,7 +33,7 @@ type succession struct {
 	// reserver is the link of the operator's command that may sign the next map.
 	reserver atomic.Pointer[link.Link]
 
-	// signed is the bridge's own map. It goes by that less what the rivals have given up: see netmap.Map.Heeding.
+	// signed is the bridge's own map. It goes by that less what the rivals have given up: see netmap.Map.HeededBy.
 	signed atomic.Pointer[netmap.Map]
 	// adopting puts the maps that arrive in order, and guards rivals.
 	adopting sync.Mutex
@@ -72,7 +72,7 @@ func (b *Bridge) noteRival(current, rival *netmap.Map) {
 	if len(tips) <= maxRivals && slices.Contains(tips, rival) {
 		b.rivals = tips
 		b.config.Logger.Error("another node's map has forked from this bridge's: run `shardline network reconcile`", "ours", current.ID(), "theirs", rival.ID())
-		b.goBy(current.Heeding(tips...))
+		b.goBy(current.HeededBy(identity.Of(b.config.Key), tips...))
 		b.keepMaps()
 	}
 }

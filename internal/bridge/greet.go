@@ -42,7 +42,8 @@ func (b *Bridge) greet(l *link.Link) {
 		b.host.Accept(l, hello)
 		return
 	}
-	if hello.MapVersion != m.Version {
+	// A bridge that this map lacks may hold a rival of the same version, and answers with that.
+	if hello.MapVersion != m.Version || hello.Role == wire.Role_ROLE_FEED && !isBridge {
 		l.Send(wire.SignedMap(m.Signed))
 	}
 	switch role := hello.Role; {

@@ -53,7 +53,7 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 	b.config.Logger.Info("adopted a map", "version", m.Version)
 	b.signed.Store(m)
 	b.rivals = slices.DeleteFunc(b.rivals, m.Includes)
-	b.goBy(m.Heeding(b.rivals...))
+	b.goBy(m.HeededBy(identity.Of(b.config.Key), b.rivals...))
 	b.keepMaps()
 	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
 		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))

@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ func revokeCommand() *cobra.Command {
 	channel := cmd.Flags().String("channel", "", "void them in this channel only")
 	lifetime := cmd.Flags().Duration("lifetime", 0, "the longest that any of them lasts, after which bridges forget the revocation (default: never)")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
+		if strings.HasSuffix(*channel, "*") {
+			return errors.New("nothing was revoked: --channel takes one channel and no prefix, so leave it out, and issue a narrower grant")
+		}
 		revoked, through, err := network.Revoke(cmd.Context(), args[0], cli.IfSet(cmd, "channel", channel), *lifetime)
 		if err != nil {
 			return err

@@ -59,11 +59,14 @@ func mapsOf(sides []side) (all []*netmap.Map) {
 // mergeIssuers keeps what any side has added, and none has dropped since.
 func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 	var listed []identity.Key
-	draft.Issuers, draft.IssuerTurns = nil, map[identity.Key]int{}
+	draft.Issuers, draft.IssuerTurns, draft.IssuerTurned = nil, map[identity.Key]int{}, map[identity.Key]uint64{}
 	for _, s := range sides {
 		listed, draft.Issuers = append(listed, s.Issuers...), append(draft.Issuers, s.Heeding(mapsOf(sides)...).Issuers...)
 		for key, turns := range s.IssuerTurns {
 			draft.IssuerTurns[key] = max(draft.IssuerTurns[key], turns)
+			if turned := s.IssuerTurned[key]; turned > draft.IssuerTurned[key] {
+				draft.IssuerTurned[key] = turned
+			}
 		}
 	}
 	// Release 0.3.0 recorded no turns, so only the operator can say whether such a key was added or dropped.
@@ -90,6 +93,7 @@ func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 		}
 		// This decision outranks every side's.
 		draft.IssuerTurns[key]++
+		draft.IssuerTurned[key] = draft.Version
 	}
 }
 
@@ -166,7 +170,7 @@ func describeListing(b netmap.Bridge) string {
 func settingsThatDiffer(a, b *netmap.Map) (names []string) {
 	parts := func(m netmap.Map) (parts map[string]json.RawMessage) {
 		m.Format, m.Version, m.Lineage, m.Bridges, m.Retired, m.Shards = 0, 0, nil, nil, nil, nil
-		m.Issuers, m.IssuerTurns, m.Tuned = nil, nil, 0
+		m.Issuers, m.IssuerTurns, m.IssuerTurned, m.Tuned = nil, nil, nil, 0
 		text, _ := json.Marshal(m) // It has been signed as JSON.
 		_ = json.Unmarshal(text, &parts)
 		return parts

@@ -164,3 +164,25 @@ func TestAMergeUnseatsNoBridgeForItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIssuerStaysDroppedThoughAnOldToolHasLeftOutTheRecordOfThat(t *testing.T) {
+	h, leaked := newHistory(t, 1), newKey()
+	early, added := h.stale(h.first), h.after(h.first, setIssuers(h.first.Issuers[0], leaked))
+	// Release 0.3.0 signs only the fields that it knows.
+	dropped := h.sign(&netmap.Map{
+		Version: added.Version + 1, Lineage: netmap.LineageOf(added), Bridges: added.Bridges, Shards: added.Shards,
+		Issuers: h.first.Issuers[:1], Limits: added.Limits,
+	}, nil)
+	stale := h.stale(added)
+	for name, m := range map[string]*netmap.Map{
+		"a bridge": stale.Heeding(dropped), "reconcile": h.merge(side{Map: stale}, side{Map: dropped}),
+		"a bridge after another fork": h.merge(side{Map: stale}, side{Map: h.after(added, Add(nil))}).Heeding(dropped),
+	} {
+		if slices.Contains(m.Issuers, leaked) {
+			t.Errorf("%s trusts the dropped issuer", name)
+		}
+	}
+	if !slices.Contains(stale.Heeding(early).Issuers, leaked) {
+		t.Error("a side that parted before the issuer was added has dropped it")
+	}
+}

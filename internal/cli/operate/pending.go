@@ -25,12 +25,23 @@ func (s Survey) behind(m *netmap.Map) (newest *netmap.Map) {
 	return newest
 }
 
-// InForce returns the map that the bridges go by. That is m, unless most of them answer and none has taken it.
+// InForce returns the map that the bridges go by. That is m, unless none that answers has taken it, and
+// they are most. For a force one is enough, since a shard that it shows unforced may have gone on saving.
 func (s Survey) InForce(m *netmap.Map) *netmap.Map {
-	if held := s.behind(m); held != nil && s.majority(held) {
+	if held := s.behind(m); held != nil && (s.majority(held) || forcesAnew(held, m)) {
 		return held
 	}
 	return m
+}
+
+// forcesAnew reports whether next has a force that held lacks, and that nobody has seen begin.
+func forcesAnew(held, next *netmap.Map) bool {
+	for i, shard := range next.Shards {
+		if shard.Epoch > held.Shards[i].Epoch && !shard.Begun() {
+			return true
+		}
+	}
+	return false
 }
 
 // pending says that m has reached no bridge, or returns "".

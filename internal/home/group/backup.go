@@ -18,6 +18,9 @@ const backupWait = 10 * time.Second
 // draft. If ctx ends first, there is none.
 func (h *Host) Backup(ctx context.Context, dir string, extras ...func(draft string) error) error {
 	before := h.Status()
+	if len(before) == 0 {
+		return errors.New("it has no seat, so no shard could be restored from the copy")
+	}
 	for _, status := range before {
 		if problem := h.awaitCurrent(ctx, status.Shard); problem != nil {
 			return fmt.Errorf("the copy could lack messages of shard %d: %s", status.Shard, problem.Detail)

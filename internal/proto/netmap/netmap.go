@@ -33,6 +33,8 @@ type Map struct {
 	Issuers []identity.Key `json:"issuers"`
 	// IssuerTurns counts how often each key has been added or dropped. Like Tuned, a reader may ignore it.
 	IssuerTurns map[identity.Key]int `json:"issuer_turns,omitempty"`
+	// IssuerTurned is the version of each key's last turn, where that is known. A reader may ignore it too.
+	IssuerTurned map[identity.Key]uint64 `json:"issuer_turned,omitempty"`
 	// DialRanges hold every address at which a node may dial a peer.
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`

@@ -11,11 +11,13 @@ import (
 // NoteChanges records in a draft how its settings differ from those of the map that it is made from.
 // Without that, the two sides of a fork would show that they differ, and not which has changed.
 func (m *Map) NoteChanges(old *Map) {
-	turns := map[identity.Key]int{}
+	turns, turned := map[identity.Key]int{}, map[identity.Key]uint64{}
 	maps.Copy(turns, old.IssuerTurns)
+	maps.Copy(turned, old.IssuerTurned)
 	for _, key := range slices.Concat(old.Issuers, m.Issuers) {
 		if slices.Contains(old.Issuers, key) != slices.Contains(m.Issuers, key) {
 			turns[key], m.IssuerTurns = old.IssuerTurns[key]+1, turns
+			turned[key], m.IssuerTurned = m.Version, turned
 		}
 	}
 	if m.Limits != old.Limits || !slices.Equal(m.DialRanges, old.DialRanges) || !reflect.DeepEqual(m.OwnLimits, old.OwnLimits) {
@@ -28,10 +30,7 @@ func (m *Map) NoteChanges(old *Map) {
 func (m *Map) Heeding(rivals ...*Map) *Map {
 	heeding := *m
 	for _, rival := range rivals {
-		heeding.Issuers = slices.DeleteFunc(slices.Clone(heeding.Issuers), func(key identity.Key) bool {
-			// Maps that were signed by 0.3.0 count no turns, so there a key that one lacks may have been dropped.
-			return !slices.Contains(rival.Issuers, key) && rival.IssuerTurns[key] >= m.IssuerTurns[key]
-		})
+		heeding.Issuers = slices.DeleteFunc(slices.Clone(heeding.Issuers), func(key identity.Key) bool { return m.droppedBy(rival, key) })
 		if heeding.Limits.KeepsLess(rival.Limits) {
 			heeding.Limits.RetentionSeconds = rival.Limits.RetentionSeconds
 		}
@@ -40,6 +39,30 @@ func (m *Map) Heeding(rivals ...*Map) *Map {
 		return m
 	}
 	return &heeding
+}
+
+// droppedBy reports whether a rival lacks one of m's issuers, and not just for having parted before that was added.
+// Release 0.3.0 signs maps without turns. In m that leaves a drop possible, and in the rival it must not hide one.
+func (m *Map) droppedBy(rival *Map, key identity.Key) bool {
+	added := m.IssuerTurned[key]
+	return !slices.Contains(rival.Issuers, key) &&
+		(rival.IssuerTurns[key] >= m.IssuerTurns[key] || added > 0 && added <= LastInCommon(m, rival))
+}
+
+// HeededBy returns what one of m's bridges goes by: Heeding, less the other bridges that a rival has retired.
+// Those with a seat stay, as they do when the fork is joined, since they may hold messages that no other has.
+func (m *Map) HeededBy(self identity.Key, rivals ...*Map) *Map {
+	heeding := m.Heeding(rivals...)
+	retired := func(b Bridge) bool {
+		return b.Key != self && slices.ContainsFunc(rivals, func(rival *Map) bool { return slices.Contains(rival.Retired, b.Key) }) &&
+			len(m.ShardsOf(b.Name)) == 0
+	}
+	if !slices.ContainsFunc(m.Bridges, retired) {
+		return heeding
+	}
+	less := *heeding
+	less.Bridges = slices.DeleteFunc(slices.Clone(m.Bridges), retired)
+	return &less
 }
 
 // KeepsLess reports whether l's retention deletes messages that other's keeps.

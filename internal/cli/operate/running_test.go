@@ -1,0 +1,112 @@
+package operate
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+func check(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// folderOf returns a copy of a running network's folder, in which the edits have been signed.
+func folderOf(t *testing.T, running *testnet.Network, edits ...Edit) *Network {
+	t.Helper()
+	n := &Network{Dir: t.TempDir()}
+	for name, key := range map[string]ed25519.PrivateKey{NetworkKeyFile: running.Key, IssuerKeyFile: running.Issuer} {
+		der, err := x509.MarshalPKCS8PrivateKey(key)
+		check(t, err)
+		check(t, os.WriteFile(filepath.Join(n.Dir, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600))
+	}
+	check(t, n.store(running.Map))
+	for _, edit := range edits {
+		check(t, n.Sign(edit))
+	}
+	return n
+}
+
+// seatless returns the index of a bridge that has no seat.
+func seatless(m *netmap.Map) int {
+	return slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return len(m.ShardsOf(b.Name)) == 0 })
+}
+
+func TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown(t *testing.T) {
+	t.Parallel()
+	running, say := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3}), func(string) {}
+	check(t, running.Bridges[1].Close())
+	check(t, running.Bridges[2].Close())
+	force := func(shard uint32) Edit { return Force([]uint32{shard}, []string{"bridge-0"}) }
+	add := Add([]netmap.Bridge{{Name: "new", Key: identity.Of(identity.Generate()), Address: running.Map.Bridges[1].Address}})
+	n := folderOf(t, running, force(0))
+	_, publishing := n.Publish(t.Context(), say)
+	for command, err := range map[string]error{
+		"publish": publishing, "add": n.Change(t.Context(), add, say), "another force": n.Impose(t.Context(), force(1), say),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "reached no bridge") {
+			t.Errorf("%s gave %v", command, err)
+		}
+	}
+	check(t, n.Reconcile(t.Context(), "", true, say))
+	if check(t, n.Change(t.Context(), add, say)); n.Map.Shards[0].Epoch != 0 {
+		t.Fatal("the force has gone out, though it was dropped")
+	}
+	check(t, n.Sign(force(0)))
+	check(t, n.Impose(t.Context(), force(0), say))
+	if held := running.Bridges[0].Status("").MapVersion; held != n.Map.Version {
+		t.Errorf("after the force was repeated, the bridge holds version %d", held)
+	}
+}
+
+// retireInAFork has the seated bridges retire the spare one, which goes on with another map of the same version.
+func retireInAFork(t *testing.T) (*testnet.Network, *Network) {
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
+	spare := seatless(running.Map)
+	check(t, running.Bridges[spare].Close())
+	n := folderOf(t, running, Remove(running.Map.Bridges[spare].Name))
+	_, err := n.Publish(t.Context(), func(string) {})
+	check(t, err)
+	running.Map = folderOf(t, running, func(m *netmap.Map) error { m.Limits.UserMessageRate++; return nil }).Map
+	running.Restart(t, spare)
+	return running, n
+}
+
+func TestReconcileSeesAForkThatOnlyARetiredBridgeHolds(t *testing.T) {
+	t.Parallel()
+	running, n := retireInAFork(t)
+	testnet.Eventually(t, "reconcile sees the fork", func() bool {
+		var said string
+		_ = n.Reconcile(t.Context(), "", false, func(line string) { said += line })
+		return strings.Contains(said, string(running.Map.ID()))
+	})
+}
+
+func TestABridgeShutsOutASpareKeyThatARivalMapHasRetired(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
+	spare, say := seatless(running.Map), func(string) {}
+	retiring, stale := folderOf(t, running, Remove(running.Map.Bridges[spare].Name)), folderOf(t, running, Add(nil))
+	_, err := stale.Publish(t.Context(), say)
+	check(t, err)
+	_, err = retiring.handOut(t.Context())
+	check(t, err)
+	testnet.Eventually(t, "the retired key gets no messages", func() bool { return running.Bridges[spare].Status("").Feeds[0].Stale })
+	_, err = running.Peer(t).Send(t.Context(), "club", nil)
+	check(t, err)
+	check(t, stale.Reconcile(t.Context(), "", true, say))
+	if survey, err := stale.Survey(t.Context(), ""); err != nil || len(survey) != netmap.Seats ||
+		slices.ContainsFunc(survey, func(r Report) bool { return r.Status == nil || r.Status.MapVersion != stale.Map.Version }) {
+		t.Errorf("after the fork, the bridges report %+v: %v", survey, err)
+	}
+}
