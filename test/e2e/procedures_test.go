@@ -47,6 +47,16 @@ func startWithTheMap(c *cluster.Cluster) {
 	}
 }
 
+// seatlessBackup is what release 0.4.0 made of a bridge without seats.
+func seatlessBackup(t *testing.T, bridge *cluster.Node) string {
+	backup := t.TempDir()
+	bridge.Terminate()
+	must(os.CopyFS(backup, os.DirFS(bridge.Dir)))
+	cluster.WriteFile(filepath.Join(backup, "BACKUP"), "")
+	bridge.Start()
+	return backup
+}
+
 func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
@@ -54,7 +64,7 @@ func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
 	for range 50 {
 		ledger.Post(c.Peers[0], "talk")
 	}
-	backups := map[*cluster.Node]string{former: mustBackUp(t, c, former), holder: mustBackUp(t, c, holder)}
+	backups := map[*cluster.Node]string{former: mustBackUp(t, c, former), holder: seatlessBackup(t, holder)}
 	c.Operate("network", "move", "0", former.Name, holder.Name)
 	putBack(c, backups)
 	force := []string{"network", "force", "all", "--survivor", former.Name, "--yes", "--dir", c.Dir}
