@@ -188,3 +188,36 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	restore()
 	wantTexts("kept, later")
 }
+
+const regrettedPost = "a-post-that-is-regretted"
+
+// stopSeatWithRegrettedPost stops a bridge that has the post on its disk, and has no seat in the other shard.
+func stopSeatWithRegrettedPost(t *testing.T) (c *cluster.Cluster, stopped *cluster.Node, deletePost func()) {
+	c = cluster.Up(t, cluster.Size{Shards: 2, Bridges: 4, Peers: 1})
+	m := c.Map()
+	stopped = c.Bridges[slices.IndexFunc(c.Bridges, func(b *cluster.Node) bool { return len(m.ShardsOf(b.Name)) == 1 })]
+	channel := c.Channels("club")[m.ShardsOf(stopped.Name)[0]]
+	id := sendSurely(t, c.Peers[0], channel, "key", regrettedPost).ID
+	cluster.Eventually(t, func() error {
+		if absentFrom(stopped.Dir, regrettedPost) == nil {
+			return errors.New("the seat lacks the message")
+		}
+		return nil
+	})
+	stopped.Terminate()
+	return c, stopped, func() {
+		must(apiclient.Retry(patient(t), func() error { return c.Peers[0].Client.Delete(patient(t), channel, id) }))
+	}
+}
+
+func TestDeletedTextLeavesTheDataThatABridgeHasSetAside(t *testing.T) {
+	t.Parallel()
+	c, victim, deletePost := stopSeatWithRegrettedPost(t)
+	for _, manifest := range cluster.Must(filepath.Glob(filepath.Join(victim.Dir, "db", "MANIFEST-*"))) {
+		must(os.Remove(manifest))
+	}
+	victim.Start()
+	victim.AwaitReady()
+	deletePost()
+	awaitOffTheDisks(t, c, regrettedPost)
+}

@@ -1,14 +1,11 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
@@ -55,24 +52,14 @@ func TestTwoCopiesOfTheFolderDoNotForkTheMapWhileTheBridgesAreDown(t *testing.T)
 	expectedToFail(t, "K14.md", bug)
 }
 
-func TestDeletedTextLeavesTheDataThatABridgeHasSetAside(t *testing.T) {
+func TestDeletedTextLeavesASeatThatIsAway(t *testing.T) {
 	t.Parallel()
-	const text = "a-post-that-is-regretted"
-	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
-	id, victim := sendSurely(t, c.Peers[0], "club", "key", text).ID, c.Bridges[2]
-	cluster.Eventually(t, func() error {
-		if absentFrom(victim.Dir, text) == nil {
-			return errors.New("the third seat lacks the message")
+	c, away, deletePost := stopSeatWithRegrettedPost(t)
+	deletePost()
+	for _, bridge := range c.Bridges {
+		if bridge != away {
+			cluster.Eventually(t, func() error { return absentFrom(bridge.Dir, regrettedPost) })
 		}
-		return nil
-	})
-	victim.Terminate()
-	for _, manifest := range cluster.Must(filepath.Glob(filepath.Join(victim.Dir, "db", "MANIFEST-*"))) {
-		must(os.Remove(manifest))
 	}
-	victim.Start()
-	victim.AwaitReady()
-	must(apiclient.Retry(patient(t), func() error { return c.Peers[0].Client.Delete(patient(t), "club", id) }))
-	cluster.Eventually(t, func() error { return absentFrom(filepath.Join(victim.Dir, "db"), text) })
-	expectedToFail(t, "K13.md", absentFrom(victim.Dir, text))
+	expectedToFail(t, "K13.md", absentFrom(away.Dir, regrettedPost))
 }

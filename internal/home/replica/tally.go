@@ -131,3 +131,6 @@ func (r *Replica) enterEpoch(t tally) *Rebuild {
 	r.hard.Everywhere, r.everywhere = 0, 0
 	return rebuild
 }
+
+// ForgetDamage ends Saved.SetAside, once that data has gone.
+func (r *Replica) ForgetDamage() { r.setAside = false }

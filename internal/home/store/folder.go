@@ -80,7 +80,8 @@ func neverOpened(names []string) bool {
 	})
 }
 
-func (f *Folder) holdsDamaged() bool {
+// HoldsDamaged reports whether any database that has been set aside is still there.
+func (f *Folder) HoldsDamaged() bool {
 	names, _ := f.fs.List(f.dir)
 	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asidePrefix) })
 }

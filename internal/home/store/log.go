@@ -50,7 +50,7 @@ func (s *Store) shard(number uint32) *Shard {
 // Load opens a shard's part, and returns what its Replica starts from.
 func (s *Store) Load(number uint32) (*Shard, replica.Saved, error) {
 	shard := s.shard(number)
-	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.holdsDamaged()}
+	saved := replica.Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress), SetAside: s.folder.HoldsDamaged()}
 	gaps, err := shard.readGaps(s.db)
 	err = errors.Join(err, shard.read(s.db, kindHard, saved.Hard), shard.read(s.db, kindProgress, saved.Progress))
 	if err != nil {

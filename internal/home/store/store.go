@@ -59,7 +59,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	if err == nil && !restored && neverOpened(names) {
 		names, err = nil, f.fs.RemoveAll(path)
 	}
-	if err == nil && len(names) == 0 && !f.holdsDamaged() {
+	if err == nil && len(names) == 0 && !f.HoldsDamaged() {
 		err = f.checkNew(restored)
 	}
 	if err != nil {

@@ -1,0 +1,103 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// No deletion reaches a database that has been set aside, so it must go. But it can be the only good copy of
+// any shard that the bridge has ever held. So it stays until every shard has shown that it is whole, in the
+// epoch that it was in then.
+
+const asideInterval = 2 * time.Second
+
+func (h *Host) keepErasing(ctx context.Context, s *store.Store) {
+	var warned []string
+	for pause := time.Duration(0); rest(ctx, pause); {
+		m := h.netmap.Load()
+		if err := s.NoteEpochs(m); err != nil {
+			h.config.Logger.Debug("cannot note the store's epochs", "error", err)
+		}
+		current, doubtful := h.folder.Asides(m)
+		if slices.Sort(doubtful); len(doubtful) > 0 && !slices.Equal(doubtful, warned) {
+			h.config.Logger.Warn("keeping damaged data that may have what a force has lost, and deleted text with it: delete it once you need nothing of it", "folders", doubtful)
+		}
+		if pause, warned = asideInterval, doubtful; len(current) == 0 || !h.looksWhole(m) {
+			continue
+		}
+		if err := h.eraseAsides(ctx, s, m, current); err != nil && ctx.Err() == nil {
+			h.config.Logger.Warn("damaged data stays on the disk for now", "error", err)
+			pause = leastPurgeRest
+		}
+	}
+}
+
+// looksWhole asks nobody. For a shard without a seat here, it wants the proofs on which a former seat's data goes.
+func (h *Host) looksWhole(m *netmap.Map) bool {
+	for number, shard := range m.Shards {
+		s, moving := h.seat(uint32(number)), slices.Max(shard.Since[:]) > 0 && !shard.Settled()
+		if s == nil && moving || s != nil && !s.status().Cleared || !h.config.Served(uint32(number)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, names []string) error {
+	if bridge := m.WithKey(h.self); bridge != nil {
+		for _, shard := range m.ShardsOf(bridge.Name) {
+			if err := h.proveWhole(ctx, shard, m.Shards[shard].Epoch); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+		}
+	}
+	if rots, err := s.Rots(); err != nil || len(rots) > 0 {
+		return errors.Join(err, store.ErrRotten)
+	}
+	for _, name := range names {
+		if h.netmap.Load() != m {
+			return nil
+		}
+		if err := h.folder.EraseAside(ctx, name); err != nil {
+			return err
+		}
+		h.config.Logger.Info("deleted damaged data, all of which its shards have", "folder", name)
+	}
+	if !h.folder.HoldsDamaged() {
+		h.eachSeat(func(s *seat) { s.core.ForgetDamage() })
+	}
+	return nil
+}
+
+// proveWhole succeeds if all three seats are cleared and current, and have the same heads.
+func (h *Host) proveWhole(ctx context.Context, shard, epoch uint32) error {
+	s := h.seat(shard)
+	if s == nil {
+		return notSeated(shard)
+	}
+	if _, ok := s.enter(); !ok {
+		return notSeated(shard)
+	}
+	defer s.users.Done()
+	if _, problem := s.await(ctx, 0, confirmTime); problem != nil {
+		return problem
+	}
+	if !s.othersAreSound(epoch) {
+		return errors.New("another seat is away or recovering")
+	}
+	for _, other := range s.others() {
+		if difference, err := s.compareWith(other, epoch, s.committed.Load()); err != nil {
+			return err
+		} else if difference != (apply.Difference{}) {
+			return fmt.Errorf("%s has other messages than this seat", other.Name)
+		}
+	}
+	return nil
+}

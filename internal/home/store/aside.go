@@ -1,0 +1,100 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A database that has been set aside cannot say what it holds, and what a force has lost may be nowhere else.
+// So a sound one keeps a note among its files that names the epochs from before which it holds nothing.
+// A note that is old, torn or missing only proves less.
+
+const epochsName = "epochs.1"
+
+// asideName matches only what SetAside makes, so an operator keeps a folder by renaming it.
+var asideName = regexp.MustCompile("^" + asidePrefix + "[0-9]+$")
+
+func epochsNote(m *netmap.Map) string {
+	digest := sha256.New()
+	for _, shard := range m.Shards {
+		fmt.Fprintln(digest, shard.Epoch, shard.Forced)
+	}
+	return fmt.Sprintf("%s %x\n", m.Network, digest.Sum(nil))
+}
+
+// readEpochs returns a database's note, or "".
+func (f *Folder) readEpochs(database string) string {
+	file, err := f.fs.Open(f.fs.PathJoin(f.dir, database, epochsName))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	note, _ := io.ReadAll(io.LimitReader(file, 1<<10))
+	return string(note)
+}
+
+// NoteEpochs renews the note, if the store has nothing of other epochs than the map's.
+func (s *Store) NoteEpochs(m *netmap.Map) error {
+	f, note := s.folder, epochsNote(m)
+	if f.readEpochs(databaseName) == note {
+		return nil
+	}
+	for number, shard := range m.Shards {
+		if epoch, held, err := s.Holds(uint32(number)); err != nil || held && epoch != shard.Epoch {
+			return err
+		}
+	}
+	file, err := f.fs.Create(f.fs.PathJoin(f.dir, databaseName, epochsName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(note))
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Asides lists the databases that have been set aside. Those in current can hold only messages of the map's epochs.
+func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
+	names, _ := f.fs.List(f.dir)
+	forced := slices.ContainsFunc(m.Shards, func(shard netmap.Shard) bool { return shard.Epoch > 0 })
+	for _, name := range names {
+		if !asideName.MatchString(name) {
+			continue
+		}
+		note := f.readEpochs(name)
+		owner, _, _ := strings.Cut(note, " ")
+		var network identity.Key
+		foreign := network.UnmarshalText([]byte(owner)) == nil && network != m.Network
+		if note == epochsNote(m) || !forced && !foreign {
+			current = append(current, name)
+		} else {
+			doubtful = append(doubtful, name)
+		}
+	}
+	return current, doubtful
+}
+
+// EraseAside deletes one of those. Its note goes last, so that an erasure that is cut short can go on.
+func (f *Folder) EraseAside(ctx context.Context, name string) error {
+	dir := f.fs.PathJoin(f.dir, name)
+	files, err := f.fs.List(dir)
+	for _, file := range files {
+		if err == nil && file != epochsName {
+			err = errors.Join(f.fs.RemoveAll(f.fs.PathJoin(dir, file)), ctx.Err())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncDir(f.fs, dir), f.fs.RemoveAll(dir), syncDir(f.fs, f.dir))
+}
