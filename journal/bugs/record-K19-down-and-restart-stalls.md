@@ -4,8 +4,31 @@
 
 **Found** by a model-run tester of the clients' records, on the real programs.
 
-**Cause.** A restarted seat needs an answer from both others before it votes, since its own disk may have gone back. Clearing it on one answer would let an old disk vote: see [recovery](../recovery.md).
+**Cause.** A restarted seat needs an answer from both others before it votes, since its own disk may have gone back: see [recovery](../recovery.md).
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Why one answer will not do.** Take two scenes, in both of which C is cut off for a while, and then A dies and B restarts.
 
-**Test.** `test/known/run record-K19-down-and-restart-stalls`, which is expected to fail.
+1. Nothing was saved meanwhile, and B has its own disk.
+2. A and B saved a message meanwhile, and B's host is back from a snapshot of before.
+
+B's disk, its witness and all that C has heard are the same in both. A rule that lets B and C go on in the first loses a saved message in the second, to one old disk. That also rules out what
+the find suggested, to trust the witness and the note of what all three had synced: both go back with the host.
+
+**Tried, on paper.** In the find's own scene C was never cut off, so more could be known there.
+
+| idea | what decided it |
+| --- | --- |
+| C vouches for B, having been in touch until B's link closed. | A closed link is no proof of death. B may have gone on with A for any time after that, and A's silence at C proves as little. |
+| B promises C to have no more to do with A's process, once that looks dead. C can then vouch alone. | Safe for the log, as far as we can see. But if A was only cut off and C then dies, A and B stall, where today they go on. It trades one stall for another. |
+| A bridge that is stopped in order tells the others its last term and entry. | Safe for the log too, and stalls nothing new. It does nothing for a kill, a crash or a power cut, so the find would still show. |
+
+The last two also need a second proof for revocations: a bridge takes a cleared seat to mean that it has both fellows' bans. Neither was built.
+
+**The ways out,** each tested on the real programs with messages that were saved while the first bridge was down:
+
+- Start the dead bridge, or force the shard with both others as `--survivor`: `TestTheStallOfASecondRestartEndsWithTheDeadBridgeOrAForce`.
+- `network replace --yes`, by which the operator vouches for the disk: `TestReplacingADeadBridgeEndsTheStallOfASecondRestart`. Without `--yes` it refuses, and names all three ways.
+
+The table of faults had left out the `--yes` and the force, and the manual did not say to name both survivors.
+
+**Tests.** `test/known/run record-K19-down-and-restart-stalls` is expected to fail. `TestARestartBesideADeadSeatLooksLikeAMachineThatHasGoneBack` plays both scenes, and fails if B is cleared.

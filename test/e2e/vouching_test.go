@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -70,4 +71,31 @@ func TestTheCheckFailsFromProofOfARollbackUntilAForce(t *testing.T) {
 	wantText(t, r.Operate("status"), "has proof that shard 0 was rolled back")
 	r.Operate("network", "force", "0", "--survivor", r.Leader(0).Name, "--yes")
 	r.AwaitHealthy()
+}
+
+// TestReplacingADeadBridgeEndsTheStallOfASecondRestart has the third way out.
+func TestTheStallOfASecondRestartEndsWithTheDeadBridgeOrAForce(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	dead, restarted, running := c.Bridges[0], c.Bridges[1], c.Bridges[2]
+	stall := func() {
+		dead.Kill()
+		ledger.Post(c.Peers[0], "talk")
+		restarted.Kill()
+		restarted.Launch()
+		cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
+	}
+	stall()
+	dead.Start()
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+
+	stall()
+	spare := c.AddBridge("spare")
+	c.Operate("network", "force", "0", "--survivor", restarted.Name, "--survivor", running.Name, "--replace", dead.Name+"="+spare.Name, "--yes")
+	ledger.Post(c.Peers[0], "talk")
+	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}}); len(history) != len(ledger.Posts()) {
+		t.Errorf("the force has left %d of %d messages", len(history), len(ledger.Posts()))
+	}
 }

@@ -217,3 +217,21 @@ func TestASeatGivenBackAndThenALostDiskNeedNoOperator(t *testing.T) {
 		b.rollBack(0)
 	})
 }
+
+// The two scenes of journal/bugs/record-K19-down-and-restart-stalls.md, which b and c cannot tell apart.
+func TestARestartBesideADeadSeatLooksLikeAMachineThatHasGoneBack(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			w.isolate(c)
+			if putBack := b.keepMachine(); wentBack {
+				w.save()
+				putBack()
+			}
+			a.crash()
+			b.crash()
+			w.reconnect()
+			b.start()
+			w.never(time.Minute, "b was cleared on c's answer alone", func() bool { return b.status().Cleared })
+		})
+	}
+}
