@@ -100,6 +100,7 @@ export class Client {
     this.subscriptions = new Subscriptions(this.uplink, this.reads, this.archive, { wake, progress, leave });
     const changed = (post: Post) => {
       if (post.deletes && post.state === "saved") void this.subscriptions.erase(post.channel, post.deletes);
+      if (post.state === "saved") this.duty.renew(performance.now());
       this.emit("post", post);
       wake();
     };
@@ -182,14 +183,14 @@ export class Client {
    */
   async send(channel: string, payload: Uint8Array | string, options: { key?: string } = {}): Promise<Post> {
     this.checkOpen();
-    this.duty.called(performance.now());
+    this.duty.renew(performance.now());
     return this.posts.add(channel, payload, options.key);
   }
 
   /** Deletes one of the user's messages or, as a moderator, anyone's. The deletion goes through the outbox as a post does. */
   async delete(channel: string, id: string): Promise<Post> {
     this.checkOpen();
-    this.duty.called(performance.now());
+    this.duty.renew(performance.now());
     return this.posts.addDeletion(channel, id);
   }
 
@@ -213,7 +214,7 @@ export class Client {
   history(channels: readonly string[], options?: HistoryOptions): Promise<HistoryPage[]>;
   async history(channels: string | readonly string[], options: HistoryOptions = {}) {
     this.checkOpen();
-    this.duty.called(performance.now());
+    this.duty.renew(performance.now());
     const pages = this.requests.ask([channels].flat(), options);
     this.wake();
     return typeof channels === "string" ? (await pages)[0] : pages;
@@ -285,12 +286,12 @@ export class Client {
 
   /**
    * For an app that is out of sight. Subscriptions keep their places, and once the outbox is empty the client has
-   * no link, timer or call of `grant`. A later `send` or `history` connects for as long as it needs, up to 15 s.
+   * no link, timer or call of `grant`. A later `send` or `history` connects for as long as it makes progress.
    */
   background(): void {
     this.checkOpen();
     this.duty.background = true;
-    this.duty.called(performance.now());
+    this.duty.renew(performance.now());
     this.wake();
   }
 
@@ -384,7 +385,8 @@ export class Client {
   private applyDuty(now: number): void {
     if (this.closing) return;
     const { duty, requests } = this;
-    const linked = duty.wantsLinks(now, duty.background && (requests.busy || this.posts.posts.length > 0));
+    const posting = duty.background && this.posts.posts.length > 0;
+    const linked = duty.wantsLinks(now, { reading: requests.busy, posting });
     if (linked !== this.linked) this.uplink.setEnabled(linked);
     this.linked = linked;
     if (linked || requests.busy) {

@@ -1,19 +1,19 @@
-/** How long a call in the background may keep the links up, so that an outage does not keep a phone awake. */
+/** How long an outbox that saves nothing keeps the links up in the background, so that an outage keeps no phone awake. */
 const ERRAND_MS = 15_000;
 
 /** What the app has asked of the links. It does no IO. */
 export class Duty {
   offline = false;
   background = false;
-  private calledAt = -Infinity;
+  private renewedAt = -Infinity;
 
-  /** The app has asked for something that needs a bridge. */
-  called(now: number): void {
-    this.calledAt = now;
+  /** The app has asked for something that needs a bridge, or a post has been saved. */
+  renew(now: number): void {
+    this.renewedAt = now;
   }
 
-  /** `busy`: a post or a request has no answer yet. */
-  wantsLinks(now: number, busy: boolean): boolean {
-    return !this.offline && (!this.background || (busy && now - this.calledAt < ERRAND_MS));
+  /** A read that makes no progress ends by itself, and a post never does. */
+  wantsLinks(now: number, { reading, posting }: { reading: boolean; posting: boolean }): boolean {
+    return !this.offline && (!this.background || reading || (posting && now - this.renewedAt < ERRAND_MS));
   }
 }

@@ -110,10 +110,11 @@ class Request implements Reader {
     return now > (this.partialAt ?? Infinity) + STRAGGLERS_MS + 4 * rttMs;
   }
 
-  /** On a slow link one page can outlast the patience, and the answer may be queued behind another's. */
-  noteFlow(): void {
-    if (!this.way || this.state !== "reading" || this.unsettled.every(({ problem }) => problem)) return;
-    this.progressAt = Math.max(this.progressAt, this.way.link.flowedAt);
+  /** On a slow link one page can outlast the patience, and the answer, or a place for the read, may wait for another's. */
+  noteFlow(primary?: Link): void {
+    const queuedOn = this.state === "reading" ? this.way?.link : this.reads.hasRoom(true) ? undefined : primary;
+    if (!queuedOn || this.unsettled.every(({ problem }) => problem)) return;
+    this.progressAt = Math.max(this.progressAt, queuedOn.flowedAt);
   }
 
   start(link: Link, map?: NetworkMap): void {
@@ -204,7 +205,7 @@ export class History {
 
   tick(now: number, { primary, standby, error, map }: Pick<Uplink, "primary" | "standby" | "error" | "map">): void {
     for (const request of this.requests) {
-      request.noteFlow();
+      request.noteFlow(primary);
       if (request.state !== "done" && now > request.deadline) {
         const cause = (error ?? request.error)?.message ?? "the bridge gave no answer";
         request.finish(new ShardlineError("unavailable", `no history for 12 s: ${cause}`));

@@ -45,7 +45,7 @@ export class Link {
   readonly dialledAt = performance.now();
   heardAt = this.dialledAt;
   pingedAt = this.dialledAt;
-  /** When part of a large frame last crossed, either way. A ping or its answer may be queued behind the rest. */
+  /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
   flowedAt = -Infinity;
   /** When the bridge last said that a large frame from here is still arriving. */
   uploadingAt = -Infinity;
@@ -149,7 +149,7 @@ export class Link {
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
     const frames = this.decode(message);
     if (frames.some((frame) => frame.case === "progress")) this.flowedAt = this.uploadingAt = arrivedAt;
-    if (this.reader.midFrame) this.flowedAt = arrivedAt;
+    if (this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
     for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
     this.enqueue(async () => {
       for (const frame of frames) {

@@ -17,6 +17,8 @@ import type { Uplink } from "./uplink.js";
 const COMMIT_REACH_MS = 15_000;
 /** A home of which there has been no news for longer than an election takes is asked. */
 const NEWSLESS_MS = 1900;
+/** How long a channel waits for a place among the reads before the catch-ups must share one. */
+const PLACE_MS = 1000;
 
 /** Messages of the present catch-up, over all channels. It is over when the two are equal. */
 export interface Progress {
@@ -59,6 +61,8 @@ export class Subscriptions {
   /** Since when the primary has had no news of each home. */
   private newslessSince = new Map<number, number>();
   private loading = 0;
+  /** Since when a channel has needed a read, and found no place. */
+  private shutOutAt?: number;
   /** The primary was the standby a moment ago, so its memory has the little that was missed. */
   private promoted = false;
 
@@ -163,6 +167,7 @@ export class Subscriptions {
     if (!primary || !map || this.loading > 0) return;
     // A screenful that left with the Hello gets a round trip's start, or pages would come between its own.
     if (!primary.welcomed && this.reads.urgent) return;
+    if (now - (this.shutOutAt ?? now) > PLACE_MS) this.poolCatchUps();
     const unjoined: Channel[] = [];
     const behind: Channel[] = [];
     for (const channel of this.channels.values()) {
@@ -173,7 +178,17 @@ export class Subscriptions {
       if (!channel.read && channel.follower.needsRead) behind.push(channel);
     }
     if (unjoined.length > 0) this.join(primary, map, unjoined);
-    if (behind.length > 0 && this.reads.hasRoom(false)) this.read(primary, behind);
+    const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
+    this.shutOutAt = shutOut ? (this.shutOutAt ?? now) : undefined;
+    if (behind.length > 0 && !shutOut) this.read(primary, behind);
+  }
+
+  /** Ends the reads that bring pages, so that their channels go on in one. Taking turns would resend pages without end. */
+  private poolCatchUps(): void {
+    const catchingUp = [...this.channels.values()].filter(({ read }) => read && read.through < Infinity);
+    if (this.reads.hasRoom(false) || new Set(catchingUp.map(({ read }) => read?.reader)).size < 2) return;
+    for (const channel of catchingUp) this.cancelReads(channel);
+    for (const { backoff } of catchingUp) backoff.reset();
   }
 
   async takeRun(frame: RunFrame, map: NetworkMap): Promise<void> {

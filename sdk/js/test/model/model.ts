@@ -42,8 +42,9 @@ export class Model implements Stage {
   revokedThrough = 0;
   /** Bridges of release 0.3.0 do not say what a silent home had committed. */
   tellsCommitted = true;
-  /** How fast new links bring what a client is sent. */
+  /** How fast new links bring what a client is sent, and take what it sends. */
   bytesPerMs = Infinity;
+  upBytesPerMs = Infinity;
   private grants = 0;
   private readonly logs = new Map<string, Log>();
   private readonly sockets: ModelSocket[] = [];
@@ -202,7 +203,7 @@ export class Model implements Stage {
     };
     const up = new Way(this.rttMs / 2, () => this.tunnel.up || loses("deaf"));
     const down = new Way(this.rttMs / 2, () => this.tunnel.down || loses("mute"));
-    down.bytesPerMs = this.bytesPerMs;
+    [down.bytesPerMs, up.bytesPerMs] = [this.bytesPerMs, this.upBytesPerMs];
     const socket = new ModelSocket(up, down);
     this.sockets.push(socket);
     this.bridgeOf.set(socket, bridge);

@@ -53,7 +53,7 @@ export class ModelSocket implements Socket {
   }
 
   send(data: Bytes): void {
-    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame));
+    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame), data.length);
   }
 
   close(): void {
