@@ -1,11 +1,13 @@
 # A wide stream begins behind the documented nginx recipe, but cannot resume there
 
-**State:** open
+**State:** fixed
 
-**Found** by a model-run tester of the readers, on the real programs.
+**Found** by a model-run tester of the readers, on the real programs. With 2,000 channels the id had 10,636 bytes, and nginx answered `400`.
 
-**Cause.** A new stream's id names every channel's place, and is longer than nginx's default limit for a header.
+**Cause.** A new stream's id names every channel's place, and the recipe left nginx at its 8 KB for a header or URL. Its 1 MB for a body was too little as well.
 
-**Tried.** Nothing yet: losses, access and the worse wrong answers came first.
+**Fix.** The recipe gives nginx the peer's own limits. A level before `ready` would shorten only some ids: a channel that is catching up or stalled still needs its own place, and the URL is as long.
 
-**Test.** `test/known/run readers-wide-stream-id-too-long`, which is expected to fail.
+**Cost.** Whoever has copied the recipe must add its two lines.
+
+**Test.** `TestTheWidestStreamResumesBehindNginx`, which failed first. The find holds, and its `GET` of 500 channels now starts.

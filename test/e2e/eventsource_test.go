@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,7 +13,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/cli/apiclient"
+	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/cli/localnet"
+	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/e2e/cluster"
 )
 
@@ -86,6 +91,34 @@ func TestAStockEventSourceBehindNginxOutlastsAnOutage(t *testing.T) {
 	await("seq 3", 1)
 	if got := regexp.MustCompile(`seq \d+`).FindAllString(heard(), -1); fmt.Sprint(got) != "[seq 1 seq 2 seq 3]" {
 		t.Errorf("it heard %v", got)
+	}
+}
+
+func TestTheWidestStreamResumesBehindNginx(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	peer, channels := c.Peers[0], make([]string, wire.MaxChannels)
+	proxy := apiclient.Client{API: behindNginx(t, peer)}
+	var request httpapi.EventsRequest
+	for i := range channels {
+		// Each byte of such a name takes three in a URL, and six in JSON.
+		channels[i] = fmt.Sprint(strings.Repeat("<", 124), i)
+		request.Channels = append(request.Channels, httpapi.From{Channel: channels[i]})
+	}
+	body := cluster.Must(json.Marshal(request))
+	first := cluster.Must(http.NewRequestWithContext(patient(t), http.MethodPost, proxy.API+"/v1/events", bytes.NewReader(body)))
+	first.Header.Set("Content-Type", "application/json")
+	answer, err := http.DefaultClient.Do(first)
+	must(err)
+	ready, err := apiclient.ReadEvents(answer.Body).Next()
+	if must(answer.Body.Close()); err != nil {
+		t.Fatalf("%s: %v", answer.Status, err)
+	}
+
+	missed := cluster.NewLedger(t).Post(peer, channels[0])
+	resumed := cluster.Must(proxy.Events(patient(t), map[string][]string{"channel": channels}, ready.ID))
+	defer resumed.Close()
+	for !bytes.Contains(cluster.Must(resumed.Next()).Data, []byte(missed.Text())) {
 	}
 }
 

@@ -1,1 +1,0 @@
-../../rigs/readers/net.py
