@@ -6,7 +6,7 @@
 
 **Cause.** A call that waited for one of the 15 places took no notice of its link. And only a frame that came in parts was a sign of progress, so small pages were none.
 
-**Fix.** Every page is such a sign, also for a call that waits for a place.
+**Fix.** Every page is such a sign, also for a call that waits for a place. My first form also let other calls' pages hide that a call's home was late, which `reads.test.ts` caught.
 
 **Cost.** Calls get places in the order in which they were made, so a screenful behind 15 long calls waits for one of them, where it failed. Taking turns would fetch again up to 4 MiB at each turn.
 

@@ -118,7 +118,8 @@ func TestTheWidestStreamResumesBehindNginx(t *testing.T) {
 	missed := cluster.NewLedger(t).Post(peer, channels[0])
 	resumed := cluster.Must(proxy.Events(patient(t), map[string][]string{"channel": channels}, ready.ID))
 	defer resumed.Close()
-	for !bytes.Contains(cluster.Must(resumed.Next()).Data, []byte(missed.Text())) {
+	for heard := false; !heard; {
+		heard = bytes.Contains(cluster.Must(resumed.Next()).Data, []byte(missed.Text()))
 	}
 }
 

@@ -90,6 +90,8 @@ class Request implements Reader {
   private partialAt?: number;
   /** For how long, by the last spans, a home that gave none may only be electing. */
   private electingMs = 0;
+  /** The last sign that it may only be queued. That says nothing of its homes, so it is late all the same. */
+  private flowedAt = -Infinity;
 
   constructor(
     private readonly gatherings: Gathering[],
@@ -98,7 +100,7 @@ class Request implements Reader {
   ) {}
 
   get deadline(): number {
-    return this.progressAt + PATIENCE_MS;
+    return Math.max(this.progressAt, this.flowedAt) + PATIENCE_MS;
   }
 
   get unsettled(): Gathering[] {
@@ -114,7 +116,7 @@ class Request implements Reader {
   noteFlow(primary?: Link): void {
     const queuedOn = this.state === "reading" ? this.way?.link : this.reads.hasRoom(true) ? undefined : primary;
     if (!queuedOn || this.unsettled.every(({ problem }) => problem)) return;
-    this.progressAt = Math.max(this.progressAt, queuedOn.flowedAt);
+    this.flowedAt = Math.max(this.flowedAt, queuedOn.flowedAt);
   }
 
   start(link: Link, map?: NetworkMap): void {
