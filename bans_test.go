@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -204,5 +205,47 @@ func TestABridgeThatLostItsBansDoesNotVouchForThem(t *testing.T) {
 	}
 	if !heldUp.Load() {
 		t.Error("no link was held up")
+	}
+}
+
+// Most bridges have saved the revocation. The only one of them that comes back has lost its disk.
+func TestABridgeThatLostItsBansIsNotOneOfMost(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	m, issued := network.Map, time.Now()
+	index := func(name string) int {
+		return slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
+	}
+	each := func(names []string, do func(i int)) {
+		for _, name := range names {
+			do(index(name))
+		}
+	}
+	stop, restart := func(i int) { must(0, network.Bridges[i].Close())(t) }, func(i int) { network.Restart(t, i) }
+	have, lack := m.Shards[0].Seats[:], m.Shards[1].Seats[:]
+	each(lack, stop)
+	token, endpoint := must(access.Revoke(network.Issuer, "eve", nil, issued, 0))(t), must(link.NewEndpoint(identity.Generate(), nil))(t)
+	each(have, func(i int) { must(0, peer.Deposit(t.Context(), endpoint, m, m.Bridges[i], []string{token}))(t) })
+	each(have, stop)
+	network.Restart(t, index(have[0]), func(config *bridge.Config) { config.Dir = t.TempDir() })
+	each(lack, restart)
+	testnet.Eventually(t, "the shard runs", func() bool { return network.Bridges[index(lack[0])].Status("").Feeds[1].Leader != "" })
+	for range 10 {
+		if _, welcomed := sayHello(t, network, lack[0], "eve", issued); welcomed {
+			t.Fatal("the bridge admits the user")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	// One with its own disk does count, though its shard is stalled.
+	stop(index(have[0]))
+	restart(index(have[1]))
+	each(lack, func(i int) {
+		testnet.Eventually(t, "the running shard is ready", func() bool { return network.Bridges[i].Status("").Ready })
+	})
+	if _, welcomed := sayHello(t, network, lack[0], "eve", issued); welcomed {
+		t.Error("the bridge admits the user in the end")
+	}
+	if _, welcomed := sayHello(t, network, lack[0], "ada", issued); !welcomed {
+		t.Error("the bridge admits nobody")
 	}
 }

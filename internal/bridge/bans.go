@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/bans"
@@ -38,33 +35,11 @@ type revocations struct {
 	files   []banfile.File
 	writing sync.Mutex
 	digest  atomic.Uint64
-	// fetched are the bridges whose bans it has had in full, and whole those of them that were in step. The hub's lock guards both.
-	fetched, whole access.Bridges
+	// fetched are the bridges whose bans it has had in full, vouching those of them that had not lost theirs
+	// or had made up for that, and whole those that were in step. The hub's lock guards all three.
+	fetched, vouching, whole access.Bridges
 	// inStep is set once it has every ban that was confirmed before it started. It admits no peer before.
 	inStep atomic.Bool
-}
-
-// recallBans comes before any link, and returns for each file the bans that only the other has.
-func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
-	b.bans.fetched, b.bans.whole = access.Bridges{b.name: true}, access.Bridges{}
-	if b.bans.files = []banfile.File{banfile.In(cmp.Or(b.config.FS, vfs.Default), b.config.Dir)}; b.config.BansFile.Path != "" {
-		b.bans.files = append(b.bans.files, b.config.BansFile)
-	}
-	var all []*wire.Ban
-	held := make([]bans.Set, len(b.bans.files))
-	for i, file := range b.bans.files {
-		stored, err := file.Read()
-		if err != nil {
-			b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
-		}
-		held[i].Add(stored, 0)
-		all = append(all, b.roster.Ban(0, stored)...)
-	}
-	b.bans.digest.Store(b.roster.Bans.Digest())
-	for i := range held {
-		lacking = append(lacking, held[i].Add(all, 0))
-	}
-	return lacking
 }
 
 // keepBans needs the data folder's lock.
@@ -73,6 +48,7 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 		b.storeBansIn(file, lacking[i])
 	}
 	var busy sync.Map
+	tend := sync.OnceFunc(func() { b.hub.Go(b.tendBanFiles) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {
 		others, gap := b.nextToCompare(turn)
 		for _, other := range others {
@@ -83,6 +59,10 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 				})
 			}
 		}
+		if b.bans.inStep.Load() {
+			tend()
+			b.noteClocks()
+		}
 		select {
 		case <-time.After(gap):
 		case <-b.hub.Context().Done():
@@ -90,36 +70,16 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 	}
 }
 
-func (b *Bridge) storeBansIn(file banfile.File, bans []*wire.Ban) (stored bool) {
-	if len(bans) == 0 {
-		return true
-	}
-	b.bans.writing.Lock()
-	defer b.bans.writing.Unlock()
-	err := file.Add(bans)
-	if err != nil {
-		b.config.Logger.Error("cannot store revocations, which hold until a restart and are then fetched again", "error", err)
-	}
-	return err == nil
-}
-
-func (b *Bridge) storeBans(bans []*wire.Ban) (stored bool) {
-	for _, file := range b.bans.files {
-		stored = b.storeBansIn(file, bans) || stored
-	}
-	return stored
-}
-
-// backUpBans writes all that are in force into a backup's folder.
-func (b *Bridge) backUpBans(dir string) error {
-	b.hub.LockBehind()
-	all := b.roster.Bans.Lacking(new(bans.Set).Buckets())
+// noteClocks makes an issuer's lead outlast this process.
+func (b *Bridge) noteClocks() {
+	now := b.hub.LockBehind()
+	notes := b.roster.Clocks.Notes(b.feeds.NetworkMs(now))
 	b.hub.Unlock()
-	return banfile.In(b.bans.files[0].FS, dir).Add(all)
+	b.enforce(notes)
 }
 
 // nextToCompare gives a fellow seat and a seat that feeds the bridge by turns. A bridge that is starting asks
-// all its fellows, and soon again, and less often every bridge that has not answered. Now and then it tries
+// all its fellows, and soon again, and less often every bridge that has not vouched. Now and then it tries
 // another shard again, in case its own are stalled.
 func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 	m, seats := b.netmap.Load(), []group.Status(nil)
@@ -142,12 +102,13 @@ func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 	// A seat is cleared only once it has heard from the others, and so after their bans.
 	known := slices.ContainsFunc(m.Shards, b.bans.whole.Quorum) ||
 		slices.ContainsFunc(seats, func(seat group.Status) bool { return seat.Cleared && b.bans.fetched.Quorum(m.Shards[seat.Shard]) })
-	b.bans.inStep.Store(known && b.bans.fetched.Most(m))
+	b.bans.vouching[b.name] = b.bans.vouching[b.name] || known
+	b.bans.inStep.Store(known && (b.bans.vouching.Most(m) || b.bans.fetched.All(m)))
 	if len(others) == 0 || turn%20 == 19 {
 		others = append(others, m.Shards[someShard].Seats[:]...)
 	}
 	for _, other := range m.Bridges {
-		if turn%4 == 0 && !b.bans.fetched[other.Name] {
+		if turn%4 == 0 && !b.bans.vouching[other.Name] {
 			others = append(others, other.Name)
 		}
 	}
@@ -168,18 +129,17 @@ func (b *Bridge) askAboutBans(other string, query func() *wire.BanQuery) *wire.B
 
 // fetchBans reports whether it has got all that another bridge had at the call. The trunk enforces what the answers bring.
 func (b *Bridge) fetchBans(other string) bool {
-	whole := true
+	whole, vouches := true, true
 	for answer := (*wire.BanAnswer)(nil); !answer.GetWhole(); {
 		if answer = b.askAboutBans(other, func() *wire.BanQuery { return b.roster.Bans.Query(answer) }); answer == nil {
 			return false
 		}
-		whole = whole && !answer.Starting
+		whole, vouches = whole && !answer.Starting, vouches && !answer.Blank
 	}
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	if b.bans.fetched[other] = true; whole {
-		b.bans.whole[other] = true
-	}
+	b.bans.fetched[other] = true
+	b.bans.vouching[other], b.bans.whole[other] = b.bans.vouching[other] || vouches, b.bans.whole[other] || whole
 	return true
 }
 

@@ -20,7 +20,9 @@ func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	if len(query.Bans) == 0 {
 		answer = b.roster.Bans.Answer(query)
 	}
-	answer.Starting, answer.AheadMs = !b.bans.inStep.Load(), b.roster.Clocks.AheadMs(b.feeds.NetworkMs(now))
+	answer.Starting, answer.Blank = !b.bans.inStep.Load(), !b.bans.vouching[b.name]
+	networkMs := b.feeds.NetworkMs(now)
+	answer.AheadMs = max(b.roster.Clocks.AheadMs(networkMs), b.roster.Bans.NotedAheadMs(networkMs))
 	return answer
 }
 

@@ -12,11 +12,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Name is that of the file in a data folder, and follows a map's name and a dot for the one beside it. It ends in the format's number.
 const Name = "revocations.1"
+
+// completeLine has no checksum, so a release that does not know it passes over it.
+const completeLine = "\nwhole"
 
 // File is one such file, which need not exist yet. It takes one writer at a time.
 type File struct {
@@ -31,12 +35,18 @@ func Beside(mapFile string) File { return File{vfs.Default, mapFile + "." + Name
 func In(disk vfs.FS, dir string) File { return File{disk, disk.PathJoin(dir, Name)} }
 
 // Read returns the bans that are whole.
-func (f File) Read() (bans []*wire.Ban, err error) {
+func (f File) Read() ([]*wire.Ban, error) {
+	bans, _, err := f.Recall()
+	return bans, err
+}
+
+// Recall is Read, and says whether the file has been marked by Complete.
+func (f File) Recall() (bans []*wire.Ban, complete bool, err error) {
 	file, err := f.FS.Open(f.Path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	text, err := io.ReadAll(file)
 	for line := range bytes.Lines(text) {
@@ -47,7 +57,7 @@ func (f File) Read() (bans []*wire.Ban, err error) {
 			bans = append(bans, ban)
 		}
 	}
-	return bans, errors.Join(err, file.Close())
+	return bans, bytes.Contains(text, []byte(completeLine)), errors.Join(err, file.Close())
 }
 
 // Add returns once the bans are on disk.
@@ -55,11 +65,53 @@ func (f File) Add(bans []*wire.Ban) error {
 	if len(bans) == 0 {
 		return nil
 	}
-	var text []byte
+	return f.append(linesOf(bans))
+}
+
+// Complete adds all that a bridge holds and then a mark, unless the file has that. It tells the file from that of
+// a bridge which has lost its bans, or has only a backup's.
+func (f File) Complete(all func() []*wire.Ban) error {
+	if _, complete, err := f.Recall(); err != nil || complete {
+		return err
+	}
+	if err := f.Add(all()); err != nil {
+		return err
+	}
+	return f.append([]byte(completeLine))
+}
+
+// Trim rewrites the file without repeats and the bans that had ended by a time, once those are most of it.
+func (f File) Trim(endedByMs int64) error {
+	stored, complete, err := f.Recall()
+	kept := new(bans.Set).Add(stored, endedByMs)
+	if err != nil || 2*len(kept) >= len(stored) {
+		return err
+	}
+	text, draft := linesOf(kept), File{f.FS, f.Path + ".new"}
+	if complete {
+		text = append(text, completeLine...)
+	}
+	if err := f.FS.RemoveAll(draft.Path); err != nil {
+		return err
+	}
+	if err := draft.append(text); err != nil {
+		return err
+	}
+	if err := f.FS.Rename(draft.Path, f.Path); err != nil {
+		return err
+	}
+	return f.syncName()
+}
+
+func linesOf(bans []*wire.Ban) (text []byte) {
 	for _, ban := range bans {
 		raw, _ := ban.MarshalVT()
 		text = fmt.Appendf(text, "\n%08x %x", crc32.ChecksumIEEE(raw), raw)
 	}
+	return text
+}
+
+func (f File) append(text []byte) error {
 	file, err := f.FS.OpenReadWrite(f.Path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -71,6 +123,10 @@ func (f File) Add(bans []*wire.Ban) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	return f.syncName()
+}
+
+func (f File) syncName() error {
 	folder, err := f.FS.OpenDir(f.FS.PathDir(f.Path))
 	if err != nil {
 		return err

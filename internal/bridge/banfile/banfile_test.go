@@ -1,6 +1,7 @@
 package banfile
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -33,6 +34,26 @@ func TestStoredBansOutlastATornLineAndDamage(t *testing.T) {
 		}
 		if err != nil || got != want {
 			t.Errorf("want %q, got %q: %v", want, got, err)
+		}
+	}
+}
+
+func TestTrimmingLeavesEachBanThatHoldsOnceAndTheMark(t *testing.T) {
+	for _, complete := range []bool{false, true} {
+		file := In(vfs.Default, t.TempDir())
+		holding := []*wire.Ban{{User: "ada"}, {User: "bob", UntilMs: 2001}}
+		err := errors.Join(file.Add(holding), file.Add(holding), file.Add([]*wire.Ban{{User: "cat", UntilMs: 2000}}))
+		if complete {
+			err = errors.Join(err, file.Complete(func() []*wire.Ban { return holding }))
+		}
+		// That is what a trim leaves which was cut short.
+		err = errors.Join(err, File{file.FS, file.Path + ".new"}.Add([]*wire.Ban{{User: "stale"}}))
+		if err := errors.Join(err, file.Trim(2000), file.Add([]*wire.Ban{{User: "dan"}})); err != nil {
+			t.Fatal(err)
+		}
+		bans, marked, err := file.Recall()
+		if err != nil || marked != complete || len(bans) != 3 || bans[0].User+bans[1].User+bans[2].User != "adabobdan" {
+			t.Errorf("it holds %v, marked %v: %v", bans, marked, err)
 		}
 	}
 }

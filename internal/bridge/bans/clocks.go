@@ -1,6 +1,9 @@
 package bans
 
-import "github.com/shardline/shardline/internal/proto/access"
+import (
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
 
 // Clocks is how far ahead of network time the issuers' clocks are, as the grants that arrive show. A revocation
 // that is signed by another clock must reach that much further. The zero value has seen none ahead.
@@ -20,6 +23,27 @@ func (c *Clocks) Note(issuedMs, networkMs int64) {
 func (c *Clocks) AheadMs(networkMs int64) int64 {
 	c.turn(networkMs)
 	return max(c.this, c.before)
+}
+
+// Notes returns this period's lead, in whole seconds, as a ban of nobody. So it is stored and passed on as bans are,
+// ends when Clocks would forget it, and is the same from every bridge that has seen as much.
+func (c *Clocks) Notes(networkMs int64) []*wire.Ban {
+	if c.turn(networkMs); c.this < 1000 {
+		return nil
+	}
+	untilMs := (c.period + 2) * access.IssuerSkew.Milliseconds()
+	return []*wire.Ban{{UntilMs: untilMs, ThroughMs: untilMs + (c.this+999)/1000*1000}}
+}
+
+// NotedAheadMs returns the most that any bridge's Notes say.
+func (s *Set) NotedAheadMs(networkMs int64) (aheadMs int64) {
+	for _, note := range s.Of("") {
+		// One from a time that was far ahead would otherwise last until then.
+		if !ended(note, networkMs) && note.UntilMs < networkMs+3*access.IssuerSkew.Milliseconds() {
+			aheadMs = max(aheadMs, note.ThroughMs-note.UntilMs)
+		}
+	}
+	return aheadMs
 }
 
 func (c *Clocks) turn(networkMs int64) {

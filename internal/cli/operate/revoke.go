@@ -84,9 +84,9 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 // RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.
 func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error {
 	bans, err := banfile.Beside(filepath.Join(n.Dir, MapFile)).Read()
-	// One that is about to end may have by the bridge's clock.
+	// One that is about to end may have by the bridge's clock. One of nobody is the note of a bridge that shares the file.
 	bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool {
-		return ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
+		return ban.User == "" || ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
 	})
 	if err != nil || len(bans) == 0 {
 		return err

@@ -1,15 +1,24 @@
 package operate
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/bridge/banfile"
+	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -109,4 +118,37 @@ func TestABridgeShutsOutASpareKeyThatARivalMapHasRetired(t *testing.T) {
 		slices.ContainsFunc(survey, func(r Report) bool { return r.Status == nil || r.Status.MapVersion != stale.Map.Version }) {
 		t.Errorf("after the fork, the bridges report %+v: %v", survey, err)
 	}
+}
+
+func TestABackendsLeadOutlastsARestartOfEveryBridge(t *testing.T) {
+	t.Parallel()
+	running, ahead := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), time.Now().Add(4*time.Minute).Truncate(time.Second)
+	var stored banfile.File
+	running.Restart(t, 0, func(config *bridge.Config) { stored = banfile.In(vfs.Default, config.Dir) })
+	running.AwaitReady(t)
+	check(t, running.Peer(t, func(o *shardline.Options) {
+		o.Grant = func(_ context.Context, device string) (string, error) {
+			key, _ := identity.Parse(device)
+			return access.Issue(running.Issuer, "ada", access.Grant{Identity: key, Read: access.Everything()}, ahead, time.Hour)
+		}
+	}).Close())
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+		if kept, _ := stored.Read(); len(kept) > 0 {
+			break
+		}
+	}
+	for _, b := range running.Bridges {
+		check(t, b.Close())
+	}
+	for i := range running.Bridges {
+		running.Restart(t, i)
+	}
+	running.AwaitReady(t)
+	n := folderOf(t, running)
+	if _, through, err := n.Revoke(t.Context(), "eve", nil, 0); err != nil || through.Before(ahead) {
+		t.Errorf("grants are void through %v, and the backend has issued one for %v: %v", through, ahead, err)
+	}
+	// A bridge may run with the folder's own map, and so share its file.
+	kept, err := stored.Read()
+	check(t, errors.Join(err, banfile.Beside(filepath.Join(n.Dir, MapFile)).Add(kept), n.RepeatRevocations(t.Context(), running.Map.Bridges[0])))
 }

@@ -35,6 +35,11 @@ func (b Bridges) Most(m *netmap.Map) bool {
 	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Seats[0]]
 }
 
+// All reports whether they hold every seat.
+func (b Bridges) All(m *netmap.Map) bool {
+	return !slices.ContainsFunc(m.Shards, func(shard netmap.Shard) bool { return b.in(shard) < netmap.Seats })
+}
+
 // Unreached lists the shards that keep a revocation from being confirmed.
 func Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
 	for i, shard := range m.Shards {

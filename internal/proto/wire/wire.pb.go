@@ -5152,7 +5152,8 @@ func (x *Revoked) GetIssuedMs() int64 {
 // A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
 type Ban struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Empty in a note that an issuer's clock is ahead, by through_ms less until_ms. That voids nothing.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Empty for all channels.
 	Channel   string `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
 	ThroughMs int64  `protobuf:"varint,3,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
@@ -5319,7 +5320,9 @@ type BanAnswer struct {
 	// The bridge has yet to fetch what it may have missed or lost.
 	Starting bool `protobuf:"varint,5,opt,name=starting,proto3" json:"starting,omitempty"`
 	// How far ahead of network time it has lately seen an issuer's clock.
-	AheadMs       int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	AheadMs int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
+	// It began without its bans, and has yet to hear from a shard's other seats.
+	Blank         bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5394,6 +5397,13 @@ func (x *BanAnswer) GetAheadMs() int64 {
 		return x.AheadMs
 	}
 	return 0
+}
+
+func (x *BanAnswer) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
 }
 
 // To a relay: the hashes of users whose tickets it must no longer honour.
@@ -5836,14 +5846,15 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
 	"\abuckets\x18\x04 \x03(\x06R\abuckets\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\rR\x04from\"\xa3\x01\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\"\xb9\x01\n" +
 	"\tBanAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04bans\x18\x02 \x03(\v2\x11.shardline.v1.BanR\x04bans\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\rR\x04next\x12\x1a\n" +
 	"\bstarting\x18\x05 \x01(\bR\bstarting\x12\x19\n" +
-	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\"\x1e\n" +
+	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\x12\x14\n" +
+	"\x05blank\x18\a \x01(\bR\x05blank\"\x1e\n" +
 	"\x06Banned\x12\x14\n" +
 	"\x05users\x18\x01 \x03(\x06R\x05users*\xb8\x02\n" +
 	"\x04Code\x12\x14\n" +

@@ -4812,6 +4812,16 @@ func (m *BanAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Blank {
+		i--
+		if m.Blank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AheadMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AheadMs))
 		i--
@@ -7011,6 +7021,9 @@ func (m *BanAnswer) SizeVT() (n int) {
 	}
 	if m.AheadMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AheadMs))
+	}
+	if m.Blank {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18621,6 +18634,26 @@ func (m *BanAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

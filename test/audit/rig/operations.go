@@ -209,7 +209,12 @@ func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time
 	}
 }
 
+// orderBackup copies a bridge without seats by hand, since the command refuses it.
 func (r *rig) orderBackup(b *node, dir string) {
+	if len(r.netmap().ShardsOf(b.Name)) == 0 {
+		backUpCutOff(b, dir)
+		return
+	}
 	r.operate("backup", "--admin", b.Admin, "--key", r.config(b.Name, ".pem"), dir)
 }
 

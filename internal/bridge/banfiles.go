@@ -1,0 +1,101 @@
+package bridge
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/bridge/banfile"
+	"github.com/shardline/shardline/internal/bridge/bans"
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// A ban that is trimmed cannot come back with the right time. So a bridge first lets its clocks settle
+// for trimGap, and keeps a ban until both have passed its end by trimMargin.
+const (
+	trimGap    = time.Hour
+	trimMargin = 24 * time.Hour
+)
+
+// recallBans comes before any link, and returns for each file the bans that only the other has.
+func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
+	b.bans.fetched, b.bans.vouching, b.bans.whole = access.Bridges{b.name: true}, access.Bridges{}, access.Bridges{}
+	if b.bans.files = []banfile.File{banfile.In(cmp.Or(b.config.FS, vfs.Default), b.config.Dir)}; b.config.BansFile.Path != "" {
+		b.bans.files = append(b.bans.files, b.config.BansFile)
+	}
+	var all []*wire.Ban
+	held := make([]bans.Set, len(b.bans.files))
+	for i, file := range b.bans.files {
+		stored, complete, err := file.Recall()
+		if err != nil {
+			b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
+		}
+		b.bans.vouching[b.name] = b.bans.vouching[b.name] || complete
+		held[i].Add(stored, 0)
+		all = append(all, b.roster.Ban(0, stored)...)
+	}
+	b.bans.digest.Store(b.roster.Bans.Digest())
+	for i := range held {
+		lacking = append(lacking, held[i].Add(all, 0))
+	}
+	return lacking
+}
+
+func (b *Bridge) storeBansIn(file banfile.File, bans []*wire.Ban) (stored bool) {
+	if len(bans) == 0 {
+		return true
+	}
+	b.bans.writing.Lock()
+	defer b.bans.writing.Unlock()
+	err := file.Add(bans)
+	if err != nil {
+		b.config.Logger.Error("cannot store revocations, which hold until a restart and are then fetched again", "error", err)
+	}
+	return err == nil
+}
+
+func (b *Bridge) storeBans(bans []*wire.Ban) (stored bool) {
+	for _, file := range b.bans.files {
+		stored = b.storeBansIn(file, bans) || stored
+	}
+	return stored
+}
+
+// backUpBans writes all that are in force into a backup's folder.
+func (b *Bridge) backUpBans(dir string) error {
+	return banfile.In(b.bans.files[0].FS, dir).Add(b.allBans())
+}
+
+func (b *Bridge) allBans() []*wire.Ban {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	return b.roster.Bans.Lacking(new(bans.Set).Buckets())
+}
+
+// tendBanFiles marks the files of a bridge that has come into step, and then trims them now and then.
+func (b *Bridge) tendBanFiles() {
+	b.eachBanFile(func(file banfile.File) error { return file.Complete(b.allBans) })
+	for {
+		select {
+		case <-time.After(trimGap):
+		case <-b.hub.Context().Done():
+			return
+		}
+		if now, known := b.networkTime(); known {
+			beforeMs := min(now.UnixMilli(), time.Now().UnixMilli()) - trimMargin.Milliseconds()
+			b.eachBanFile(func(file banfile.File) error { return file.Trim(beforeMs) })
+		}
+	}
+}
+
+func (b *Bridge) eachBanFile(change func(banfile.File) error) {
+	b.bans.writing.Lock()
+	defer b.bans.writing.Unlock()
+	for _, file := range b.bans.files {
+		if err := change(file); err != nil {
+			b.config.Logger.Warn("cannot tend the file of revocations", "error", err)
+		}
+	}
+}
