@@ -42,9 +42,10 @@ type Host struct {
 	storeMu    sync.RWMutex
 	store      *store.Store
 	stopUpkeep func()
-	// leftovers are as of the arranged map. Both belong to the supervisor.
-	arranged  *netmap.Map
-	leftovers []uint32
+	// leftovers are as of the arranged map. These three belong to the supervisor.
+	arranged     *netmap.Map
+	leftovers    []uint32
+	asideRetryAt time.Time
 	// kept is replaced, never changed.
 	kept atomic.Pointer[[]uint32]
 
@@ -130,7 +131,9 @@ func (h *Host) supervise() {
 				h.config.Logger.Warn("free disk crossed a mark", "space", space.String())
 				h.eachSeat(func(s *seat) { s.core.SetSpace(now) })
 			}
-			err = h.discardLeftover()
+			if err = h.discardLeftover(); err == nil {
+				err = h.dropRottenLeftover()
+			}
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			err = h.startAfresh(err)

@@ -1,7 +1,9 @@
 package group
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -47,6 +49,34 @@ func (h *Host) discardLeftover() error {
 	h.leftovers = slices.Delete(h.leftovers, i, i+1)
 	h.config.Logger.Info("deleting a former seat's data, which its three holders have", "shard", shard)
 	return h.store.Discard(shard)
+}
+
+// dropRottenLeftover gives up a former seat's data that has a damaged table. Only the present seats mend each other's, and
+// until that table has gone, compactions and purges of every shard can fail. While the shard is stalled, the seat may yet come back.
+func (h *Host) dropRottenLeftover() error {
+	rots, err := h.store.Rots()
+	if err != nil || time.Now().Before(h.asideRetryAt) {
+		return err
+	}
+	for _, rot := range rots {
+		if h.seat(rot.Shard) != nil || !h.config.Served(rot.Shard) || h.netmap.Load() != h.arranged {
+			continue
+		}
+		if _, held, err := h.store.Holds(rot.Shard); err != nil {
+			return err
+		} else if !held {
+			continue
+		}
+		aside, err := h.store.SetShardAside(h.arranged, rot.Shard)
+		if err != nil {
+			h.config.Logger.Warn("a former seat's damaged data cannot be set aside yet", "shard", rot.Shard, "error", err)
+			h.asideRetryAt = time.Now().Add(mendRest)
+			return nil
+		}
+		h.config.Logger.Warn("set a former seat's damaged data aside, so the seat cannot be given back with it", "shard", rot.Shard, "moved_to", aside)
+		return errors.Join(h.store.Discard(rot.Shard), h.findLeftovers(h.arranged))
+	}
+	return nil
 }
 
 // Kept returns the shards whose seat this bridge has lost and could be given back, with its data.

@@ -30,7 +30,7 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 		rots, err := s.Rots()
 		for _, rot := range rots {
 			if seat := h.seat(rot.Shard); seat == nil {
-				// The data of a former seat waits until the seat is given back, or the data is deleted.
+				// The data of a former seat waits until the seat is given back, or the data is discarded.
 				err = errors.Join(err, s.DropDiscarded(ctx, rot))
 			} else if failure := seat.mend(rot); failure != nil {
 				err = errors.Join(err, failure)

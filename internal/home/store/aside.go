@@ -55,7 +55,11 @@ func (s *Store) NoteEpochs(m *netmap.Map) error {
 			return err
 		}
 	}
-	file, err := f.fs.Create(f.fs.PathJoin(f.dir, databaseName, epochsName), vfs.WriteCategoryUnspecified)
+	return f.writeEpochs(f.fs.PathJoin(f.dir, databaseName), note)
+}
+
+func (f *Folder) writeEpochs(dir, note string) error {
+	file, err := f.fs.Create(f.fs.PathJoin(dir, epochsName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

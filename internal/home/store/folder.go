@@ -64,10 +64,15 @@ func (f *Folder) Close() error { return f.lock.Close() }
 
 // SetAside moves the closed database out of the way, and returns where to. It deletes nothing.
 func (f *Folder) SetAside() (string, error) {
+	aside := f.nextAside()
+	return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
+}
+
+func (f *Folder) nextAside() string {
 	for n := 1; ; n++ {
 		aside := f.fs.PathJoin(f.dir, fmt.Sprint(asidePrefix, n))
 		if _, err := f.fs.Stat(aside); err != nil {
-			return aside, errors.Join(f.fs.Rename(f.fs.PathJoin(f.dir, databaseName), aside), syncDir(f.fs, f.dir))
+			return aside
 		}
 	}
 }

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Holds reports whether the store has anything of a shard, and of which epoch.
@@ -23,4 +28,51 @@ func (s *Store) Discard(number uint32) error {
 	shard.clearMessages(batch)
 	shard.clear(batch, kindGaps, kindHard, kindLog, kindProgress)
 	return shard.commitState(batch, pebble.Sync)
+}
+
+// SetShardAside links the tables with a shard's messages into a folder of damaged data, and returns which.
+// Discard then takes nothing off the disk that the shard may need.
+func (s *Store) SetShardAside(m *netmap.Map, number uint32) (string, error) {
+	f := s.folder
+	aside := f.nextAside()
+	epoch, _, err := s.Holds(number)
+	if err == nil {
+		err = errors.Join(s.events.unlessDead(s.db.Flush), makeDurableDir(f.fs, aside))
+	}
+	if err == nil {
+		err = s.shard(number).linkTables(aside)
+	}
+	if err == nil && epoch == m.Shards[number].Epoch {
+		err = f.writeEpochs(aside, epochsNote(m))
+	}
+	if err != nil {
+		return "", errors.Join(err, f.fs.RemoveAll(aside))
+	}
+	return aside, syncDir(f.fs, aside)
+}
+
+// linkTables fails if a compaction replaces one meanwhile.
+func (s *Shard) linkTables(dir string) error {
+	var progress savepb.Progress
+	held, err := s.store.Copy(s.number)
+	if err = errors.Join(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
+		return err
+	}
+	f, kinds, linked := s.store.folder, []byte{kindRecord}, map[string]bool{}
+	// The log shares its tables with other shards, whose deletions would not reach them.
+	if held.Index > progress.Index {
+		kinds = append(kinds, kindLog)
+	}
+	for _, kind := range kinds {
+		levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(s.bounds(kind)))
+		for _, table := range slices.Concat(levels...) {
+			if name := fileOf(table); err == nil && !linked[name] {
+				linked[name], err = true, vfs.LinkOrCopy(f.fs, f.fs.PathJoin(f.dir, databaseName, name), f.fs.PathJoin(dir, name))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
