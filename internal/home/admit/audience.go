@@ -3,6 +3,7 @@ package admit
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	borrowedTime = 2 * time.Second
 	excusedBytes = 64 << 10
 	excusedRate  = 1 << 10
+	// A flooder feels floodersFirst times the pressure, so one that causes it is held while others still have room.
+	floodersFirst = 8
 )
 
 // Audience returns about how many peers get a channel's messages, unless that would take a wait.
@@ -47,15 +50,24 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 
 	wait, over := alone.wait(now), alone.over
 	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
-	floods := u.floods(now) && !excused
-	if floods && !c.flooder.floods(now) {
-		// It has spent its neighbours' burst before it showed.
-		c.flooder, c.surges.spent = u, 0
+	// A flood that is spread over many shards is slow to show in each. Until then it is known by asking twice running.
+	if c.lastAsker == u {
+		c.repeater = u
 	}
+	afterFlood := c.lastAsker != nil && c.lastAsker == c.repeater && c.repeater.refusals.value(now) > 1
+	c.lastAsker = u
+	floods := (u.floods(now) || c.repeater == u) && !excused
 	// A flood gets only what the channel's other users leave, and they are measured only against each other.
-	all, counted := charge{&c.withFloods, together.cost, 0, rate, ""}, together
+	floodRate, _ := c.habit.Allowance(&surge.Weather{Pressure: floodersFirst * r.weather.Pressure}, spare)
+	all, counted := charge{&c.withFloods, together.cost, 0, floodRate, ""}, together
+	if !u.floods(now) {
+		all.burst = together.burst
+	}
 	if all.refill(now); floods {
 		counted = all
+	} else if afterFlood {
+		// The pressure that follows a flooder's bursts is not its neighbours' doing.
+		counted.burst = 2 * burst
 	}
 	if surgeWait := counted.wait(now); r.weather.Pressure == 0 {
 		counted.promised = 0

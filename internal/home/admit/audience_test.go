@@ -110,3 +110,31 @@ func TestALightPostThatFollowsAnotherPaysNoFloodsDebt(t *testing.T) {
 		r.clock += 100 * time.Millisecond
 	}
 }
+
+func TestAPressureThatHoldsAFlooderToTheHabitLeavesOthersRoom(t *testing.T) {
+	r := surgeRig()
+	r.SetPressure(r.clock, 0.15)
+	mallory := func() string { return "mallory" }
+	r.flood(2*time.Second, mallory, false)
+	if saved := r.flood(5*time.Second, mallory, false); saved > 20 {
+		t.Errorf("the flooder had %v posts saved a second", saved)
+	}
+	for i := range 40 {
+		if r.clock += 50 * time.Millisecond; !r.post(fmt.Sprint("neighbour", i), "square", 1024, false).saved() {
+			t.Fatalf("post %d of the neighbours was refused", i)
+		}
+	}
+}
+
+func TestAFloodThatIsSpreadTooThinToShowShutsNoNeighbourOut(t *testing.T) {
+	r := newRig(nil)
+	r.audience = 5000
+	r.SetPressure(r.clock, 1)
+	for range 8 {
+		r.post("mallory", "square", 1024, false)
+		r.clock += 250 * time.Millisecond
+	}
+	if o := r.post("ada", "square", 1024, false); !o.saved() {
+		t.Errorf("a neighbour got %v", o)
+	}
+}

@@ -59,9 +59,10 @@ type channel struct {
 	audience           int
 	limits             netmap.ChannelLimits
 	limitsFrom         int
-	// withFloods counts the posts of flooders too, which surges leaves out. flooder is the first of those.
+	// withFloods counts the posts of flooders too, which surges leaves out.
 	withFloods bucket
-	flooder    *user
+	// repeater is the last who asked twice with nobody between.
+	lastAsker, repeater *user
 }
 
 // accounts holds those that were last seen.
