@@ -87,6 +87,21 @@ func TestScreenfulsThatQueueOnASlowLinkAllArrive(t *testing.T) {
 	})
 }
 
+func TestAReadThatHasQueuedForLongOutlastsItsBridge(t *testing.T) {
+	onRoomyShard(t, func(t *testing.T, n *testnet.Network) {
+		stock(t, n.Peer(t), "club", 2, 128_000)
+		peer := n.Peer(t, downlink(128))
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for range 3 {
+			reads.Go(func() { wantHistory(t, peer, shardline.Query{Channel: "club"}, 2) })
+		}
+		time.Sleep(13 * time.Second)
+		bridge := peer.Status().Bridge
+		n.Cables.Cut(func(from, to string) bool { return from == bridge || to == bridge })
+	})
+}
+
 func TestDownloadsInEveryPlaceShutNoReadOut(t *testing.T) {
 	onRoomyShard(t, func(t *testing.T, n *testnet.Network) {
 		const messages = 40

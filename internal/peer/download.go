@@ -81,6 +81,8 @@ type download struct {
 	located bool
 	// electing is for how long, by the last spans, a home that gave none may only be electing.
 	electing time.Duration
+	// setbacks counts the attempts in a row in which a home gave no range.
+	setbacks int
 }
 
 // Fetch runs a download to its end.
@@ -184,6 +186,11 @@ func (d *download) attempt(ctx context.Context, standby bool) error {
 		if !early.Begun() {
 			d.peer.stopRead(r, context.Canceled)
 		}
+		// A wait behind pages is no silence, and must leave time to outlast a fault. But a home that stays
+		// stalled must not hold a call for as long as other reads flow.
+		if d.setbacks < 2 {
+			d.deadline = d.deadline.Add(r.queued)
+		}
 	}()
 	var spans []*wire.Span
 	if err := d.peer.await(ctx, r, &d.wait, uplink.SpansTime, time.Until(d.deadline), func() bool { spans = r.spans; return spans != nil }); err != nil {
@@ -193,6 +200,9 @@ func (d *download) attempt(ctx context.Context, standby bool) error {
 		return errBadPage
 	}
 	setback, err := d.takeSpans(spans)
+	if d.setbacks++; setback == nil {
+		d.setbacks = 0
+	}
 	if err == nil && setback != nil && d.SetAside != nil {
 		err = d.setAside(spans)
 	}

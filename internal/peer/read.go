@@ -42,6 +42,8 @@ type read struct {
 	arrived chan struct{}
 	unread  *time.Timer
 	credit  credit
+	// queued is how long it has waited, since its last page, while its link was busy.
+	queued time.Duration
 	// placed is whether it holds one of the places for reads of history.
 	placed bool
 	// headroom is atomic so that it is not allocated under the lock.
@@ -224,13 +226,16 @@ func (p *Peer) shelve(r *read) {
 func (p *Peer) await(ctx context.Context, r *read, wait *uplink.ReadWait, limit, left time.Duration, take func() bool) error {
 	defer r.unread.Reset(unreadTime)
 	r.unread.Stop()
-	for stallAt := wire.Never; ; {
+	for stallAt, lookedAt, busyUntil := wire.Never, wire.Never, time.Duration(0); ; {
 		now := p.hub.Lock()
+		// A link that is lost no longer says how long it was busy.
+		busyUntil = max(busyUntil, p.core.Uplink.BusyUntil(r.link))
+		r.queued, lookedAt = r.queued+max(min(now, busyUntil)-lookedAt, 0), now
 		taken, ended, checkAt := take(), r.ended, wire.Never
 		if !taken && ended == nil {
 			checkAt = p.core.Uplink.Await(now, wait, r.queries)
 		}
-		stallAt = max(min(stallAt, now+min(limit+4*p.core.Uplink.RTT(), left)), p.core.Uplink.BusyUntil(r.link))
+		stallAt = max(min(stallAt, now+min(limit+4*p.core.Uplink.RTT(), left)), busyUntil)
 		p.hub.Unlock()
 		switch {
 		case taken:
@@ -258,7 +263,7 @@ func (p *Peer) nextPage(ctx context.Context, r *read, wait *uplink.ReadWait) (*p
 	var g *page
 	err := p.await(ctx, r, wait, uplink.PageTime, wire.Never, func() bool {
 		if len(r.pages) > 0 {
-			g, r.pages[0], r.pages = r.pages[0], nil, r.pages[1:]
+			g, r.pages[0], r.pages, r.queued = r.pages[0], nil, r.pages[1:], 0
 		}
 		return g != nil
 	})
