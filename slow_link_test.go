@@ -186,8 +186,8 @@ func TestShardsThatAreDownHoldUpNoOtherInATail(t *testing.T) {
 		arrivals := make(chan time.Time, len(tails))
 		for _, tail := range tails {
 			go func() {
-				for event := range tail.Events(t.Context()) {
-					if event.Kind == shardline.EventMessage {
+				for event, err := range tail.Events(t.Context()) {
+					if err == nil && event.Kind == shardline.EventMessage {
 						arrivals <- time.Now()
 					}
 				}
