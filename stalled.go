@@ -41,6 +41,15 @@ type scouts struct {
 func (c *scouts) fetch(s *Subscription, lanes []*lane) error {
 	var asked []*lane
 	scout, heldBack := map[int]*lane{}, map[*lane]bool{}
+	ctx, askAgain := context.WithCancel(s.ctx)
+	defer askAgain()
+	s.peer.node.Locked(func(*peer.Live) {
+		for _, l := range lanes {
+			if l.askAgain = askAgain; l.denied != nil {
+				c.appealed[l] = true
+			}
+		}
+	})
 	for _, l := range lanes {
 		switch home := s.peer.Home(l.channel); {
 		case c.back[home] || c.appealed[l]:
@@ -52,8 +61,6 @@ func (c *scouts) fetch(s *Subscription, lanes []*lane) error {
 		}
 	}
 	clear(c.back)
-	ctx, askAgain := context.WithCancel(s.ctx)
-	defer askAgain()
 	release := func(l *lane) {
 		if heldBack[l] {
 			c.back[s.peer.Home(l.channel)] = true

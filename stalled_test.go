@@ -1,6 +1,7 @@
 package shardline_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -179,6 +180,39 @@ func TestTheCursorOfAChannelThatIsDeniedAtItsStartStandsForThatStart(t *testing.
 			var cursor shardline.Cursor
 			must(0, json.Unmarshal(stored, &cursor))(t)
 			expect(t, subscribe(t, allowed, "private", shardline.At(cursor)), "private", first, 7)
+		}
+	})
+}
+
+func TestEveryStalledChannelIsToldWhenItsGrantEnds(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		down, sound := stallShardZero(n)
+		n.Cables.Cut(down)
+		time.Sleep(10 * time.Second)
+		channels := []string{localnet.ChannelIn(n.Map, sound, "good")}
+		for _, name := range []string{"a", "b", "c"} {
+			channels = append(channels, localnet.ChannelIn(n.Map, 0, name))
+		}
+		const life = time.Minute
+		ends, from := time.Now().Add(life), map[string]shardline.Position{}
+		peer := n.Peer(t, inShard(int(sound)), func(o *shardline.Options) {
+			grant := n.Grant("ada", access.Scope{Channels: channels}, life)
+			o.Grant = func(ctx context.Context, holder string) (string, error) {
+				defer func() { grant = n.Grant("ada", access.Scope{Channels: channels[:3]}, time.Hour) }()
+				return grant(ctx, holder)
+			}
+		})
+		for _, channel := range channels {
+			from[channel] = shardline.Now()
+		}
+		s := must(peer.Subscribe(t.Context(), from))(t)
+		for range 3 {
+			next(t, s, shardline.EventStalled)
+		}
+		time.Sleep(time.Until(ends))
+		if event := next(t, s, shardline.EventDenied); event.Channel != channels[3] || time.Since(ends) > 5*time.Second {
+			t.Errorf("%s was denied after %v", event.Channel, time.Since(ends))
 		}
 	})
 }

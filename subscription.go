@@ -47,6 +47,8 @@ type lane struct {
 	removed atomic.Bool
 	// from, untold, placed, queued and denied are guarded by the peer's lock.
 	from Position
+	// askAgain has a stalled lane that others ask for be asked for itself.
+	askAgain context.CancelFunc
 	// untold is the cursor that stands for from until the reader has had its reset or expiry.
 	untold         Cursor
 	placed, queued bool
@@ -269,8 +271,11 @@ type watcher struct{ *Subscription }
 func (w watcher) Advanced(channel string) { w.mark(w.lanes[channel]) }
 
 func (w watcher) Denied(channel string, problem *wire.Problem) {
-	w.lanes[channel].denied = problem
-	w.mark(w.lanes[channel])
+	l := w.lanes[channel]
+	if l.denied = problem; !l.placed && l.askAgain != nil {
+		l.askAgain()
+	}
+	w.mark(l)
 }
 
 func (w watcher) StateChanged(state State) {

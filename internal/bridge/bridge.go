@@ -85,6 +85,8 @@ type Bridge struct {
 	callBacks chan struct{}
 	// pressure has the bits of the feeds' last, for the seats.
 	pressure atomic.Uint64
+	// opened is set once there is a host.
+	opened atomic.Bool
 	// peerLinks is how many links of peers the open files allow.
 	peerLinks int
 	// checkers leaves a quarter of the processors free of signature checks.
@@ -159,6 +161,7 @@ func Start(config Config) (*Bridge, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.opened.Store(true)
 	b.closeOnce = sync.OnceValue(b.close)
 	b.hub.Lock()
 	defer b.hub.Unlock()

@@ -131,6 +131,10 @@ func (b *Bridge) Status(channel string) Status {
 
 // served reports whether a quorum of a shard has answered within the last second, in the map's epoch.
 func (b *Bridge) served(shard uint32) bool {
+	// The store asks while it opens. A turn at the lock would set the feeds going, which need the host.
+	if !b.opened.Load() {
+		return false
+	}
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
 	return b.feeds.Source(shard) != "" && b.feeds.Lag(now, shard) < time.Second

@@ -82,8 +82,8 @@ func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priori
 	a.inHand = next.View
 	for rest := next; rest.after < rest.through; {
 		run, problem := a.take(ctx, rest)
-		if rest.after = run.Through(); problem == nil && a.Descending {
-			problem, rest.through = a.sendBackward(ctx, rest, run.Len(), priority), rest.after
+		if rest.after = run.Through(); problem == nil && a.Descending && rest.after < rest.through {
+			problem, rest.through = a.sendBackward(ctx, rest, uint64(run.Len()), priority), rest.after
 		}
 		if problem == nil {
 			problem = a.sendPage(ctx, next, run, priority)
@@ -95,11 +95,12 @@ func (a *answer) sendPiece(ctx context.Context, next step, priority crowd.Priori
 	return nil
 }
 
-// sendBackward sends the rest of a piece from its end. A home gives a range from its start, so the parts have as
-// many messages as filled the first page.
-func (a *answer) sendBackward(ctx context.Context, rest step, stride int, priority crowd.Priority) *wire.Problem {
-	for part := rest; part.through > rest.after; part.through = part.after {
-		part.after = part.through - min(uint64(stride), part.through-rest.after)
+// sendBackward sends the rest of a piece from its end. A home gives a range from its start, so the first part has
+// as many messages as filled a page. The next grow fast, in case those were unusually large.
+func (a *answer) sendBackward(ctx context.Context, rest step, stride uint64, priority crowd.Priority) *wire.Problem {
+	const growth = 8
+	for part := rest; part.through > rest.after; part.through, stride = part.after, stride*growth {
+		part.after = part.through - min(stride, part.through-rest.after)
 		if problem := a.sendPiece(ctx, part, priority); problem != nil {
 			return problem
 		}

@@ -81,9 +81,12 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 				var last *wire.Erasure
 				if last, failures[shard] = e.eraseIn(ctx, order); failures[shard] != nil {
 					return
-				} else if last != nil {
-					done[shard] = append(done[shard], erasure{last.User, order.Shard, last.Epoch, last.ThroughMs})
 				}
+				if last == nil {
+					// A bridge of release 0.4.0 does not say.
+					last = &wire.Erasure{User: order.User, Epoch: n.Map.Shards[shard].Epoch, ThroughMs: time.Now().UnixMilli()}
+				}
+				done[shard] = append(done[shard], erasure{last.User, order.Shard, last.Epoch, last.ThroughMs})
 			}
 		})
 	}
@@ -91,7 +94,7 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 	return e.deleted.Load(), errors.Join(append(failures, n.noteErasures(slices.Concat(done...)))...)
 }
 
-// eraseIn stays with a seat for as long as that makes progress. A bridge of release 0.4.0 does not say what it has done.
+// eraseIn stays with a seat for as long as that makes progress.
 func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Erasure, _ error) {
 	shard, seats := order.Shard, e.Map.Seated(order.Shard)
 	for seat, movedAt := 0, time.Now(); ; {
