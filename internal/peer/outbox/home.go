@@ -47,7 +47,7 @@ type home struct {
 	progressAt time.Duration
 	// flowsSince is when it last had no link, or was stalled.
 	flowsSince, reviewAt time.Duration
-	ghosts               map[string]ghost
+	ghosts               ghosts
 }
 
 func (h *home) addLane(now time.Duration, channel string) *lane {

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -13,9 +12,7 @@ const (
 	lineTime = time.Second
 	// wariestSends is how many sends a lane has in flight after a setback that was no refusal.
 	wariestSends = 8
-	// ghostTime is how long a send that was given up is remembered.
-	ghostTime = time.Minute
-	maxHint   = 10 * time.Second
+	maxHint      = 10 * time.Second
 )
 
 // lane is one channel's sends. The first few of them are in flight.
@@ -32,12 +29,6 @@ type lane struct {
 	restsUntil time.Duration
 	most, step int
 	setback    *wire.Problem
-}
-
-// ghost is a channel's last send that was given up while it could still be saved.
-type ghost struct {
-	*wire.Behind
-	forgetAt time.Duration
 }
 
 func (l *lane) push(send *Send) {
@@ -64,10 +55,7 @@ func (l *lane) behind(now time.Duration) *wire.Behind {
 		before := l.queue[l.sent-1].Frame
 		return &wire.Behind{Key: before.Key, Salt: before.Salt}
 	}
-	if g := l.home.ghosts[l.channel]; now < g.forgetAt {
-		return g.Behind
-	}
-	return nil
+	return l.home.ghosts.ahead(now, l.queue[0].Frame)
 }
 
 // rest starts a lane again a little later, for a problem that is its channel's alone.
@@ -139,7 +127,9 @@ func (h *home) settle(send *Send, ack *wire.Ack) {
 	if h.land(send); len(l.queue) == 0 {
 		h.dropLane(l)
 	}
-	l.takeTurn()
+	if l.takeTurn(); ack.Problem == nil {
+		h.ghosts.noteSaved(send.Frame)
+	}
 	h.finish(send, ack)
 }
 
@@ -173,12 +163,6 @@ func (h *home) giveUp(now time.Duration, l *lane) {
 		h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s", cause.Detail).WithRetry(time.Second))
 		return
 	}
-	maps.DeleteFunc(h.ghosts, func(_ string, g ghost) bool { return now >= g.forgetAt })
-	for _, send := range l.queue {
-		for _, made := range send.open {
-			lapsesMs := max(made.expiresMs, h.ghosts[l.channel].GetLapsesMs())
-			h.ghosts[l.channel] = ghost{&wire.Behind{Key: send.Frame.Key, Salt: send.Frame.Salt, LapsesMs: lapsesMs}, now + ghostTime}
-		}
-	}
+	h.ghosts.add(now, l)
 	h.refuseFrom(l.queue[0], wire.Problemf(wire.Code_CODE_UNKNOWN, "no bridge confirmed the send").WithRetry(retryHint))
 }

@@ -148,7 +148,7 @@ func (o *Outbox) laneOf(now time.Duration, channel string) *lane {
 	at := o.homeOf(channel)
 	h := o.homes[at.Shard]
 	if h == nil || h.Home != at {
-		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, ghosts: map[string]ghost{}}
+		h = &home{Outbox: o, Home: at, pace: pace{quickest: farBridges}, ghosts: ghosts{}}
 		o.homes[at.Shard] = h
 	}
 	l := h.lanes.Get(channel)

@@ -1,0 +1,71 @@
+package outbox
+
+import (
+	"maps"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// ghostTime is how long sends that were given up are remembered.
+const ghostTime = time.Minute
+
+// ghost is a channel's sends that were given up together while they could still be saved. What follows them is
+// saved only behind the last, or once their attempts have lapsed.
+//
+// A repeat of the first need not wait. If it is saved, the first's own attempts find their key used, and
+// the others' can only be saved behind the first's salt, which the repeat does not have.
+type ghost struct {
+	// Later sends go behind last. They themselves went behind before.
+	last, before *wire.Behind
+	// keys are theirs, in order, from the first that no repeat has settled.
+	keys     []string
+	forgetAt time.Duration
+}
+
+func (g ghost) firstIs(send *wire.Send) bool { return len(g.keys) > 0 && g.keys[0] == send.Key }
+
+// ghosts are by channel.
+type ghosts map[string]ghost
+
+// ahead returns what a send that is first in its lane may only be saved behind.
+func (all ghosts) ahead(now time.Duration, send *wire.Send) *wire.Behind {
+	switch g := all[send.Channel]; {
+	case now >= g.forgetAt:
+		return nil
+	case g.firstIs(send):
+		return g.before
+	default:
+		return g.last
+	}
+}
+
+// add remembers a lane's sends, up to the last that has an attempt open.
+func (all ghosts) add(now time.Duration, l *lane) {
+	maps.DeleteFunc(all, func(_ string, g ghost) bool { return now >= g.forgetAt })
+	before := all[l.channel].last
+	lapsesMs := before.GetLapsesMs()
+	var keys []string
+	for _, send := range l.queue {
+		if keys = append(keys, send.Frame.Key); len(send.open) == 0 {
+			continue
+		}
+		for _, made := range send.open {
+			lapsesMs = max(lapsesMs, made.expiresMs)
+		}
+		last := &wire.Behind{Key: send.Frame.Key, Salt: send.Frame.Salt, LapsesMs: lapsesMs}
+		all[l.channel] = ghost{last, before, keys, now + ghostTime}
+	}
+}
+
+// noteSaved takes the word that a send's key names a message.
+func (all ghosts) noteSaved(send *wire.Send) {
+	g := all[send.Channel]
+	if !g.firstIs(send) {
+		return
+	}
+	if g.keys = g.keys[1:]; len(g.keys) == 0 {
+		g.last = g.before
+	}
+	all[send.Channel] = g
+}
