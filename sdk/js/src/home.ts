@@ -1,7 +1,7 @@
 import { fromProblem, ShardlineError } from "./errors.js";
 import { type Ack, Code, type Problem } from "./gen/wire_pb.js";
 import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
-import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES, Pace } from "./pace.js";
+import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
 import type { Moment, Sender } from "./sender.js";
 import type { Draft } from "./statements.js";
 
@@ -9,8 +9,6 @@ import type { Draft } from "./statements.js";
 const ATTEMPT_LIFE_MS = 15_000;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 32;
-/** Keeps the attempts to all homes inside a bridge's bound for a link. */
-const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
 /**
  * A stalled home has one post in flight, since the silence may be a queue that repeats would lengthen.
  * A far client has up to this, since the others would lose a round trip of up to FARTHEST_MS.
@@ -51,6 +49,8 @@ const ends = (slot: Slot<Draft>, problem: Problem) =>
  */
 export class Home<T extends Draft, L> {
   readonly lanes = new Map<string, Lane<T>>();
+  /** The home whose last turn at the links is the earliest goes first. */
+  lastTurn = 0;
   private readonly pace = new Pace();
   private link?: unknown;
   /** `slowRounds` counts the repeats at the slowest pace, which the links take in turn. */
@@ -61,7 +61,7 @@ export class Home<T extends Draft, L> {
   /** The attempts that posts wait for, and their size. The leader holds those up to `held`, and `unheld` has the rest. */
   private flight: Attempt<T>[] = [];
   private unheld: Attempt<T>[] = [];
-  private flying = 0;
+  flying = 0;
   private held = 0;
   /** The last word about the oldest of those. */
   private progressAt = 0;
@@ -182,16 +182,27 @@ export class Home<T extends Draft, L> {
   private hasRoom({ now, rttMs }: Moment<L>, doubted: boolean): boolean {
     let room = doubted ? this.pace.limit : this.pace.window(now);
     if (this.stall) room = Math.min(room, 1 + (SCOUT_BYTES * Math.min(rttMs, FARTHEST_MS)) / FARTHEST_MS);
-    else if (this.sender.flying >= ALL_FLIGHT_BYTES) room = Math.min(room, LEAST_FLIGHT_BYTES);
     return this.flying < room;
+  }
+
+  /** Each home may have a few posts in flight. For more they take turns at the links. */
+  private takeRoom({ post }: Slot<T>, { now, primary, standby, roomOn }: Moment<L>): boolean {
+    if (this.flying + bytesOf(post) <= LEAST_FLIGHT_BYTES) return true;
+    const link = !this.stall && this.link === standby ? standby : primary;
+    if (link !== undefined && this.sender.takeTurn(this, roomOn(link))) return true;
+    // The wait for a turn is not the home's silence.
+    if (this.stall && this.flying === 0) this.stall.scoutAt = now + this.pace.patienceMs(now);
+    return false;
   }
 
   private fill(moment: Moment<L>): void {
     while (this.hasRoom(moment, this.doubts.length > 0)) {
-      const lane = this.doubts.shift() ?? this.turns.shift();
-      if (!lane) return;
+      const line = this.doubts.length > 0 ? this.doubts : this.turns;
+      const lane = line[0];
+      const slot = lane?.next;
+      if (!lane || (slot && !settled(slot) && !this.takeRoom(slot, moment))) return;
+      line.shift();
       lane.inTurn = false;
-      const slot = lane.next;
       if (!slot) continue;
       if (!settled(slot)) this.launch(slot, moment);
       lane.sent++;
@@ -281,7 +292,8 @@ export class Home<T extends Draft, L> {
   /** The home's one timer for what may be lost. */
   private resendAt({ rttMs, uploadingUntil }: Moment<L>): number {
     if (this.stall) return Math.max(this.stall.scoutAt, uploadingUntil);
-    const since = Math.max(oldest(this.unheld, this.held)?.at ?? Infinity, this.progressAt);
+    const unheld = oldest(this.unheld, this.held);
+    const since = unheld ? Math.max(unheld.at, this.progressAt, this.sender.queuedUntil(unheld)) : Infinity;
     const first = oldest(this.flight, 0);
     const heldUntil = first && first.number <= this.held ? first.at + HELD_PATIENCE_MS : Infinity;
     return Math.max(Math.min(since + this.pace.patienceMs(since), heldUntil) + ACK_ROUND_TRIPS * rttMs, uploadingUntil);

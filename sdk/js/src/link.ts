@@ -4,6 +4,7 @@ import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "./frames
 import type { Grant } from "./grants.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { proofStatement } from "./statements.js";
+import { Upload } from "./upload.js";
 
 /** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
 const MAX_UNREAD_BYTES = 32 << 20;
@@ -62,6 +63,7 @@ export class Link {
   closed = false;
   /** The newest grant that has provably reached the bridge. */
   grant?: Grant;
+  readonly upload = new Upload();
 
   private readonly socket: Socket;
   private readonly reader = new FrameReader();
@@ -101,13 +103,18 @@ export class Link {
   }
 
   send(frame: Outgoing): void {
-    if (!this.closed) this.socket.send(encodeFrame(frame));
+    if (this.closed) return;
+    const encoded = encodeFrame(frame);
+    this.socket.send(encoded);
+    if (this.upload.wrote(encoded.length) && this.welcomed) this.ping();
   }
 
   ping(): void {
     this.pingedAt = performance.now();
     this.askedAt ??= this.pingedAt;
-    this.send({ case: "ping", value: { stamp: BigInt(Math.ceil(this.pingedAt)), lagMs: this.lagMs } });
+    const stamp = Math.ceil(this.pingedAt);
+    this.upload.pinged(stamp);
+    this.send({ case: "ping", value: { stamp: BigInt(stamp), lagMs: this.lagMs } });
     this.lagMs = 0;
   }
 
@@ -172,6 +179,7 @@ export class Link {
   private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
     if (frame.case === "beat" && frame.value.echo > 0n) {
       this.askedAt = undefined;
+      this.upload.answered(Number(frame.value.echo), arrivedAt);
       this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
       this.rttMs = this.leastMs;
       if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;

@@ -99,6 +99,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private admitting: Promise<unknown> = Promise.resolve();
   /** Set while attempts wait for a signature, since they must leave in the order in which they were made. */
   private signing?: Promise<void>;
+  private signingBytes = 0;
   private lastNumber = 0;
   private readonly restored = new WeakSet<Entry>();
   private bytes = 0;
@@ -265,8 +266,10 @@ export class Outbox implements Decisions<Entry, Link> {
       return;
     }
     const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
+    this.signingBytes += payload.length;
     const sent = Promise.allSettled([signed, this.signing])
       .then(([result]) => {
+        this.signingBytes -= payload.length;
         if (this.signing === sent) this.signing = undefined;
         if (result.status === "rejected" || this.closed) return;
         if (entry.salt === salt) [entry.signature, entry.signsAnew] = [result.value, false];
@@ -327,6 +330,8 @@ export class Outbox implements Decisions<Entry, Link> {
       link?.welcomed ? link : undefined,
     );
     const uploadingUntil = Math.max(primary?.uploadingAt ?? -Infinity, standby?.uploadingAt ?? -Infinity) + UPLOAD_MS;
-    return { now, networkMs: this.uplink.steadyMs(now), rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil };
+    const roomOn = (link: Link) => link.upload.room(now) - this.signingBytes;
+    const networkMs = this.uplink.steadyMs(now);
+    return { now, networkMs, rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil, roomOn };
   }
 }

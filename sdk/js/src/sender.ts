@@ -4,7 +4,11 @@ import type { ShardlineError } from "./errors.js";
 import type { Ack } from "./gen/wire_pb.js";
 import { Home } from "./home.js";
 import { type Attempt, type Behind, Lane } from "./lane.js";
+import { bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 import type { Draft } from "./statements.js";
+
+/** Keeps the attempts to all homes inside a bridge's bound for a link. */
+const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
 
 /** The terms on which the home may save an attempt. */
 export interface Terms {
@@ -28,6 +32,8 @@ export interface Moment<L> {
   standby?: L;
   /** Until when a large frame counts as still on its way to a bridge. */
   uploadingUntil: number;
+  /** The bytes that may still be written to a link. */
+  roomOn(link: L): number;
 }
 
 /** What a sender has decided. */
@@ -58,6 +64,11 @@ export class Sender<T extends Draft, L> {
   /** The bytes in flight to all homes. */
   flying = 0;
   private readonly homes = new Map<number, Home<T, L>>();
+  /** Counts the turns at the links, and whether a home has been denied one in this tick. */
+  private turns = 0;
+  private crowded = false;
+  /** The last large attempt of which there was word. Later ones may have been queued behind it. */
+  private passed = { number: 0, at: 0 };
 
   constructor(
     readonly out: Decisions<T, L>,
@@ -88,13 +99,38 @@ export class Sender<T extends Draft, L> {
   }
 
   tick(moment: Moment<L>): void {
-    for (const home of this.homes.values()) if (home.lanes.size > 0) home.tick(moment);
+    const busy = [...this.homes.values()].filter((home) => home.lanes.size > 0);
+    this.crowded = false;
+    for (const home of busy.sort((a, b) => a.lastTurn - b.lastTurn)) home.tick(moment);
+  }
+
+  /**
+   * Whether a home may have more than a few posts in flight. What it has there already counts against
+   * it only while another waits, since its own pace bounds that.
+   */
+  takeTurn(home: Home<T, L>, linkRoom: number): boolean {
+    const fits = this.flying < ALL_FLIGHT_BYTES || this.flying - this.scouting < ALL_FLIGHT_BYTES;
+    if (!fits || linkRoom + (this.crowded ? 0 : home.flying) <= 0) {
+      this.crowded = true;
+      return false;
+    }
+    home.lastTurn = ++this.turns;
+    return true;
+  }
+
+  /** Until when an attempt may have waited behind those to other homes. */
+  queuedUntil(made: Attempt<T>): number {
+    return made.number > this.passed.number ? this.passed.at : 0;
   }
 
   /** Takes the answer to an attempt, or the word that it is held. A tick must follow. */
   takeAck(ack: Ack, moment: Moment<L>): void {
     const made = this.attempts.get(Number(ack.attempt));
-    if (made) this.homeFor(made.slot.post.channel).take(made, ack, moment);
+    if (!made) return;
+    const { number, slot } = made;
+    if (bytesOf(slot.post) > LEAST_FLIGHT_BYTES && number > this.passed.number)
+      this.passed = { number, at: moment.now };
+    this.homeFor(slot.post.channel).take(made, ack, moment);
   }
 
   /** The bytes in flight to the homes that are stalled. */

@@ -31,7 +31,8 @@ export class Sending {
   get moment(): Moment<number> {
     const { now, rttMs } = this;
     const networkMs = this.offsetMs + now;
-    return { now, rttMs, networkMs, primary: this.links[0], standby: this.links[1], uploadingUntil: 0 };
+    const [primary, standby] = this.links;
+    return { now, rttMs, networkMs, primary, standby, uploadingUntil: 0, roomOn: () => Infinity };
   }
 
   post(channel: string, key: string, bytes = 1000, restored = false): Draft {

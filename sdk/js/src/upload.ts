@@ -1,0 +1,49 @@
+/** A ping follows this many bytes. */
+const PROBE_BYTES = 32 << 10;
+/** What may wait for a link whose pace is not known. */
+const LEAST_BYTES = 160 << 10;
+/** Beyond that, what it has carried in this long. */
+const QUEUE_MS = 1000;
+
+/**
+ * Tells how much of what was written to a link has yet to cross it. A socket takes any amount, and what it
+ * says of its buffer leaves out the system's. But a bridge answers each ping as it reads it. It does no IO.
+ */
+export class Upload {
+  private written = 0;
+  private probed = 0;
+  private arrived = 0;
+  private readonly pings: { stamp: number; written: number }[] = [];
+  private readonly carried: { at: number; bytes: number }[] = [];
+
+  /** Returns whether a ping is to follow. */
+  wrote(bytes: number): boolean {
+    this.written += bytes;
+    return this.written - this.probed >= PROBE_BYTES;
+  }
+
+  pinged(stamp: number): void {
+    this.probed = this.written;
+    this.pings.push({ stamp, written: this.written });
+  }
+
+  /** Several pings may have one stamp. */
+  answered(stamp: number, now: number): void {
+    while ((this.pings[0]?.stamp ?? Infinity) < stamp) this.pings.shift();
+    const written = this.pings.shift()?.written ?? this.arrived;
+    this.forget(now);
+    this.carried.push({ at: now, bytes: written - this.arrived });
+    this.arrived = written;
+  }
+
+  /** The bytes that may still be written. It is negative if too many wait. */
+  room(now: number): number {
+    this.forget(now);
+    const lately = this.carried.reduce((sum, { bytes }) => sum + bytes, 0);
+    return Math.max(lately, LEAST_BYTES) - (this.written - this.arrived);
+  }
+
+  private forget(now: number): void {
+    while (now - (this.carried[0]?.at ?? now) > QUEUE_MS) this.carried.shift();
+  }
+}
