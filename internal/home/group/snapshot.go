@@ -73,12 +73,15 @@ func (t transfer) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error
 // sendPaced sends a run or pairs, and waits until the window has room for more.
 func (t transfer) sendPaced(w *window, packet *savepb.Packet) error {
 	packet.Shard = t.shard
-	w.sent(time.Since(t.host.started), packet.SizeVT())
+	w.sent(time.Now(), packet.SizeVT())
 	err := t.send(packet)
-	for err == nil && w.full() {
+	for err == nil && w.full(time.Now()) {
 		if _, err = readPacket(t.link, stallTime); err == nil {
-			w.stored(time.Since(t.host.started))
+			w.stored(time.Now())
 		}
+	}
+	if err == nil && w.bytes == 0 {
+		time.Sleep(w.rest(time.Now()))
 	}
 	return err
 }
