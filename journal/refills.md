@@ -25,7 +25,7 @@ kinds are small, and damage there still costs the database.
 ## Pacing
 
 A fixed rate would need a setting, and be wrong for most links. The sender instead keeps a window, which halves while the receiver's answers are 50 ms later
-than their best. That covers the receiver's disk too. In a model of four links, the refill took over 80% of what live traffic left.
+than their best. That covers the receiver's disk too. On a narrow link it also [rests](bugs/stress-refill-on-narrow-links-late.md). In a model of four links, the refill took over 80% of what live traffic left.
 
 ## Timings
 

@@ -113,7 +113,7 @@ export class Uplink implements LinkOwner {
     this.grants.tick(now);
     // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
     const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
-    this.watchdog.ignoredSince = tested && this.client.ignoredSince(tested);
+    this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
     if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now)) {
       this.giveUp(this.standby, now);
     }

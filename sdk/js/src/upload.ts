@@ -13,6 +13,7 @@ export class Upload {
   private written = 0;
   private probed = 0;
   private arrived = 0;
+  private answeredAt = 0;
   private readonly pings: { stamp: number; written: number }[] = [];
   private readonly carried: { at: number; bytes: number }[] = [];
 
@@ -33,7 +34,7 @@ export class Upload {
     const written = this.pings.shift()?.written ?? this.arrived;
     this.forget(now);
     this.carried.push({ at: now, bytes: written - this.arrived });
-    this.arrived = written;
+    [this.arrived, this.answeredAt] = [written, now];
   }
 
   /** The bytes that may still be written. It is negative if too many wait. */
@@ -41,6 +42,12 @@ export class Upload {
     this.forget(now);
     const lately = this.carried.reduce((sum, { bytes }) => sum + bytes, 0);
     return Math.max(lately, LEAST_BYTES) - (this.written - this.arrived);
+  }
+
+  /** Since when it has been full, and has carried nothing that a ping would show. */
+  stuckSince(now: number): number | undefined {
+    const asked = this.pings[0];
+    return asked && this.room(now) <= 0 ? Math.max(asked.stamp, this.answeredAt) : undefined;
   }
 
   private forget(now: number): void {

@@ -32,7 +32,7 @@ export class Watchdog {
   staleHomes: number[] = [];
   /** The primary has had no news of such a home, whether or not another seat has. */
   newsless = false;
-  /** Since when the primary has ignored a read's ping. It may be heard and yet be deaf. */
+  /** Since when the primary has ignored the ping of a read or an upload. It may be heard and yet be deaf. */
   ignoredSince?: number;
   /** When the standby last said that the primary's seat has fallen silent. */
   hintedAt = -Infinity;

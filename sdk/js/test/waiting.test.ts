@@ -5,6 +5,7 @@ import { type Ack, AckSchema, Code } from "../src/gen/wire_pb.js";
 import { Outbox, type Post } from "../src/outbox.js";
 import { Salts } from "../src/salts.js";
 import { loadSha256 } from "../src/sha256.js";
+import { Upload } from "../src/upload.js";
 import { numbered } from "./support/talk.js";
 
 const STEP_MS = 10;
@@ -60,6 +61,7 @@ class Rig {
   private link(frozen: () => boolean) {
     const link = {
       welcomed: true,
+      upload: new Upload(),
       rttMs: 2,
       uploadingAt: -Infinity,
       send: (frame: Outgoing) => {

@@ -7,7 +7,10 @@ import type { Identity } from "../src/identity.js";
 import { Link, type LinkOwner, type SocketClass } from "../src/link.js";
 import { type Moment, Sender } from "../src/sender.js";
 import type { Draft } from "../src/statements.js";
+import { Model } from "./model/model.js";
 import { ModelSocket, Way } from "./model/socket.js";
+import { type Fault, sleep } from "./support/one-fault.js";
+import { numbered } from "./support/talk.js";
 
 const PICTURE = new Uint8Array(100_000);
 
@@ -76,4 +79,18 @@ test.each([
     expect(longestQueueMs).toBeLessThan(2000);
     expect(tookMs).toBeLessThan((128 * PICTURE.length) / bytesPerMs + 3000);
   },
+);
+
+test.each<[string, Fault]>([
+  ["frozen", "frozen"],
+  ["deaf to its clients", { deaf: true, clients: true }],
+])("pictures that have filled the link to a primary that is %s are saved in time", (_, fault) =>
+  Model.play({}, async (model) => {
+    const client = await model.client("ada");
+    await sleep(3000);
+    await model.fail(client.status.bridge, fault);
+    const posts = await Promise.all(numbered("album", 12).map((channel) => client.send(channel, PICTURE)));
+    await sleep(5000);
+    expect(new Set(posts.map(({ state }) => state))).toEqual(new Set(["saved"]));
+  }),
 );
