@@ -16,6 +16,8 @@ const (
 	queueSamples  = 3
 	// pathMemory is how many counts it takes until a longer way passes for the usual one.
 	pathMemory = 512
+	// It does so sooner if levelCounts in a row are within levelSpread of each other. A queue would have moved with the slack.
+	levelCounts, levelSpread = 75, standingQueue / 5
 	// maxSlack is the most that beats are put off. A peer whose parent has gone is then still on time.
 	maxSlack = 1200 * time.Millisecond
 	// With each count, the slack rises by slackRise or falls by slackFall.
@@ -44,6 +46,19 @@ type path struct {
 	stamp  uint64
 	usual  time.Duration
 	queues [queueSamples]time.Duration
+	level  level
+}
+
+// level is the latest run of counts that took nearly the same time.
+type level struct {
+	least, most time.Duration
+	counts      int
+}
+
+func (l *level) add(took time.Duration) {
+	if *l = (level{min(l.least, took), max(l.most, took), l.counts + 1}); l.most-l.least > levelSpread {
+		*l = level{took, took, 1}
+	}
 }
 
 func (p *path) time(now time.Duration, census *wire.Census) {
@@ -54,6 +69,9 @@ func (p *path) time(now time.Duration, census *wire.Census) {
 	took := max(now-time.Duration(census.Echo), 1)
 	if p.usual == 0 || took < p.usual {
 		p.usual = took
+	}
+	if p.level.add(took); p.level.counts >= levelCounts {
+		p.usual = max(p.usual, p.level.least)
 	}
 	copy(p.queues[1:], p.queues[:])
 	p.queues[0] = took - p.usual

@@ -105,3 +105,16 @@ func TestAnEchoFromBeforeARestartIsNoMeasureOfTheWay(t *testing.T) {
 		t.Errorf("an idle bridge has a queue of %v, and puts its beats off by %v", s.Queue(), s.slack)
 	}
 }
+
+func TestAWayThatHasGrownLongerIsNoQueue(t *testing.T) {
+	for swing, queued := range map[time.Duration]bool{4 * time.Millisecond: false, 40 * time.Millisecond: true} {
+		s := calmSeat()
+		for second := range time.Duration(25) {
+			longer := 280*time.Millisecond + second%2*swing
+			s.run(time.Second, map[string]time.Duration{"b": longer, "c": longer})
+		}
+		if s.slack > 0 != queued || s.Queue() > 0 != queued {
+			t.Errorf("with a swing of %v the queue is %v, and the slack %v", swing, s.Queue(), s.slack)
+		}
+	}
+}

@@ -232,7 +232,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 		// TCP, TLS and Hello took a round trip each. A wait in line says nothing of that.
 		c.welcomed, c.pinged, c.failures, c.inLineUntil = true, now, 0, 0
 		if !waited {
-			u.measure(c, (now-c.opened)/3)
+			u.measure(now, c, (now-c.opened)/3)
 		} else if u.rtt == 0 {
 			u.ping(now, c)
 		}

@@ -59,3 +59,16 @@ func (u *Uplink) Lag() time.Duration {
 	}
 	return u.lag
 }
+
+// distanceDrift is how much slower than time a round trip may grow and still pass for a longer way.
+const distanceDrift = 1000
+
+// distance is the round trip without queues. Overload lengthens every sample too, so it takes minutes to rise.
+type distance struct{ rtt, at time.Duration }
+
+func (d *distance) note(now, sample time.Duration) {
+	if d.rtt != 0 {
+		sample = min(sample, d.rtt+(now-d.at)/distanceDrift)
+	}
+	d.rtt, d.at = max(sample, 1), now
+}

@@ -19,8 +19,9 @@ const (
 	promptTime = 500 * time.Millisecond
 	// calmQueue is what the pings of all its standbys at once cost such a bridge.
 	calmQueue = 100 * time.Millisecond
-	// longestPatience still leaves a delivery on time.
+	// longestPatience, less moveRoundTrips, still leaves a delivery on time.
 	longestPatience = 2500 * time.Millisecond
+	moveRoundTrips  = 4
 	flapMemory      = 20 * time.Second
 )
 
@@ -40,13 +41,14 @@ func (u *Uplink) slowness() time.Duration { return 2 * max(u.standby.queued-prom
 // primary. Overloaded bridges all turn stale and fresh again, each at its own moment, and they show it
 // by their queues and by having done so before.
 func (u *Uplink) stalePatience() time.Duration {
+	longest := max(longestPatience-moveRoundTrips*u.distance.rtt, electionTime)
 	switch {
 	case !u.primary.staleForChannels:
 		return 0
 	case u.primary.staleSince < u.crowding.flappingUntil:
-		return longestPatience
+		return longest
 	}
-	return min(max(8*(max(u.standby.queued, u.Lag())-calmQueue), 2*u.standby.slack, u.primary.slack), longestPatience)
+	return min(max(8*(max(u.standby.queued, u.Lag())-calmQueue), 2*u.standby.slack, u.primary.slack), longest)
 }
 
 // staleForLong reports whether the standby was last asked after the primary had been stale for some time.

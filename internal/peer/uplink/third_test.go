@@ -214,3 +214,49 @@ func TestAThirdSeatThatHasJustHelpedCanBeTriedOnceMore(t *testing.T) {
 		t.Errorf("4 s after the second freeze it is still on %s: %+v", u.primary.bridge.Name, u.Tally)
 	}
 }
+
+// leavesStaleBridge returns how long a peer stays with a primary that alone is stale, among bridges that all name their full slack.
+// Its round trips are those of before until 5 s, and of after from then on.
+func leavesStaleBridge(before, after time.Duration) time.Duration {
+	const staleAt = 40 * time.Second
+	p := &follower{}
+	u := onThreeBridges(p)
+	u.SetGrants([]string{"grant"})
+	var dialledAt time.Duration
+	for p.now = step; u.Tally.MovesStale == 0 && p.now < time.Minute; p.now += step {
+		rtt, dialled := before, p.last
+		if p.now > 5*time.Second {
+			rtt = after
+		}
+		beat := func(link wire.LinkID, echo uint64) {
+			frame := &wire.Beat{Echo: echo, DueMs: uint32(p.now.Milliseconds()), SlackMs: 1200}
+			if link == 1 && p.now >= staleAt {
+				frame.Stale = []uint32{0}
+			}
+			u.Receive(p.now, link, wire.Wrap(frame))
+		}
+		if u.Tick(p.now); p.last > dialled {
+			dialledAt = p.now
+		}
+		if c := u.find(p.last); c != nil && !c.welcomed && p.now >= dialledAt+3*rtt {
+			u.Receive(p.now, p.last, wire.Wrap(&wire.Welcome{}))
+		}
+		if u.primary.welcomed && p.now%time.Second == 0 {
+			beat(u.primary.link, 0)
+		}
+		for ; len(p.waiting) > 0 && p.now >= p.waiting[0].at+rtt; p.waiting = p.waiting[1:] {
+			beat(p.waiting[0].link, 1)
+		}
+	}
+	return p.now - staleAt
+}
+
+func TestAFarPeerLeavesAStaleBridgeInTimeForItsMove(t *testing.T) {
+	const far = 300 * time.Millisecond
+	if stayed := leavesStaleBridge(far, far); stayed < electionTime || stayed > 2*time.Second {
+		t.Errorf("far from its bridges it stayed for %v", stayed)
+	}
+	if stayed := leavesStaleBridge(0, far); stayed < 2400*time.Millisecond || stayed > 3*time.Second {
+		t.Errorf("behind a queue it stayed for %v", stayed)
+	}
+}

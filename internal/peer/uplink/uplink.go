@@ -104,6 +104,7 @@ type Uplink struct {
 	// movedAt is when a standby last took over.
 	movedAt  time.Duration
 	rtt, lag time.Duration
+	distance distance
 	search   search
 	// clock is network time less the driver's.
 	clock time.Duration

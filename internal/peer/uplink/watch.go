@@ -203,7 +203,7 @@ func (u *Uplink) beat(now time.Duration, c *conn, beat *wire.Beat) {
 	case beat.Echo != 0:
 		c.awaited, c.answeredAt = false, now
 		c.queued = min(now-c.pinged-min(c.rtt, maxRTT), overloadGrace)
-		u.measure(c, now-c.pinged)
+		u.measure(now, c, now-c.pinged)
 		if c == &u.standby && now-u.slowness()-c.slack >= u.doubtAt() {
 			u.drop(now, &u.primary, 0)
 		} else if c == &u.primary {
@@ -248,7 +248,8 @@ func (u *Uplink) noteStale(now time.Duration, c *conn, beat *wire.Beat) {
 }
 
 // measure judges a sample by its own link's round trip, since the standby may be much nearer.
-func (u *Uplink) measure(c *conn, sample time.Duration) {
+func (u *Uplink) measure(now time.Duration, c *conn, sample time.Duration) {
+	u.distance.note(now, sample)
 	if usual := cmp.Or(c.rtt, u.rtt); c == &u.primary && usual != 0 {
 		u.noteLag((sample - usual) / 2)
 	}
