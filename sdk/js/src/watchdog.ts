@@ -25,6 +25,8 @@ const PROMPT_MS = 500;
 /** Overloaded bridges all turn stale and fresh again, each at its own moment. After two such times, staleness must last. */
 const FLAP_MEMORY_MS = 20_000;
 const FLAP_PATIENCE_MS = 2500;
+/** What a move takes comes off that, so that a delivery is still on time. */
+const MOVE_ROUND_TRIPS = 4;
 
 /** Judges the primary link against the standby. It does no IO. */
 export class Watchdog {
@@ -94,7 +96,7 @@ export class Watchdog {
   /** The standby has answered a probe, with those of this client's homes that are stale there. */
   shouldSwitch(primary: Timings, standbyStale: number[], now: number): boolean {
     if (this.silent(primary, now - this.slownessMs)) return true;
-    if (this.flapping(now)) return false;
+    if (this.flapping(now, primary.rttMs)) return false;
     const fresher =
       standbyStale.length < this.staleHomes.length || standbyStale.every((home) => !this.staleHomes.includes(home));
     return this.staleHomes.length > 0 && fresher && now - this.switchedAt > STALE_SWITCH_GAP_MS;
@@ -133,7 +135,8 @@ export class Watchdog {
   }
 
   /** Whether the primary's staleness may only be overload, which passes. */
-  private flapping(now: number): boolean {
-    return now - this.staleSince < (this.staleSince < this.flappingUntil ? FLAP_PATIENCE_MS : this.slackMs);
+  private flapping(now: number, rttMs = 0): boolean {
+    const longestMs = Math.max(FLAP_PATIENCE_MS - MOVE_ROUND_TRIPS * rttMs, ELECTION_MS);
+    return now - this.staleSince < Math.min(this.staleSince < this.flappingUntil ? Infinity : this.slackMs, longestMs);
   }
 }

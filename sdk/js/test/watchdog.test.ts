@@ -73,3 +73,10 @@ test("a primary that has announced a queue is given that much longer, until its 
   watchdog.noteSlack(0, false);
   expect(verdicts()).toEqual([true, true]);
 });
+
+test("a far client leaves a primary that keeps turning stale in time for its move", () => {
+  const watchdog = new Watchdog();
+  for (const [i, homes] of [[2], [], [2], [], [2]].entries()) watchdog.primaryReported(homes, 1000 * i);
+  const leaves = (rttMs: number, now: number) => watchdog.shouldSwitch({ ...heardAt(now), rttMs }, [], now);
+  expect([leaves(300, 5200), leaves(300, 5400), leaves(2, 5400), leaves(2, 6500)]).toEqual([false, true, false, true]);
+});
