@@ -67,7 +67,9 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 		counted = all
 	} else if afterFlood {
 		// The pressure that follows a flooder's bursts is not its neighbours' doing.
-		counted.burst = 2 * burst
+		// The flood makes room for a large post, since small ones would never leave any.
+		together.cost = min(together.cost, surge.PacketBytes+ordinaryPost)
+		counted.burst, counted.cost = 2*burst, together.cost
 	}
 	if surgeWait := counted.wait(now); r.weather.Pressure == 0 {
 		counted.promised = 0
@@ -78,13 +80,13 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 		if wait > 0 {
 			return overloaded(over, wait)
 		}
-		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods {
+		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods && !u.floods(now) {
 			together.spent += together.cost
 		}
 	}
 	if excused {
 		excuse.spent += excuse.cost
 	}
-	c.habit.Add(now, &r.weather, together.cost)
+	c.habit.Add(now, &r.weather, all.cost)
 	return nil
 }

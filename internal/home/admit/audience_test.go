@@ -138,3 +138,36 @@ func TestAFloodThatIsSpreadTooThinToShowShutsNoNeighbourOut(t *testing.T) {
 		t.Errorf("a neighbour got %v", o)
 	}
 }
+
+// floodedQuietly has a quiet channel under full pressure, and returns what floods it for a time.
+func floodedQuietly() (*rig, func(time.Duration)) {
+	r := newRig(nil)
+	r.audience = 5000
+	r.SetPressure(r.clock, 1)
+	flood := func(span time.Duration) { r.flood(span, func() string { return "mallory" }, false) }
+	flood(2 * time.Second)
+	return r, flood
+}
+
+func TestAFloodersSendsInDoubtAreNotChargedToItsNeighbours(t *testing.T) {
+	r, flood := floodedQuietly()
+	for range 8 {
+		r.clock += time.Second / 4
+		r.post("mallory", "square", 1024, true)
+	}
+	for i := range 3 {
+		if flood(100 * time.Millisecond); !r.post(fmt.Sprint("neighbour", i), "square", 1024, false).saved() {
+			t.Errorf("post %d of the neighbours was refused", i)
+		}
+	}
+}
+
+func TestBesideAFloodALargePostNeitherStarvesNorShutsOthersOut(t *testing.T) {
+	r, flood := floodedQuietly()
+	for i, bytes := range []int{1024, 1024, 128 << 10, 1024} {
+		if o := r.post(fmt.Sprint("neighbour", i), "square", bytes, false); !o.saved() {
+			t.Errorf("post %d of the neighbours got %v", i, o)
+		}
+		flood(time.Second)
+	}
+}
