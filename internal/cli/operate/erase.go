@@ -21,6 +21,8 @@ const (
 	// erasePatience without progress gives a shard up. It outlasts an election and any retry hint.
 	erasePatience = 30 * time.Second
 	eraseRetry    = 100 * time.Millisecond
+	// Each order looks through the whole shard, so it names as many users as fit a frame.
+	usersAnOrder = 10_000
 )
 
 // eraser deletes users' messages, and notes in the folder what it has done.
@@ -51,14 +53,20 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 // RepeatErasures deletes again what a force has brought back of the users who were erased from this folder.
 func (n *Network) RepeatErasures(ctx context.Context) (deleted uint64, err error) {
 	erasures, err := n.readErasures()
-	orders, due := make([][]*wire.Erase, len(n.Map.Shards)), false
+	due := map[uint32][]*wire.Erasure{}
 	for _, e := range erasures {
-		if int(e.Shard) < len(orders) && e.Epoch < n.Map.Shards[e.Shard].Epoch {
-			orders[e.Shard], due = append(orders[e.Shard], &wire.Erase{Shard: e.Shard, Again: &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs}}), true
+		if int(e.Shard) < len(n.Map.Shards) && e.Epoch < n.Map.Shards[e.Shard].Epoch {
+			due[e.Shard] = append(due[e.Shard], &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs})
 		}
 	}
-	if err != nil || !due {
+	if err != nil || len(due) == 0 {
 		return 0, err
+	}
+	orders := make([][]*wire.Erase, len(n.Map.Shards))
+	for shard, all := range due {
+		for some := range slices.Chunk(all, usersAnOrder) {
+			orders[shard] = append(orders[shard], &wire.Erase{Shard: shard, Again: some})
+		}
 	}
 	return n.carryOut(ctx, orders)
 }
@@ -86,7 +94,13 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 					// A bridge of release 0.4.0 does not say.
 					last = &wire.Erasure{User: order.User, Epoch: n.Map.Shards[shard].Epoch, ThroughMs: time.Now().UnixMilli()}
 				}
-				done[shard] = append(done[shard], erasure{last.User, order.Shard, last.Epoch, last.ThroughMs})
+				users := order.Again
+				if users == nil {
+					users = []*wire.Erasure{last}
+				}
+				for _, one := range users {
+					done[shard] = append(done[shard], erasure{one.User, order.Shard, last.Epoch, one.ThroughMs})
+				}
 			}
 		})
 	}

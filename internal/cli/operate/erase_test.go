@@ -3,6 +3,7 @@ package operate
 import (
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-func TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone(t *testing.T) {
+// ledBy returns a network of one shard in epoch 2, whose leader gives one order an answer and is then gone.
+func ledBy(t *testing.T, answer *wire.Erased) *Network {
 	dir, key := t.TempDir(), identity.Generate()
 	issuer, unmade := keyfile.ReadOrCreate(filepath.Join(dir, IssuerKeyFile))
 	listener, taken := net.Listen("tcp", "127.0.0.1:0")
@@ -21,19 +23,34 @@ func TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone(t *testing.T) {
 	if unmade != nil || taken != nil || err != nil {
 		t.Fatal(unmade, taken, err)
 	}
-	defer listener.Close()
 	go func() {
+		defer listener.Close()
 		if conn, err := listener.Accept(); err != nil {
 			return
 		} else if l, err := endpoint.Accept(t.Context(), conn); err == nil {
-			l.Send(&wire.Erased{Deleted: 1})
+			l.Send(answer)
 			_ = l.Serve(func(*wire.Frame) error { return nil })
 		}
 	}()
 	draft := draftOf(3, 3, 0)
 	draft.Issuers, draft.Shards = []identity.Key{identity.Of(issuer)}, []netmap.Shard{{Seats: [netmap.Seats]string{"b0", "b1", "b2"}, Epoch: 2}}
 	draft.Bridges[0].Key, draft.Bridges[0].Address = identity.Of(key), listener.Addr().String()
-	n, began := &Network{Dir: dir, Map: &draft}, time.Now()
+	return &Network{Dir: dir, Map: &draft}
+}
+
+func TestAllErasuresAreRepeatedInOneOrder(t *testing.T) {
+	n := ledBy(t, &wire.Erased{Done: &wire.Erasure{Epoch: 2}})
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}, {"bob", 0, 0, 7}}); err != nil {
+		t.Fatal(err)
+	}
+	_, failed := n.RepeatErasures(t.Context())
+	if all, err := n.readErasures(); failed != nil || err != nil || !slices.Equal(all, []erasure{{"ada", 0, 2, 5}, {"bob", 0, 2, 7}}) {
+		t.Errorf("the folder has %+v: %v, %v", all, failed, err)
+	}
+}
+
+func TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone(t *testing.T) {
+	n, began := ledBy(t, &wire.Erased{Deleted: 1}), time.Now()
 	if _, err := n.carryOut(t.Context(), [][]*wire.Erase{{{User: "ada"}}}); err != nil {
 		t.Fatal(err)
 	}

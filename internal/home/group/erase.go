@@ -3,7 +3,7 @@ package group
 import (
 	"context"
 	"crypto/rand"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/store"
@@ -23,19 +23,20 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
 	done := &wire.Erasure{User: order.User, ThroughMs: now.groupMs, Epoch: now.Epoch}
-	if again := order.Again; again != nil {
-		done.User, done.ThroughMs = again.User, again.ThroughMs
+	throughMs := map[string]int64{order.User: math.MaxInt64}
+	if len(order.Again) > 0 {
+		clear(throughMs)
+	}
+	for _, again := range order.Again {
+		throughMs[again.User] = again.ThroughMs
 	}
 	var posts []store.Post
 	var next []byte
 	if problem == nil {
 		problem = s.read(now.Epoch, func() (err error) {
-			posts, next, err = s.disk.PostsBy(done.User, order.From)
+			posts, next, err = s.disk.PostsBy(throughMs, order.From)
 			return err
 		})
-	}
-	if order.Again != nil {
-		posts = slices.DeleteFunc(posts, func(post store.Post) bool { return post.ID.Stamp().UnixMilli() > done.ThroughMs })
 	}
 	type result struct {
 		id      chain.ID

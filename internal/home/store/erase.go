@@ -81,9 +81,9 @@ type Post struct {
 	ID      chain.ID
 }
 
-// PostsBy looks through some of the records for a user's messages that have their payloads. It starts at
-// from, and returns where to go on, or nil at the end. That place means the same at every seat.
-func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, err error) {
+// PostsBy looks through some of the records for users' messages, each through a time, that have their payloads. It
+// starts at from, and returns where to go on, or nil at the end. That place means the same at every seat.
+func (s *Shard) PostsBy(throughMs map[string]int64, from []byte) (posts []Post, next []byte, err error) {
 	const maxPosts, maxBytes = 256, 64 << 20
 	lower, upper := s.bounds(kindRecord)
 	size := 0
@@ -93,7 +93,7 @@ func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, er
 			return false, nil
 		}
 		record, _, err := decodeRecord(value)
-		if err != nil || string(record.User()) != user || record.Erased() || !record.Deletes().IsZero() {
+		if err != nil || record.ID().Stamp().UnixMilli() > throughMs[string(record.User())] || record.Erased() || !record.Deletes().IsZero() {
 			return true, err
 		}
 		_, name, _, err := parseRecordKey(key)

@@ -4830,8 +4830,8 @@ type Erase struct {
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The last answer's next, from any seat, or empty at the start.
 	From []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	// In place of user, for an order that is repeated. A bridge that does not know this field thus deletes nothing.
-	Again         *Erasure `protobuf:"bytes,4,opt,name=again,proto3" json:"again,omitempty"`
+	// In place of user, for orders that are repeated. A bridge that does not know this field thus deletes nothing.
+	Again         []*Erasure `protobuf:"bytes,4,rep,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4887,7 +4887,7 @@ func (x *Erase) GetFrom() []byte {
 	return nil
 }
 
-func (x *Erase) GetAgain() *Erasure {
+func (x *Erase) GetAgain() []*Erasure {
 	if x != nil {
 		return x.Again
 	}
@@ -4960,7 +4960,8 @@ type Erased struct {
 	Problem *Problem               `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
 	Deleted uint64                 `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Empty once the whole shard has been looked through.
-	Next          []byte   `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// For orders that are repeated, only its epoch counts.
 	Done          *Erasure `protobuf:"bytes,4,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5815,7 +5816,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12+\n" +
-	"\x05again\x18\x04 \x01(\v2\x15.shardline.v1.ErasureR\x05again\"R\n" +
+	"\x05again\x18\x04 \x03(\v2\x15.shardline.v1.ErasureR\x05again\"R\n" +
 	"\aErasure\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
