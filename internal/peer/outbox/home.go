@@ -116,7 +116,7 @@ func (h *home) fill(now time.Duration) {
 			return
 		}
 		l := (*line)[0]
-		if l.ready() && !h.takeRoom(l.queue[l.sent]) {
+		if l.ready() && !h.takeRoom(now, l.queue[l.sent]) {
 			return
 		}
 		if *line, l.inTurn = (*line)[1:], false; l.ready() {
@@ -151,12 +151,12 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	if h.lastAttempt++; h.lastAttempt == 1 {
 		h.beganAt = now
 	}
-	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.allFlying)
+	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
 	if send.Frame.Salt == nil && h.Salts != nil {
 		send.Frame.Salt = h.Salts.For(send.Frame, h.uplink.NetworkMs(now))
 	}
 	made := &attempt{
-		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying,
+		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
 		expiresMs: h.groupMs(now + life), epoch: h.Epoch, term: h.term,
 	}
 	h.attempts[made.number], send.open = made, append(send.open, made)
@@ -299,6 +299,7 @@ func (h *home) tick(now time.Duration) {
 		}
 	}
 	if h.lanes.Len() > 0 && now >= h.resendAt() {
+		h.noteSilence(now)
 		h.scout(now)
 	}
 	h.fill(now)

@@ -70,7 +70,7 @@ func (h *home) rest(now time.Duration, l *lane, problem *wire.Problem) {
 
 // review wakes a lane that has rested, and ends its sends that are out of time.
 func (h *home) review(now time.Duration, l *lane) {
-	if now >= l.queue[0].addedAt+Patience {
+	if now >= l.queue[0].addedAt+Patience || h.missesItsTurn(now, l) {
 		h.giveUp(now, l)
 		return
 	}

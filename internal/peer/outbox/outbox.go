@@ -69,12 +69,12 @@ type attempt struct {
 	send   *Send
 	link   wire.LinkID
 	at     time.Duration
-	// ahead is the bytes that were in flight to its home, with its own.
-	ahead     int
-	expiresMs int64
-	epoch     uint32
-	term      uint64
-	answered  bool
+	// ahead is the bytes that were in flight to its home, with its own, and allAhead those to all homes.
+	ahead, allAhead int
+	expiresMs       int64
+	epoch           uint32
+	term            uint64
+	answered        bool
 }
 
 // Outbox holds a peer's unsettled sends.
@@ -163,6 +163,10 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 	if o.sends >= maxSends || o.bytes+send.bytes() > maxBytes {
 		send.Done(&wire.Ack{Problem: wire.Problemf(wire.Code_CODE_OVERLOADED, "too many sends are unsettled").WithRetry(retryHint)})
 		return
+	}
+	if o.sends == 0 {
+		// The link may be another by now.
+		o.fitting = 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
 	l := o.laneOf(now, send.Frame.Channel)
