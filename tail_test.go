@@ -70,3 +70,31 @@ func TestATailFromTheStartIsToldOfWhatExpiresBeforeItHasAnything(t *testing.T) {
 		}
 	})
 }
+
+func TestATailsCatchUpMakesNoLiveMessageLate(t *testing.T) {
+	t.Parallel()
+	config := testnet.Config{Shards: 8, Bridges: 3, RoundTrip: 2 * time.Millisecond, WindowBytes: 64 << 10, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		sender := n.Peer(t)
+		for i := range 100 {
+			stock(t, sender, fmt.Sprint("large", i), 1, 100_000)
+		}
+		peer := tailer(t, n, downlink(2000))
+		s, tail := subscribe(t, peer, "club", shardline.Now()), must(peer.Tail(t.Context(), shardline.TailStart))(t)
+		defer tail.Close()
+		go func() {
+			for _, err := range tail.Events(t.Context()) {
+				if err != nil {
+					return
+				}
+			}
+		}()
+		for i := 1; i <= 10; i++ {
+			began := time.Now()
+			post(t, sender, "club", i, i)
+			if expect(t, s, "club", i, i); time.Since(began) > 5*time.Second {
+				t.Fatalf("message %d took %v", i, time.Since(began))
+			}
+		}
+	})
+}

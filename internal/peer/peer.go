@@ -13,8 +13,6 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/link/hub"
 	"github.com/shardline/shardline/internal/peer/mesh"
@@ -55,7 +53,7 @@ type Peer struct {
 	endpoint  *link.Endpoint
 	checker   access.Checker
 	readSlots chan struct{}
-	tailRoom  *semaphore.Weighted
+	tailRoom  *tailRoom
 	// callers is for the frames of all who dial the peer, which anyone can.
 	callers *link.Allowance
 	started time.Time
@@ -89,7 +87,7 @@ func Start(config Config) (*Peer, error) {
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
-		tailRoom: semaphore.NewWeighted(tailRoomBytes),
+		tailRoom: newTailRoom(),
 		callers:  link.NewAllowance(wire.MaxFrameBytes),
 	}
 	attach := uplink.Config{

@@ -18,8 +18,9 @@ const (
 	// startTime is how long "the oldest that is kept" may wait for an answer. What expires after that is a gap.
 	startTime     = 5 * time.Second
 	liveTailBytes = 64 << 10
-	// tailRoomBytes bounds the answers that all of a peer's tails wait for, well within a link's queue.
-	tailRoomBytes = 4 << 20
+	// An answer of over queuedBytes that takes queuedTime, besides round trips, has queued on the link.
+	queuedBytes = 16 << 10
+	queuedTime  = time.Second
 )
 
 // Shards returns the number of shards, once the peer has a map.
@@ -81,7 +82,10 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 	if err := p.tailRoom.Acquire(ctx, room); err != nil {
 		return nil, err
 	}
-	defer p.tailRoom.Release(room)
+	askedAt := time.Now()
+	defer func() {
+		p.tailRoom.free(room, len(answer.GetMessages()) <= queuedBytes || time.Since(askedAt) < queuedTime+3*p.roundTrip())
+	}()
 	r, err := p.sendTail(request, standby)
 	if err != nil {
 		return nil, err

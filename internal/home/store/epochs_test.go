@@ -73,6 +73,18 @@ func TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs(t *testing.T) {
 	}
 }
 
+func TestAnotherHomesIDFromAnEpochThatTheShardSkippedIsResetToTheStart(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	s.saveInTerm()
+	s.force(2)
+	s.saveInTerm()
+	// Epoch 1 may have begun from a backup that had only the first message.
+	if got := s.locate(t, after(chain.NewID(stampOf(3), 6, 1, 4))); got != "reset to 0" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestAnIDThatManyForcesHaveKeptIsNotReset(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	s.saveInTerm()

@@ -73,11 +73,20 @@ func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, cut bool) {
 		end, had := f.view.endOf(id.Epoch())
 		return end, had && id.Stamp() > end
 	}
-	for _, force := range f.view.Progress.Ends {
+	ends := f.view.Progress.Ends
+	for n, force := range ends {
 		// The first gap from there lasts until the next epoch began to save.
 		end = chain.Stamp(force.Stamp)
 		i := slices.IndexFunc(f.gaps, func(gap apply.Gap) bool { return gap.After >= end })
 		if id.Stamp() > end && (i < 0 || id.Stamp() <= f.gaps[i].Until) {
+			next := f.epoch
+			if n+1 < len(ends) {
+				next = ends[n+1].Epoch
+			}
+			if next > force.Epoch+1 {
+				// The reader may have had an epoch between them, which can have left this chain anywhere.
+				return 0, true
+			}
 			return end, true
 		}
 	}
