@@ -249,3 +249,25 @@ func TestABridgeThatLostItsBansIsNotOneOfMost(t *testing.T) {
 		t.Error("the bridge admits nobody")
 	}
 }
+
+func TestBridgesWithTheFoldersOfAnOlderReleaseCountTowardsMost(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	m := network.Map
+	for _, b := range network.Bridges {
+		must(0, b.Close())(t)
+	}
+	for i, b := range m.Bridges {
+		if b.Name == m.Shards[0].Seats[0] {
+			continue
+		}
+		network.Restart(t, i, func(config *bridge.Config) {
+			// Release 0.4.0 had neither, unless someone was revoked.
+			must(0, errors.Join(os.RemoveAll(filepath.Join(config.Dir, "revocations.1")), os.RemoveAll(filepath.Join(config.Dir, "db", "epochs.1"))))(t)
+		})
+	}
+	testnet.Eventually(t, "the sound shard admits peers", func() bool {
+		_, welcomed := sayHello(t, network, m.Shards[1].Seats[0], "ada", time.Now())
+		return welcomed
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/bans"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -25,6 +26,8 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 	if b.bans.files = []banfile.File{banfile.In(cmp.Or(b.config.FS, vfs.Default), b.config.Dir)}; b.config.BansFile.Path != "" {
 		b.bans.files = append(b.bans.files, b.config.BansFile)
 	}
+	// Those releases marked no file as complete.
+	b.bans.vouching[b.name] = store.PredatesEpochs(b.bans.files[0].FS, b.config.Dir)
 	var all []*wire.Ban
 	held := make([]bans.Set, len(b.bans.files))
 	for i, file := range b.bans.files {

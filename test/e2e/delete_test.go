@@ -180,6 +180,20 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	restore()
 	wantTexts("kept")
 
+	// A check repeats what a force could not, whatever else is at fault.
+	c.AwaitHealthy()
+	noted := filepath.Join(c.Dir, "network.map.erasures.1")
+	orders := cluster.Must(os.ReadFile(noted))
+	must(os.Remove(noted))
+	restore()
+	c.AwaitHealthy()
+	must(os.WriteFile(noted, orders, 0o600))
+	wantTexts("secret, kept")
+	c.Bridges[2].Kill()
+	cluster.Eventually(t, func() error { return containing(networkIn(t, c.Dir, "check", "--wait", "0s").Stdout, "erased users again") })
+	wantTexts("kept")
+	c.Bridges[2].Start()
+
 	// What the user posts after the order outlasts its repeats.
 	c.AwaitHealthy()
 	cluster.Must(c.Open(c.Options("ada")).Send(patient(t), "club", []byte("later")))

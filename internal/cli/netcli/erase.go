@@ -32,8 +32,8 @@ func eraseCommand() *cobra.Command {
 	})
 }
 
-func repeatErasures(ctx context.Context, network *operate.Network) error {
-	deleted, err := network.RepeatErasures(ctx)
+func repeatErasures(ctx context.Context, network *operate.Network, survey operate.Survey) error {
+	deleted, err := network.RepeatErasures(ctx, survey)
 	if deleted > 0 {
 		say(fmt.Sprintf("deleted %d messages of erased users again", deleted))
 	}

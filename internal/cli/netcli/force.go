@@ -66,7 +66,7 @@ func forceCommand() *cobra.Command {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")
-		if err := repeatErasures(cmd.Context(), network); err != nil {
+		if err := repeatErasures(cmd.Context(), network, nil); err != nil {
 			warn([]string{err.Error()})
 		}
 		return nil

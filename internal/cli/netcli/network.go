@@ -162,11 +162,15 @@ func checkCommand() *cobra.Command {
 			return err
 		}
 		warn(survey.Warnings(network.Map))
-		if faults := survey.Faults(network.Map); len(faults) > 0 {
-			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
+		faults := survey.Faults(network.Map)
+		// An upgrade goes on only after a check has passed.
+		if err := repeatErasures(cmd.Context(), network, survey); errors.Is(err, operate.ErrOlderLeader) {
+			warn([]string{err.Error()})
+		} else if err != nil {
+			faults = append(faults, err.Error())
 		}
-		if err := repeatErasures(cmd.Context(), network); err != nil {
-			return err
+		if len(faults) > 0 {
+			return errors.New("the network is not at full strength:\n" + strings.Join(faults, "\n"))
 		}
 		say(fmt.Sprintf("all %d bridges hold map version %d and are cleared, and every shard has a leader", len(survey), network.Map.Version))
 		settle(cmd.Context(), network, survey)

@@ -25,6 +25,9 @@ const (
 	usersAnOrder = 10_000
 )
 
+// ErrOlderLeader means that erasures cannot be repeated yet.
+var ErrOlderLeader = errors.New("this leader runs a release before 0.5.0, and must be upgraded first")
+
 // eraser deletes users' messages, and notes in the folder what it has done.
 type eraser struct {
 	*Network
@@ -51,11 +54,12 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 }
 
 // RepeatErasures deletes again what a force has brought back of the users who were erased from this folder.
-func (n *Network) RepeatErasures(ctx context.Context) (deleted uint64, err error) {
+// Given a survey, it leaves out the shards that have no leader.
+func (n *Network) RepeatErasures(ctx context.Context, survey Survey) (deleted uint64, err error) {
 	erasures, err := n.readErasures()
 	due := map[uint32][]*wire.Erasure{}
 	for _, e := range erasures {
-		if int(e.Shard) < len(n.Map.Shards) && e.Epoch < n.Map.Shards[e.Shard].Epoch {
+		if int(e.Shard) < len(n.Map.Shards) && e.Epoch < n.Map.Shards[e.Shard].Epoch && (survey == nil || survey.Leader(n.Map, e.Shard) != "") {
 			due[e.Shard] = append(due[e.Shard], &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs})
 		}
 	}
@@ -114,8 +118,12 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 	for seat, movedAt := 0, time.Now(); ; {
 		answer, err := e.ask(ctx, seats[seat], order)
 		e.deleted.Add(answer.GetDeleted())
-		if err == nil && order.Again != nil && (answer.Done == nil || answer.Done.Epoch < e.Map.Shards[shard].Epoch) {
-			err = errors.New("it runs an older release, or an older epoch")
+		switch {
+		case err != nil || order.Again == nil:
+		case answer.Done == nil:
+			return nil, fmt.Errorf("shard %d: %s: %w", shard, seats[seat].Name, ErrOlderLeader)
+		case answer.Done.Epoch < e.Map.Shards[shard].Epoch:
+			err = errors.New("it is in an older epoch")
 		}
 		if err == nil && len(answer.Next) == 0 {
 			return answer.Done, nil

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"net"
 	"path/filepath"
 	"slices"
@@ -43,7 +44,7 @@ func TestAllErasuresAreRepeatedInOneOrder(t *testing.T) {
 	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}, {"bob", 0, 0, 7}}); err != nil {
 		t.Fatal(err)
 	}
-	_, failed := n.RepeatErasures(t.Context())
+	_, failed := n.RepeatErasures(t.Context(), nil)
 	if all, err := n.readErasures(); failed != nil || err != nil || !slices.Equal(all, []erasure{{"ada", 0, 2, 5}, {"bob", 0, 2, 7}}) {
 		t.Errorf("the folder has %+v: %v, %v", all, failed, err)
 	}
@@ -56,5 +57,15 @@ func TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone(t *testing.T) {
 	}
 	if all, err := n.readErasures(); err != nil || len(all) != 1 || all[0].User != "ada" || all[0].Epoch != 2 || all[0].ThroughMs < began.UnixMilli() {
 		t.Errorf("the folder has %+v: %v", all, err)
+	}
+}
+
+func TestARepeatNamesAnOlderLeaderAtOnce(t *testing.T) {
+	n := ledBy(t, &wire.Erased{})
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := n.RepeatErasures(t.Context(), nil); !errors.Is(err, ErrOlderLeader) {
+		t.Error(err)
 	}
 }

@@ -102,3 +102,12 @@ func (f *Folder) EraseAside(ctx context.Context, name string) error {
 	}
 	return errors.Join(syncDir(f.fs, dir), f.fs.RemoveAll(dir), syncDir(f.fs, f.dir))
 }
+
+// PredatesEpochs reports whether a data folder was last used by a release before 0.5.0, and is no backup.
+func PredatesEpochs(disk vfs.FS, dir string) bool {
+	has := func(path ...string) bool {
+		_, err := disk.Stat(disk.PathJoin(path...))
+		return err == nil
+	}
+	return has(dir, databaseName) && !has(dir, databaseName, epochsName) && !has(dir, backupMark)
+}

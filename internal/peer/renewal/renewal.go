@@ -125,6 +125,10 @@ func (r *Renewal) Tick(now time.Duration) {
 
 // Granted ends a call that brought a grant, which is fresh unless the last call brought it too.
 func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
+	if fresh && now >= r.endAt() {
+		// What was tried under the last grant says nothing of the denials that its end has brought.
+		clear(r.retriedAt)
+	}
 	// A Duration holds less than a grant that never ends might say.
 	r.expiresMs = min(max(expires.UnixMilli(), 1), r.peer.NetworkMs(now)+(wire.Never/4).Milliseconds())
 	r.grantedAt, r.saidUntil, r.lead = now, now+sayTime, (2+r.rand.Float64())/8

@@ -153,3 +153,22 @@ func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
 		t.Errorf("the backend had only %v", d.now-began)
 	}
 }
+
+func TestASecondLapseSoonAfterTheFirstIsSurvivedToo(t *testing.T) {
+	d := newDevice(0)
+	grantFor := func(life time.Duration) {
+		d.expires = d.now + life
+		d.Granted(d.now, d.trueTime().Add(life), true)
+		d.Review(d.now)
+	}
+	grantFor(12 * time.Second)
+	for lapse := range 2 {
+		d.stayInTouch(8 * time.Second)
+		d.now += 4 * time.Second
+		d.Heard(d.now-time.Second, d.trueTime().Add(-time.Second))
+		d.deny()
+		if grantFor(12 * time.Second); d.ended != 0 || d.joined != lapse+1 {
+			t.Fatalf("after lapse %d, %d channels have ended and %d were joined again", lapse+1, d.ended, d.joined)
+		}
+	}
+}
