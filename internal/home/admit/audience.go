@@ -50,8 +50,9 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 
 	wait, over := alone.wait(now), alone.over
 	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
-	// A flood that is spread over many shards is slow to show in each. Until then it is known by asking twice running.
-	if c.lastAsker == u {
+	// A flood that is spread over many shards is slow to show in each. Until then it is known by asking twice running,
+	// unless the channel has a flooder already.
+	if c.lastAsker == u && !c.repeater.floods(now) {
 		c.repeater = u
 	}
 	afterFlood := c.lastAsker != nil && c.lastAsker == c.repeater && c.repeater.refusals.value(now) > 1
@@ -62,6 +63,10 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	all, counted := charge{&c.withFloods, together.cost, 0, floodRate, ""}, together
 	if !u.floods(now) {
 		all.burst = together.burst
+	}
+	if send.InDoubt {
+		// It may be past refusing, so a harder hold would only make it late.
+		all.rate = rate
 	}
 	if all.refill(now); floods {
 		counted = all

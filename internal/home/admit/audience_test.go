@@ -171,3 +171,26 @@ func TestBesideAFloodALargePostNeitherStarvesNorShutsOthersOut(t *testing.T) {
 		flood(time.Second)
 	}
 }
+
+func TestALightUsersBurstDoesNotTakeAKnownFloodersPlace(t *testing.T) {
+	r := surgeRig()
+	r.flood(2*time.Second, func() string { return "mallory" }, false)
+	r.post("mallory", "square", 128<<10, true)
+	for i := range 10 {
+		if o := r.post("ada", "square", 12<<10, false); !o.saved() {
+			t.Fatalf("post %d got %v", i, o)
+		}
+	}
+}
+
+// They cannot be refused, so holding them back only makes them late.
+func TestAFloodersSendsInDoubtFeelNoMorePressureThanOthers(t *testing.T) {
+	r, _ := floodedQuietly()
+	r.audience = 20
+	r.SetPressure(r.clock, 0.2)
+	for i := range 20 {
+		if r.clock += 100 * time.Millisecond; !r.post("mallory", "square", 15_000, true).saved() {
+			t.Fatalf("send %d was put off", i)
+		}
+	}
+}
