@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -45,6 +46,8 @@ type Config struct {
 	RoundTrip time.Duration
 	// WindowBytes, if set, bounds what each of those holds.
 	WindowBytes int
+	// Memory, if set, is each bridge's budget.
+	Memory memory.Budget
 }
 
 // Peers is the host of the peers that are on Cables.
@@ -100,6 +103,7 @@ func Start(t T, config Config) *Network {
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
 		n.configs = append(n.configs, bridge.Config{
 			Key: key, Dir: t.TempDir(), Listener: listener, Dial: n.dial(name), Logger: logger, Clock: n.clock, SaveMap: config.SaveMap,
+			Memory: config.Memory,
 		})
 	}
 	var err error
