@@ -87,6 +87,9 @@ var tales = []tale{
 	}},
 	{"a stalled channel placed where it stood", "", func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(0) }},
 	{"a stalled channel placed past a later post", check.Position, func(s *story) { s.window(record.Stall, 0, 0.5); s.placeLate(1) }},
+	{"a channel placed where it stood before a long stall", "", func(s *story) { s.askLateAfter(record.Stall) }},
+	{"a channel placed where it stood before its peer's absence", check.Position, func(s *story) { s.askLateAfter(record.Away) }},
+	{"a channel placed where it stood before its peer's lapse", check.Position, func(s *story) { s.askLateAfter(record.Lapse) }},
 	{"no place in a sound channel", check.Available, func(s *story) { s.placeLate(0) }},
 	{"a roamer told of a stall that there was", "", func(s *story) { s.window(record.Stall, 0, 0.5); s.tellRoamerOfStall() }},
 	{"a roamer told of a stall in a sound channel", check.Available, (*story).tellRoamerOfStall},
@@ -360,6 +363,34 @@ var tales = []tale{
 		s.rollBack(3)
 		s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 5)
 	}},
+	{"a query whose reset takes back a kept message", check.Reset, func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(2))}, 3, 5)
+	}},
+	{"a query whose reset goes back to the start", check.Reset, func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(0))}, 1, 2, 3, 5)
+	}},
+	{"a query that is cut short, after a reset that goes too far", check.Reset, func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(2))}, 3)
+		s.cutShort()
+	}},
+	{"a query whose reset skips a new message", check.Reset, func(s *story) {
+		s.rollBack(3)
+		s.ask(record.Query{After: s.messages[3].ID, ResetTo: new(uint64(4))})
+	}},
+	{"a query from an epoch that the backup never had, reset to the start", "", func(s *story) {
+		s.restoreTwice(3, 22)
+		s.ask(record.Query{After: s.messages[4].ID, ResetTo: new(uint64(0))}, 1, 2, 3, 4, 6)
+	}},
+	{"a query from an epoch that the backup never had, reset halfway", check.Reset, func(s *story) {
+		s.restoreTwice(3, 22)
+		s.ask(record.Query{After: s.messages[4].ID, ResetTo: new(uint64(1))}, 2, 3, 4, 6)
+	}},
+	{"a query after another channel's lost ID, and its reset", "", func(s *story) { s.askAfterAnotherChannel(3, 5) }},
+	{"a query after another channel's ID, whose reset takes back a kept message", check.Reset, func(s *story) { s.askAfterAnotherChannel(2, 3, 5) }},
+	{"a query after another channel's ID, whose reset skips a new message", check.Reset, func(s *story) { s.askAfterAnotherChannel(4) }},
 	{"a query that is reset on a sound network", check.Reset, func(s *story) { s.ask(record.Query{After: s.messages[2].ID, ResetTo: new(uint64(3))}, 4) }},
 	{"a rollback that loses more than it must", check.Survives, func(s *story) { s.rollBack(3); s.Windows[0].From = at(5) }},
 	{"a rollback that reaches nobody", check.Evidence, func(s *story) { s.window(record.Forced, 50, 60).SameEpoch = true }},

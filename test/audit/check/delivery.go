@@ -124,7 +124,7 @@ func (c *checker) takeStart(r *reader, e *record.Event, name string, seq uint64)
 	ready, logs := *r.firstReady, c.channel(name).during(r.began, e.At)
 	if r.unplaced[name] {
 		call := record.Call{Began: ready.Asked, Ended: ready.At}
-		for _, stall := range c.excuses(r.via, name) {
+		for _, stall := range c.windows(record.Stall, name) {
 			if c.touches(call, []*record.Window{stall}) {
 				ready.Asked = min(ready.Asked, stall.From)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/test/audit/record"
 )
 
@@ -36,21 +37,45 @@ func (c *checker) checkQuery(q *record.Query) {
 	c.breach(History, "%v, in the %d messages for %+v", err, len(q.Messages), bounds)
 }
 
-// checkQueryReset wants a reset for a query after a message that is undone, and none where nothing was.
+// checkQueryReset wants a reset to the fork for a query after a message that is undone, and none where nothing was.
 func (c *checker) checkQueryReset(q *record.Query, ch *channel) {
 	after := ch.byID[q.After]
 	logs := ch.during(q.Began, q.Ended)
 	switch {
 	case q.ResetTo != nil && !c.mayReset(q.Channel, q.Ended):
 		c.breach(Reset, "a query of %s after %s was reset at %v, which nobody had forced", q.Channel, q.After, q.Ended)
-	case after == nil || q.Outcome != record.OK || q.Since > after.Time:
+	case after == nil && q.ResetTo != nil:
+		c.checkResetAfterAnotherChannel(q, ch, logs)
+	case after == nil || q.ResetTo == nil && (q.Outcome != record.OK || q.Since > after.Time):
 	case q.ResetTo == nil && !slices.ContainsFunc(logs, func(l *log) bool { return l.epoch <= after.epoch || l.has(after) }):
 		c.breach(Reset, "a query through %s at %v got no reset after %s #%d, which had been undone", q.Peer, q.Began, q.Channel, after.Seq)
 	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && !l.has(after) }):
 		c.breach(Reset, "a query through %s at %v was reset after %s #%d, which had survived", q.Peer, q.Began, q.Channel, after.Seq)
 	case q.ResetTo != nil && !slices.ContainsFunc(ch.logs, func(l *log) bool { return l.epoch > after.epoch && skipsNothing(q, l) }):
 		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past its start", q.Peer, q.Began, q.Channel, *q.ResetTo)
+	case q.ResetTo != nil && takesBackTooMuch(q, ch, after):
+		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived", q.Peer, q.Began, q.Channel, *q.ResetTo)
 	}
+}
+
+// checkResetAfterAnotherChannel allows a reset that drops nothing, but none that skips a message or takes back one
+// that was known by the time of the ID and never undone.
+func (c *checker) checkResetAfterAnotherChannel(q *record.Query, ch *channel, logs []*log) {
+	id, _ := shardline.ParseID(q.After)
+	first := ch.final().at(*q.ResetTo + 1)
+	switch {
+	case !slices.ContainsFunc(logs, func(l *log) bool { return skipsNothing(q, l) }):
+		c.breach(Reset, "a query through %s at %v was reset to %s #%d, which is past %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
+	case first == nil || ch.revived(first) || *q.ResetTo == 0 && c.abandonedEpoch(first, q.Ended):
+	case first.ID <= q.After && first.known().Add(c.slack) < record.TimeOf(id.Time()):
+		c.breach(Reset, "a query through %s at %v was reset to %s #%d, and the next had survived from before %s", q.Peer, q.Began, q.Channel, *q.ResetTo, q.After)
+	}
+}
+
+// takesBackTooMuch reports whether a query's reset goes further back than that of a stream in its place may.
+func takesBackTooMuch(q *record.Query, ch *channel, after *saved) bool {
+	first := ch.logOf(after).at(*q.ResetTo + 1)
+	return first != nil && !ch.mayUndo(first, after, &record.Event{At: q.Ended, Seq: *q.ResetTo})
 }
 
 // skipsNothing reports whether a query's reset names no message of a log that follows its start.

@@ -192,6 +192,12 @@ func (s *story) rollBack(resets ...uint64) {
 	s.save(message(4, 0, 10, "k5"))
 }
 
+// askAfterAnotherChannel has a query after an ID of second 5, which a rollback has lost, be reset to a seq.
+func (s *story) askAfterAnotherChannel(reset uint64, seqs ...int) {
+	s.rollBack(3)
+	s.ask(record.Query{After: message(9, 0, 5, "").ID, ResetTo: &reset}, seqs...)
+}
+
 // restoreLater has a backup of second 3.5 restored in an outage from second 59 to 60. The new epoch's
 // first post is sent at the given time.
 func (s *story) restoreLater(sent float64) {
@@ -287,6 +293,23 @@ func (s *story) check() *check.Report {
 func (s *story) placeLate(seq uint64) {
 	s.events[0].Unplaced = []string{"c"}
 	s.events = slices.Replace(s.events, 1, 1+int(seq), &record.Event{Kind: record.EventResumed, At: at(1.1), Channel: "c", Seq: seq})
+}
+
+// askLateAfter has a roamer ask for "now" at second 50, in a stall and at the end of a window from second 10.
+// It is placed before the fourth message.
+func (s *story) askLateAfter(kind record.WindowKind) {
+	s.window(kind, 10, 49)
+	s.window(record.Stall, 49, 51)
+	s.Streams = append(s.Streams, &record.Stream{Name: "roamer", Channels: []string{"c"}})
+	for _, e := range []*record.Event{
+		{Kind: record.EventReady, Asked: at(50), At: at(50.1), Peer: "q", Unplaced: []string{"c"}},
+		{Kind: record.EventResumed, At: at(52), Channel: "c", Seq: 3},
+		{Kind: record.EventMessage, At: at(52), Message: &s.messages[3]},
+		{Kind: record.EventEnd, Due: at(100)},
+	} {
+		e.Stream = "roamer"
+		s.Add(record.Entry{Event: e})
+	}
 }
 
 // tellRoamerOfStall adds a stream that is not steady, and whose channel has a place and is said to be stalled.
