@@ -125,4 +125,6 @@ func TestDiscardingAShardLeavesItsNeighbours(t *testing.T) {
 		}
 		return true, nil
 	}))
+	// This fails unless each writer has exactly one.
+	ok(s.store.takeBatons())
 }
