@@ -106,11 +106,16 @@ func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, l
 
 func TestACrowdThatOverfillsABridgeGetsEverything(t *testing.T) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
-	readAsACrowd(t, c.Open(c.Options("sender")), func(user string, logger *slog.Logger) *shardline.Peer {
+	log := readAsACrowd(t, c.Open(c.Options("sender")), func(user string, logger *slog.Logger) *shardline.Peer {
 		options := c.Options(user)
 		options.Bridges, options.Dial, options.Logger = []string{c.Bridges[0].Address}, onlyTo(c.Bridges[0]), logger
 		return c.Open(options)
 	})
+	log.mu.Lock()
+	defer log.mu.Unlock()
+	if t.Logf("%d reads took %d retries", crowdReads, len(log.hints)); len(log.hints) > crowdReads {
+		t.Error("the reads were asked again more than once each")
+	}
 }
 
 // On the real clock, a busy machine can begin the reads so slowly that they are no crowd.
