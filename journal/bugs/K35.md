@@ -2,17 +2,44 @@
 
 **State:** partly fixed
 
-**Found** by a model-run reviewer of the tests' history.
+**Found** by a model-run reviewer of the tests' history. A model-run second reader then checked the restored forms, and every test that was changed from 73bdb78 to 9263a0f.
+It ran some with their bugs put back and read the others. It did not run the audit's scenarios, the TypeScript tests or `test/known`.
 
-| test | state |
+**Cause.** Tests were adapted to changes of the product, or replaced by smaller ones, and lost a check on the way. One file was overwritten.
+
+## The first review
+
+| test | state | second reader |
+| --- | --- | --- |
+| The far force; `crowded-door` at 160 peers | The strict forms run: [K32](K32.md), [K27](K27.md) | As strict |
+| Refused or unknown sends in the simulator | They fail every scenario but those that overload it, `chaos` and `crowded-door`. `overload-stutter` has the limit of 5 s | As strict |
+| `TestABusySenderLeavesADeafBridgeInTime` | It drives the uplink's core, and no longer rests on old seeds | As strict: it fails with its bug put back |
+| The next leader's budget; a stuttering follower | The budget must be the same, after 200 ms. The follower has a test again | As strict. The follower's test fails for two of three changes to its guard, and passes if only `full` is dropped |
+| The padded query; a ban that a bridge has missed; a denial's 5 s; a tail beside a shard that is down | Strict again | As strict |
+| The audit's revocations | In every kind of cut again | As strict, by reading alone |
+
+## What the second reader found looser
+
+Nobody but their author has checked these new forms. "Fails" means that the change named was made, and the test run.
+
+| what was loose | now |
 | --- | --- |
-| The far force; `crowded-door` at 160 peers | The strict forms run, and are expected to fail: [K32](K32.md), [K27](K27.md) |
-| Refused or unknown sends in the simulator | They fail every scenario but those that overload it, `chaos` and `crowded-door`. `overload-stutter` has the limit of 5 s |
-| `TestABusySenderLeavesADeafBridgeInTime` | It drives the uplink's core, and no longer rests on old seeds |
-| The next leader's budget; a stuttering follower | The budget must be the same, after 200 ms. The follower has a test again |
-| The padded query; a ban that a bridge has missed; a denial's 5 s; a tail beside a shard that is down | Strict again |
-| The audit's revocations | In every kind of cut again. That scenario has not been played since |
-| The feeds' 5,000 peers; the audit's `surges` and its byte limit; one user for a crowd's devices; in TypeScript, damage that is reported at a read, each link's 2 s, and the page's stopped clock | Still loose |
-| The audit's earliest start for a stalled channel | Loosened with [K3](K3.md). Two second readers found that it also counts a peer's absences as stalls |
+| Two tests of the largest message on a slow link were deleted | They are back, in `largest_message_test.go` |
+| No test saw a bridge leave out `CountAgainst` | `TestABridgeHoldsNoMoreForReadersThatStopThanItsMemoryAllows` fails without it. Its control has ample memory |
+| Nor `KeepKernelQueueShort` | `TestALinksKernelQueueIsShortForAsLongAsItHasReads` fails without either call. It reads the socket's option, and times no delivery |
+| The audit bounded a query's reset only from above, and had no story for that | Both sides, also in an answer that is cut short and after another channel's ID. Each bound has stories that fail without it. The exception of [K8](K8.md) stays |
+| The audit let a peer's absences and lapses make a stalled channel's start earlier ([K3](K3.md)) | Only stalls do, and two stories fail with the old rule. The earlier start that K3 allows when the peer's own bridge is cut off has no window, and no run has needed one |
+| `moveBehindAWall` no longer saw a running move fail when its seat is given back | `TestAMoveThatIsWaitingFailsOnceItsSeatIsGivenBack` fails if the move reports success. It stops the newcomer in place of a wall. The scenario is unchanged, and still restarts the former holder |
+| On real sockets, a crowd could retry without bound | `TestACrowdThatOverfillsABridgeGetsEverything` allows 2,048 retries again. Twenty runs, half of them under the race detector, took 196 to 1,461 |
+| `TestDiscardingAShardLeavesItsNeighbours` excused any number of batons | It wants one for each writer |
 
-No second reader has checked the restored forms.
+**Runs.** With the stricter checker and seed 2, these held: `force`, `force-alive`, `restore`, `wrong-backup`, `unforced`, `unforced-older`, `all-emptied`, `old-disks`, `two-down`, `cuts` and `peers`.
+`storm`, `rollbacks`, `rollbacks-fed` and `phones-stalled` broke `on-time` and nothing else. They ran two at a time beside other tests on four cores, where each needs six.
+The records have 158 queries that were reset, and 23 subscriptions that began in a stalled channel.
+
+## Still loose
+
+- The feeds' tests have 50,000 peers. At 5,000, the second reader saw `TestEveryBridgeFindsASurgeAndOnlyASurge` and `TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge` fail. The latter's audiences may assume 50,000.
+- The audit's `surges` and its byte limit.
+- `stress-refill-on-narrow-links-late` and `record-far-bridge-cut-late` have left only tests of models, with no deadline for a delivery.
+- One user for a crowd's devices; in TypeScript, damage that is reported at a read, each link's 2 s, and the page's stopped clock. The second reader did not check these.
