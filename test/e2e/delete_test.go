@@ -190,7 +190,9 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	must(os.WriteFile(noted, orders, 0o600))
 	wantTexts("secret, kept")
 	c.Bridges[2].Kill()
-	cluster.Eventually(t, func() error { return containing(networkIn(t, c.Dir, "check", "--wait", "0s").Stdout, "erased users again") })
+	cluster.Eventually(t, func() error {
+		return containing(networkIn(t, c.Dir, "check", "--wait", "0s").Stdout, "erased users again")
+	})
 	wantTexts("kept")
 	c.Bridges[2].Start()
 
