@@ -1,35 +1,11 @@
 # Overload is accepted and delivered late, where it should be refused
 
-**State:** partly fixed
+**State:** open
 
-**Found** in load runs ([surges](../surges.md)): the first second of thirty times the posts (25 s), a flood that fills a small network's processors (up to 19 s), and ten times what a shard can save on half a core (5.9 s).
+Load runs showed three cases ([surges](../surges.md)): the first second of thirty times the posts (25 s), a flood that fills a small network's processors (up to 19 s), and ten times what a shard can save on half a core (5.9 s).
 
-**Cause.** Admission sees a home's log and the network's budget. A queue in front of the home is seen only by the senders, and they made it worse:
+Admission looks at a home's log and at the network's budget of deliveries. It does not see a queue in front of the home, or at the peers, and a home hears of the others' load only after the flood has begun.
+Feedback from the peers' lag was built earlier, and was too slow. No fix was tried in this round.
 
-1. They took it for loss, and repeated their oldest send on both links three times a second. The repeats alone were more than the bridge could take.
-2. Their patience ended at 1.5 s, so with a longer queue every flight stalled.
-3. Each kept four posts in flight, however late the answers. Once the queue outlasted an attempt's 3 s, nothing was saved again.
-4. A flight that grew by a few percent counted as widening, which put off the refusal of all that waited behind it. With only the first cause mended, such posts took 10 s.
-
-**Fix.** A near sender trusts an unanswered attempt for 1.5 s on its own link, and 3 s on the other, as it did already for bursts. Patience goes up to 3 s. After a later word than that, one post is in flight.
-Only brisk widening puts a refusal off. The TypeScript sender has the first three, and refuses nothing.
-
-In `sendsim`, 200 floods offer 7,000 posts a second beside 100 polite users, on seed 1:
-
-| the bridge's time for an attempt | before: slowest; unknown; polite posts saved | after |
-| --- | --- | --- |
-| 1 ms | 4.4 s; 0; 2,545 | 3.2 s; 0; 2,545 |
-| 2 ms | 12.1 s; 1,199; 414 | 4.8 s; 0; 2,477 |
-| 3 ms | 3.0 s; 12,370; 217 | **7.7 s**; 0; 1,528 |
-
-**Cost.** An attempt that is lost without a word from its bridge is repeated on its own link 1.65 s later. The first hedge is as early as before.
-
-**Test.** `TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime` in `test/sim/sendsim`, and the transcripts `stall` and `crowded-bridge`.
-
-**Still open.**
-
-- The senders' first flights, which go before any has heard of the queue. `TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime` is expected to fail.
-- Receivers whose processors are full. The audit's `phones-flooded` on four cores, where it needs six, took 7.0 s at 0.4.0 and 9.8 s just before this fix.
-- The first second of thirty times the posts, and a shard on half a core, were not run again.
-
-**Tried, and not kept.** One post in flight as soon as words take 1.5 s refused three times as many polite posts at 2 ms. Trust for 3 s on both links gave 4.6 s, but left a stall's end unnoticed for as long.
+Test, expected to fail: `TestKnownAFloodThatFillsABridgesProcessorIsRefusedOrOnTime` in `test/sim/sendsim`. With 2 ms of the front bridge's time for each attempt, saved posts take 12.1 s. With 1 ms they take 4.4 s.
+It shows the second case. The other two have no test.

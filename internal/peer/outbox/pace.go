@@ -21,9 +21,7 @@ const (
 	promptTime = 400 * time.Millisecond
 	// Between these lies the silence that counts as loss.
 	leastPatience   = 300 * time.Millisecond
-	longestPatience = 3 * time.Second
-	// crowdTime is how long a first word may take when a crowd has just come back.
-	crowdTime = 750 * time.Millisecond
+	longestPatience = 1500 * time.Millisecond
 	// paceMemory is how long a window or a slow word counts.
 	paceMemory = 5 * time.Second
 )
@@ -38,7 +36,7 @@ type pace struct {
 	lateSince, lateUntil time.Duration
 	// limitedUntil is set once that has lasted. After a stall they come all at once.
 	limitedUntil time.Duration
-	// widenedAt is when limit last grew briskly.
+	// widenedAt is when limit last grew.
 	widenedAt time.Duration
 	// quickest is the least that a first word has taken, and slowest the most lately.
 	quickest, slowest, slowestUntil time.Duration
@@ -72,31 +70,24 @@ func (p *pace) note(now time.Duration, made *attempt, ack *wire.Ack, waited time
 	}
 	fitting := int(int64(made.ahead) * prompt.Milliseconds() / max(waited, prompt/growth).Milliseconds())
 	if waited > prompt {
-		p.narrow(now, fitting, waited)
+		p.narrow(now, fitting)
 	} else if wider := min(fitting, wire.MaxWindow); wider > p.limit {
-		// A flight that only creeps wider is no reason for a line to go on waiting.
-		if p.limit = wider; 2*fitting >= 3*made.ahead {
-			p.widenedAt = now
-		}
+		p.limit, p.widenedAt = wider, now
 	}
 }
 
-func (p *pace) narrow(now time.Duration, bytes int, waited time.Duration) {
-	// In a queue that outlasts all patience, a crowd's least flights would keep it that long for ever.
-	if bytes = max(bytes, leastFlightBytes); waited > longestPatience {
-		bytes = 1
-	}
+func (p *pace) narrow(now time.Duration, bytes int) {
 	if now >= p.lateUntil {
 		p.lateSince = now
 	}
-	if p.limit, p.lateUntil = min(p.limit, bytes), now+paceMemory; now-p.lateSince >= promptTime {
+	if p.limit, p.lateUntil = max(min(p.limit, bytes), leastFlightBytes), now+paceMemory; now-p.lateSince >= promptTime {
 		p.limitedUntil = p.lateUntil
 	}
 }
 
 // expectCrowd is for sends that have waited for a link. A crowd's may have come back with them.
 func (p *pace) expectCrowd(now time.Duration) {
-	p.slowest, p.slowestUntil = crowdTime, now+paceMemory
+	p.slowest, p.slowestUntil = longestPatience/2, now+paceMemory
 }
 
 // window returns the bytes in flight at which no further attempt is made.

@@ -16,9 +16,7 @@ const FAR_BRIDGES_MS = 600;
 const PROMPT_MS = 400;
 /** Between these lies the silence that counts as loss. */
 const LEAST_PATIENCE_MS = 300;
-const LONGEST_PATIENCE_MS = 3000;
-/** How long a first word may take when a crowd has just come back. */
-const CROWD_MS = 750;
+const LONGEST_PATIENCE_MS = 1500;
 /** How long a window or a slow word counts. */
 const MEMORY_MS = 5000;
 
@@ -47,7 +45,7 @@ export class Pace {
 
   /** For posts that have waited for a link. A crowd's may have come back with them. */
   expectCrowd(now: number): void {
-    [this.slowestMs, this.slowestUntil] = [CROWD_MS, now + MEMORY_MS];
+    [this.slowestMs, this.slowestUntil] = [LONGEST_PATIENCE_MS / 2, now + MEMORY_MS];
   }
 
   /** Takes a leader's word, which came after a wait beyond the path's own time. */
@@ -68,8 +66,7 @@ export class Pace {
     const promptMs = this.quickestMs + PROMPT_MS;
     const fitting = Math.floor((ahead * promptMs) / Math.max(waitedMs, promptMs / (held ? 3 : 2)));
     if (waitedMs <= promptMs) this.limit = Math.min(Math.max(this.limit, fitting), MAX_WINDOW_BYTES);
-    // In a queue that outlasts all patience, a crowd's least flights would keep it that long for ever.
-    else this.limit = Math.min(this.limit, waitedMs > LONGEST_PATIENCE_MS ? 1 : Math.max(fitting, LEAST_FLIGHT_BYTES));
+    else this.limit = Math.max(Math.min(this.limit, fitting), LEAST_FLIGHT_BYTES);
   }
 
   /** The bytes in flight at which no further attempt is made. */
