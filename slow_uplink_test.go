@@ -74,3 +74,23 @@ func TestWhatASlowUplinkCannotCarryInTimeIsRefusedAndThenSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAlbumToOneShardDoesNotJamASlowUplink(t *testing.T) {
+	onRoomyShard(t, func(t *testing.T, n *testnet.Network) {
+		peer := n.Peer(t, narrowUplink(256))
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		var sends sync.WaitGroup
+		for i := range 10 {
+			sends.Go(func() {
+				for ; time.Since(began) < 80*time.Second; time.Sleep(time.Second) {
+					if _, err := peer.Send(t.Context(), fmt.Sprint("club", i), make([]byte, 130_000), shardline.WithKey("k")); err == nil {
+						return
+					}
+				}
+				t.Errorf("picture %d is unsettled after twice the time that the link needs for all", i)
+			})
+		}
+		sends.Wait()
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -73,11 +74,11 @@ func TestATailFromTheStartIsToldOfWhatExpiresBeforeItHasAnything(t *testing.T) {
 
 func TestATailsCatchUpMakesNoLiveMessageLate(t *testing.T) {
 	t.Parallel()
-	config := testnet.Config{Shards: 8, Bridges: 3, RoundTrip: 2 * time.Millisecond, WindowBytes: 64 << 10, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
+	config := testnet.Config{Shards: 32, Bridges: 3, RoundTrip: 2 * time.Millisecond, WindowBytes: 64 << 10, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
 	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
 		sender := n.Peer(t)
 		for i := range 100 {
-			stock(t, sender, fmt.Sprint("large", i), 1, 100_000)
+			stock(t, sender, localnet.ChannelIn(n.Map, uint32(i%4), "large"), 1, 100_000)
 		}
 		peer := tailer(t, n, downlink(2000))
 		s, tail := subscribe(t, peer, "club", shardline.Now()), must(peer.Tail(t.Context(), shardline.TailStart))(t)

@@ -49,11 +49,11 @@ type Config struct {
 
 // Peer is a running peer. Its fields below the hub are guarded by the hub's lock.
 type Peer struct {
-	config    Config
-	endpoint  *link.Endpoint
-	checker   access.Checker
-	readSlots chan struct{}
-	tailRoom  *tailRoom
+	config                Config
+	endpoint              *link.Endpoint
+	checker               access.Checker
+	readSlots             chan struct{}
+	tailRoom, catchUpRoom *tailRoom
 	// callers is for the frames of all who dial the peer, which anyone can.
 	callers *link.Allowance
 	started time.Time
@@ -87,8 +87,8 @@ func Start(config Config) (*Peer, error) {
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
-		tailRoom: newTailRoom(),
-		callers:  link.NewAllowance(wire.MaxFrameBytes),
+		tailRoom: newTailRoom(), catchUpRoom: newTailRoom(),
+		callers: link.NewAllowance(wire.MaxFrameBytes),
 	}
 	attach := uplink.Config{
 		Self: identity.Of(config.Key), Network: config.Network, Seeds: config.Seeds, Channels: config.Channels,

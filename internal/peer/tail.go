@@ -78,14 +78,22 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 	if denial := p.denialOfReads(); denial != nil {
 		return nil, denial
 	}
-	room := int64(request.Bytes) + chain.MaxPayloadBytes
-	if err := p.tailRoom.Acquire(ctx, room); err != nil {
-		return nil, err
+	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.
+	bytes, rooms := int64(request.Bytes)+chain.MaxPayloadBytes, []*tailRoom{p.tailRoom}
+	if request.Bytes > liveTailBytes {
+		rooms = []*tailRoom{p.catchUpRoom, p.tailRoom}
 	}
-	askedAt := time.Now()
-	defer func() {
-		p.tailRoom.free(room, len(answer.GetMessages()) <= queuedBytes || time.Since(askedAt) < queuedTime+3*p.roundTrip())
-	}()
+	var askedAt time.Time
+	for _, room := range rooms {
+		if err := room.Acquire(ctx, bytes); err != nil {
+			return nil, err
+		}
+		defer func() {
+			small := len(answer.GetMessages()) <= queuedBytes
+			room.free(bytes, small && room == p.tailRoom || !small && time.Since(askedAt) < queuedTime+3*p.roundTrip())
+		}()
+	}
+	askedAt = time.Now()
 	r, err := p.sendTail(request, standby)
 	if err != nil {
 		return nil, err

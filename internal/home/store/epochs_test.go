@@ -85,6 +85,19 @@ func TestAnotherHomesIDFromAnEpochThatTheShardSkippedIsResetToTheStart(t *testin
 	}
 }
 
+func TestAnotherHomesIDIsResetThoughTheSurvivorsLogEndsWithATermsFirstPost(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	s.saveInTerm()
+	tail := []*raftpb.Entry{s.entry(2, s.last+1, "club", "kept", nil)}
+	must(s.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: 1, BaseIndex: s.last + 5, BaseTerm: 3}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
+	}))
+	s.commit(s.entry(4, s.last+1, "club", "new", nil))
+	if got := s.locate(t, after(chain.NewID(stampOf(4), 6, 0, 4))); got != "reset to 1" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestAnIDThatManyForcesHaveKeptIsNotReset(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	s.saveInTerm()

@@ -51,7 +51,7 @@ func (o *Outbox) slowUpload(now time.Duration, bytes int) time.Duration {
 	return o.uplink.UploadTime(now, bytes)
 }
 
-// fits reports whether there is room for a home. While no other waits, its own pace bounds what it has in flight.
+// fits reports whether there is room for a home. While no other waits and the link is not slow, its own pace bounds what it has in flight.
 // The scouts of stalled homes have mostly crossed the link, and have a bound of their own.
 func (h *home) fits(now time.Duration, alone bool) bool {
 	taken, scouting := h.taken(), h.scouting()
@@ -62,7 +62,7 @@ func (h *home) fits(now time.Duration, alone bool) bool {
 	if h.stall != nil && scouting >= allScoutBytes {
 		return false
 	}
-	return taken < allFlightBytes && taken-scouting-own < h.size() && h.slowUpload(now, taken-own) < queueTime
+	return taken < allFlightBytes && taken-scouting-own < h.size() && h.slowUpload(now, taken) < queueTime
 }
 
 // takeRoom reports whether a send may go now. If not, the home is in line.

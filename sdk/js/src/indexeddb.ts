@@ -74,7 +74,7 @@ async function writeOff({ db, witness, count }: Connection): Promise<void> {
 const begin = ({ db }: Connection, sync: boolean) =>
   db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
 
-function apply(store: ReturnType<typeof begin>["store"], changes: readonly Change[]): Promise<unknown> {
+async function apply(store: ReturnType<typeof begin>["store"], changes: readonly Change[]): Promise<unknown> {
   const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
   return Promise.all(
     effective.map((change) =>
@@ -87,8 +87,9 @@ function apply(store: ReturnType<typeof begin>["store"], changes: readonly Chang
 
 async function transact(connection: Connection, changes: readonly Change[], sync: boolean, count?: number) {
   const { store, done } = begin(connection, sync);
-  const applied = amendRoll(store, changes, () => apply(store, changes));
-  await Promise.all([done, applied, ...(count ? extendTally(store, count) : [])]);
+  // A request can throw at once, which must leave no other's failure unheard.
+  const counted = async () => count && Promise.all(extendTally(store, count));
+  await Promise.all([done, amendRoll(store, changes, () => apply(store, changes)), counted()]);
 }
 
 /** A full quota refuses the puts of the tally and the roll, and must not refuse a write that only makes room. */
