@@ -35,7 +35,8 @@ Nobody but their author has checked these new forms. "Fails" means that the chan
 
 **Runs.** With the stricter checker and seed 2, these held: `force`, `force-alive`, `restore`, `wrong-backup`, `unforced`, `unforced-older`, `all-emptied`, `old-disks`, `two-down`, `cuts` and `peers`.
 `storm`, `rollbacks`, `rollbacks-fed` and `phones-stalled` broke `on-time` and nothing else. They ran two at a time beside other tests on four cores, where each needs six.
-The records have 158 queries that were reset, and 23 subscriptions that began in a stalled channel.
+Played once more, alone on those four, `storm` and `rollbacks` held. `rollbacks-fed` had 8,384 late deliveries, the examples all to phones and up to 4.9 s late, and `phones-stalled` had 9, the examples up to 49 ms late. The cause is not known.
+The records of the first fifteen runs have 158 queries that were reset, and 23 subscriptions that began in a stalled channel.
 
 ## Still loose
 
