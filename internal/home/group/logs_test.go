@@ -9,6 +9,9 @@ import (
 )
 
 func TestTheLogsOfManySeatsKeepToTheirPartOfMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector it takes the processors of the timed tests beside it")
+	}
 	t.Parallel()
 	c := newCluster(t, 3, 16)
 	c.memory = memory.Least
