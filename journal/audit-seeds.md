@@ -143,3 +143,12 @@ No run lost, repeated or reordered a message. Each scenario had three or four co
 | `offline-grants`: `connected` for 53 ms during a lapse | Frames that the cut had held up, from a bridge that had hung up since. | A Go peer waits for a recent beat. TypeScript is unchanged. |
 | 602: phones were up to 1 s late, after a suspension and in a flood of large posts. | Only the phones lagged: one caught up at about 1,000 messages a second. Both fell in the same two seconds on the same cores, so processor time is the guess. | None. |
 | `returns-far`: one post took 5.4 s. | By its times, the repeat of a send that had ended unknown waited for its own last attempt to lapse. | None. Passing that attempt is safe only if no earlier send was given up with it. |
+
+## On 0.4.0 and 0.5.0
+
+| commit | seed | result |
+| --- | --- | --- |
+| e781423 | 701 | All 61 held, with 20.0 million deliveries. |
+| Builds between 5f54d07 and 74aeb85, on four cores | 1 and 2 | `surges` failed three times, by up to 28 s, and led to [fixes](bugs/surges-neighbours-pay-for-doubts-and-large-posts.md). `phones-flooded` was late, as it is at 73bdb78 on those cores. |
+| About 7d8e37e, on four cores of a loaded machine | 2 | `rollbacks-fed` and `phones-stalled` were late, and `storm` and `rollbacks` while they shared cores. None was traced. |
+| 1157bd7, on six cores each | 2 | Twelve held, with 3.9 million deliveries. They include `surges`, `phones-flooded`, `rollbacks-fed` and `phones-stalled`. |

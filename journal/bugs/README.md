@@ -8,8 +8,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | entry | what goes wrong |
 | --- | --- |
 | [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
+| [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
 | [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
 | [K25](K25.md) | Sends are refused at target load |
+| [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K29](K29.md) | Two events at once can delay a delivery past 5 s |
@@ -18,6 +20,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of 128 shards is up to 7 s late over 280 ms round trips |
+| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalls the whole shard, and leaves its messages only in `damaged-N` |
+| [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink are sent two or three times, and hold texts up for a minute |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
 | [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delays the client's return past the 3 s |
@@ -39,11 +43,10 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
-| [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
-| [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
+| [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
 | [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
 | [operator-pending-force-goes-out-with-minority](operator-pending-force-goes-out-with-minority.md) | A force that had reached no bridge went out with `add`, `publish` or another force while most bridges were down |
@@ -128,6 +131,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-damaged-folder-crashes-start](format3-damaged-folder-crashes-start.md) | A bridge with a `damaged-N` folder panicked at every start |
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
+| [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
+| [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
 | [lead-ready-without-a-start](lead-ready-without-a-start.md) | In TypeScript, `ready` resolved with no start fixed, for a subscription made in the handler of a stalled one |
 | [leads-K1-post-under-other-users-name](leads-K1-post-under-other-users-name.md) | After the upgrade from 0.1.0, one user's queued post was published under another's name |
@@ -140,7 +145,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [leads-old-backup-escapes-empty-guard](leads-old-backup-escapes-empty-guard.md) | On a new host, a backup from before another bridge held the seat needed no `--empty` |
 | [leads-one-user-fills-catch-up-places](leads-one-user-fills-catch-up-places.md) | One reader could hold all of a bridge's catch-up places, and lock out everyone's long reads |
 | [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
-| [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
+| [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
 | [ledger-second-restore-no-reset](ledger-second-restore-no-reset.md) | After a second restore from a later backup, a reader kept lost messages and never got saved ones |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
