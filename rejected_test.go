@@ -217,24 +217,48 @@ func TestARevokedUsersPostIsDeniedThoughItsBackendFails(t *testing.T) {
 	t.Parallel()
 	for _, channel := range []*string{nil, new("club")} {
 		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
-			var banned atomic.Bool
-			peer := network.Peer(t, func(o *shardline.Options) {
-				o.Grant = func(ctx context.Context, device string) (string, error) {
-					if banned.Load() {
-						return "", errors.New("403")
-					}
-					return network.Grant("eve", access.Everything(), time.Hour)(ctx, device)
-				}
-			})
-			banned.Store(true)
-			must(peer.Revoke(t.Context(), must(access.Revoke(network.Issuer, "eve", channel, time.Now(), 0))(t)))(t)
+			peer := revokedPeer(t, network, channel)
 			for range 3 {
-				_, err := peer.Send(t.Context(), "club", nil)
-				if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
-					t.Errorf("a post gave %v", err)
-				}
+				expectDenial(t, peer, "club")
 				time.Sleep(2 * time.Second)
 			}
 		})
+	}
+}
+
+// One of these posts is on its way while the bridge ends the link, and so gets no answer.
+func TestAPostThatCrossesARevokedUsersGoodbyeIsDenied(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, network *testnet.Network) {
+		peer := revokedPeer(t, network, nil)
+		var posts sync.WaitGroup
+		for i := range 300 {
+			posts.Go(func() { expectDenial(t, peer, fmt.Sprint("club/", i)) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		posts.Wait()
+	})
+}
+
+// revokedPeer returns a peer whose backend fails from its revocation on.
+func revokedPeer(t *testing.T, network *testnet.Network, channel *string) *shardline.Peer {
+	var banned atomic.Bool
+	peer := network.Peer(t, func(o *shardline.Options) {
+		o.Grant = func(ctx context.Context, device string) (string, error) {
+			if banned.Load() {
+				return "", errors.New("403")
+			}
+			return network.Grant("eve", access.Everything(), time.Hour)(ctx, device)
+		}
+	})
+	banned.Store(true)
+	must(peer.Revoke(t.Context(), must(access.Revoke(network.Issuer, "eve", channel, time.Now(), 0))(t)))(t)
+	return peer
+}
+
+func expectDenial(t *testing.T, peer *shardline.Peer, channel string) {
+	_, err := peer.Send(t.Context(), channel, nil)
+	if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+		t.Errorf("a post to %s gave %v", channel, err)
 	}
 }

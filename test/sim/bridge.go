@@ -185,6 +185,7 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	attempt := feed.AttemptOf(send, from.far.host.name, from.far.host.key[:], from.id)
+	b.roster.Passing(from.id, send.Attempt)
 	if !b.trunks.Forward(b.clock(), b.feeds, b.world.channels[send.Channel].home.shard, from.role == wire.Role_ROLE_STANDBY, attempt) {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 	}

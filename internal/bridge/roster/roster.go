@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/base/ordered"
 	"github.com/shardline/shardline/internal/bridge/bans"
@@ -133,6 +134,8 @@ type member struct {
 	untold   bool
 	// asked is the seat that it was last asked to move to.
 	asked lighter
+	// passed is the highest of its attempts that may have gone to a home.
+	passed uint64
 }
 
 // answerTime is the longest that a peer in good health goes without a ping.
@@ -226,8 +229,19 @@ func (r *Roster) LinkDown(link wire.LinkID) {
 	delete(r.byKey, peer.Key)
 }
 
+// Passing must be called before a peer's attempt goes to a home.
+func (r *Roster) Passing(link wire.LinkID, attempt uint64) {
+	if peer := r.members[link]; peer != nil {
+		peer.passed = max(peer.passed, attempt)
+	}
+}
+
+// dismiss names the attempts that the goodbye crosses. They get no answer, and would stay in doubt.
 func (r *Roster) dismiss(peer *member, problem *wire.Problem) {
-	r.noteDismissal(peer, problem)
+	if r.noteDismissal(peer, problem); problem != nil {
+		problem = proto.CloneOf(problem)
+		problem.UnpassedFrom = peer.passed + 1
+	}
 	r.Effects.Close(peer.link, problem)
 	r.LinkDown(peer.link)
 }

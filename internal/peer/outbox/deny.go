@@ -13,3 +13,12 @@ func (o *Outbox) Deny(denial *wire.Problem) {
 		}
 	}
 }
+
+// Goodbye closes the attempts that a bridge has left behind unread or unpassed.
+func (o *Outbox) Goodbye(link wire.LinkID, goodbye *wire.Problem) {
+	for _, made := range o.attempts {
+		if made.link == link && goodbye.UnpassedFrom != 0 && made.number >= goodbye.UnpassedFrom {
+			o.close(made, &wire.Problem{Code: wire.Code_CODE_UNAVAILABLE})
+		}
+	}
+}

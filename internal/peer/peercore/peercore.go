@@ -86,6 +86,8 @@ func (c *Core) Receive(now time.Duration, link wire.LinkID, frame *wire.Frame) {
 	}
 	primary, standby := c.Uplink.Links()
 	switch {
+	case frame.GetGoodbye() != nil:
+		c.Outbox.Goodbye(link, frame.GetGoodbye())
 	case link != primary && link != standby:
 	case frame.GetAck() != nil:
 		c.Outbox.Ack(now, frame.GetAck())

@@ -1064,7 +1064,9 @@ type Problem struct {
 	Deleted []byte `protobuf:"bytes,40,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// In the same span: the home's committed group time when the bridge last heard from it, or 0 if it never has.
 	// Whatever is committed later has a later stamp.
-	Committed     uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"fixed64,10,opt,name=committed,proto3" json:"committed,omitempty"`
+	// In a bridge's goodbye: it has passed on none of the link's attempts from this number on, and never will. Zero says nothing.
+	UnpassedFrom  uint64 `protobuf:"varint,11,opt,name=unpassed_from,json=unpassedFrom,proto3" json:"unpassed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1139,13 @@ func (x *Problem) GetDeleted() []byte {
 func (x *Problem) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
+	}
+	return 0
+}
+
+func (x *Problem) GetUnpassedFrom() uint64 {
+	if x != nil {
+		return x.UnpassedFrom
 	}
 	return 0
 }
@@ -5510,7 +5519,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\fH\x00R\x06report\x124\n" +
 	"\bprogress\x18< \x01(\v2\x16.shardline.v1.ProgressH\x00R\bprogress\x124\n" +
 	"\bhandover\x18= \x01(\v2\x16.shardline.v1.HandoverH\x00R\bhandoverB\x06\n" +
-	"\x04kind\"\xbd\x01\n" +
+	"\x04kind\"\xe2\x01\n" +
 	"\aProblem\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.shardline.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x19\n" +
@@ -5519,7 +5528,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"electingMs\x12\x18\n" +
 	"\adeleted\x18( \x01(\fR\adeleted\x12\x1c\n" +
 	"\tcommitted\x18\n" +
-	" \x01(\x06R\tcommitted\"9\n" +
+	" \x01(\x06R\tcommitted\x12#\n" +
+	"\runpassed_from\x18\v \x01(\x04R\funpassedFrom\"9\n" +
 	"\tChallenge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06bridge\x18\x02 \x01(\fR\x06bridge\"A\n" +

@@ -1102,6 +1102,11 @@ func (m *Problem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.UnpassedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpassedFrom))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Committed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Committed))
@@ -5543,6 +5548,9 @@ func (m *Problem) SizeVT() (n int) {
 	if m.Committed != 0 {
 		n += 9
 	}
+	if m.UnpassedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpassedFrom))
+	}
 	l = len(m.Deleted)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -9251,6 +9259,25 @@ func (m *Problem) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Committed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpassedFrom", wireType)
+			}
+			m.UnpassedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpassedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deleted", wireType)
