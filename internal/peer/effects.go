@@ -70,6 +70,8 @@ func (r renewing) Answering() bool                   { return r.core.Uplink.Answ
 func (r renewing) Ask(limit time.Duration)           { r.callBackend(limit) }
 func (r renewing) Abandon()                          { r.grants.abandon() }
 
+func (r renewing) WokeAt() time.Duration { return r.hub.WokeAt() }
+
 func (r renewing) HasMap() bool { return r.core.Map != nil }
 
 // Probe accepts any key, since the map may be old.

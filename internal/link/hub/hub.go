@@ -21,6 +21,8 @@ const (
 	postponeBy = 500 * time.Millisecond
 	// longDelay of the timer shows that the process has not been running.
 	longDelay = 100 * time.Millisecond
+	// stallTime is a delay that no load explains.
+	stallTime = time.Second
 	// flushShare is how many links one goroutine writes before others help.
 	flushShare = 64
 )
@@ -53,6 +55,8 @@ type Hub struct {
 	unsent  []*link.Link
 	timer   *time.Timer
 	armedAt time.Duration
+	// stalledAt is when the timer will be so late that the process has stalled, and wokeAt when that last ended.
+	stalledAt, wokeAt time.Duration
 }
 
 // slot is a link, or a dial with the frames that wait for it.
@@ -106,8 +110,15 @@ func (h *Hub) Go(task func()) {
 // Lock takes the lock and returns the cores' time.
 func (h *Hub) Lock() time.Duration {
 	h.mu.Lock()
-	return h.now()
+	now := h.now()
+	if h.armedAt != wire.Never && now > h.stalledAt {
+		h.wokeAt = now
+	}
+	return now
 }
+
+// WokeAt returns when the process last came out of a stall. It needs the lock.
+func (h *Hub) WokeAt() time.Duration { return h.wokeAt }
 
 // now counts the host's sleep, which is then a pause like any other. Grants and tickets end during it.
 func (h *Hub) now() time.Duration {
@@ -126,8 +137,9 @@ func (h *Hub) LockBehind() time.Duration {
 // Unlock sets the timer, releases the lock and writes the frames that were queued.
 func (h *Hub) Unlock() {
 	if due := h.driver.Deadline(); (due < h.armedAt || due-h.armedAt > postponeBy) && h.ctx.Err() == nil {
-		h.armedAt = due
-		wait := max(due-h.now(), 0)
+		now := h.now()
+		wait := max(due-now, 0)
+		h.armedAt, h.stalledAt = due, now+wait+stallTime
 		h.firesAt.Store(int64(time.Since(h.start) + wait))
 		h.timer.Reset(wait)
 	}

@@ -23,6 +23,12 @@ type denial struct {
 	problem *wire.Problem
 }
 
+// try is a channel's Join after the backend's say, under a grant that ends at expiresMs.
+type try struct {
+	at        time.Duration
+	expiresMs int64
+}
+
 func (r *Renewal) appealing() bool { return r.appealedAt != wire.Never }
 
 // Appeal notes that bridges deny the peer, and has the backend asked until that is over.
@@ -34,7 +40,7 @@ func (r *Renewal) Appeal(now time.Duration) {
 
 // appealAfresh forgets what the backend has said, since the grant that it gave has stopped working.
 func (r *Renewal) appealAfresh(now time.Duration) {
-	clear(r.retriedAt)
+	clear(r.tries)
 	r.appealed, r.appealedAt = false, wire.Never
 	r.appeal(now)
 }
@@ -53,6 +59,12 @@ func (r *Renewal) Denied(channel string, problem *wire.Problem) {
 
 // Review settles the denials on which the backend has had its say, and appeals against the rest.
 func (r *Renewal) Review(now time.Duration) {
+	if r.peer.Answering() {
+		r.clockMs = max(r.clockMs, r.peer.NetworkMs(0))
+	}
+	if r.appealed && r.endedSince(now, r.grantedAt, r.expiresMs) && len(r.unseen) > 0 {
+		r.appealAfresh(now)
+	}
 	for _, d := range r.unseen {
 		// Only a peer that has a bridge knows the time well enough to call its grant current.
 		leftOut := r.peer.Answering() && now < r.endAt() && !r.peer.MayRead(now, d.channel)
@@ -78,11 +90,14 @@ func (r *Renewal) Review(now time.Duration) {
 
 // reviewAt returns when held channels have waited long enough for the last call, or Never.
 func (r *Renewal) reviewAt() time.Duration {
-	if r.held.Len() == 0 || r.reviewedAt >= r.endAt()+lastCallTime {
+	if r.held.Len() == 0 || r.reviewedAt >= r.lastCallEnd() {
 		return wire.Never
 	}
-	return r.endAt() + lastCallTime
+	return r.lastCallEnd()
 }
+
+// lastCallEnd leaves out a stall, during which the backend could not be heard.
+func (r *Renewal) lastCallEnd() time.Duration { return max(r.endAt(), r.peer.WokeAt()) + lastCallTime }
 
 // callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
 // ended sooner, each denial would begin a new one, and cancel the last one's call.
@@ -106,8 +121,15 @@ func (r *Renewal) check(now time.Duration) {
 }
 
 func (r *Renewal) retriedWithin(now time.Duration, channel string, span time.Duration) bool {
-	at, retried := r.retriedAt[channel]
-	return retried && now < at+span
+	last, retried := r.tries[channel]
+	return retried && now < last.at+span && !r.endedSince(now, last.at, last.expiresMs)
+}
+
+// endedSince reports whether a grant has run out since a moment. A denial may then be of that alone,
+// and says nothing of what was tried or answered at that moment.
+func (r *Renewal) endedSince(now, at time.Duration, expiresMs int64) bool {
+	end := r.endOf(expiresMs)
+	return at < end && now >= end
 }
 
 // RequestDenied takes a bridge's denial of a read or a send, and reports whether that is final.
@@ -132,13 +154,15 @@ func (r *Renewal) Hopeless(now time.Duration) bool {
 	return r.rejected && (r.answered(now) || r.heardAt-r.appealedAt >= appealTime)
 }
 
-func (r *Renewal) answered(now time.Duration) bool { return r.appealed && now < r.saidUntil }
+func (r *Renewal) answered(now time.Duration) bool {
+	return r.appealed && now < r.saidUntil && !r.endedSince(now, r.grantedAt, r.expiresMs)
+}
 
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
 	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
 	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
-	return r.answered(now) || sawItEnd && now >= r.endAt()+lastCallTime || r.heardAt-r.appealedAt >= appealTime
+	return r.answered(now) || sawItEnd && now >= r.lastCallEnd() || r.heardAt-r.appealedAt >= appealTime
 }
 
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
@@ -147,7 +171,7 @@ func (r *Renewal) settle(now time.Duration) {
 		if r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
 			r.end(d)
 		} else {
-			r.retriedAt[d.channel] = now
+			r.tries[d.channel] = try{now, r.expiresMs}
 		}
 	}
 	r.unchecked = nil
@@ -180,6 +204,6 @@ func (r *Renewal) HoldsAny() bool { return r.held.Len() > 0 }
 // Forget drops a channel that nobody watches any more.
 func (r *Renewal) Forget(channel string) {
 	r.held.Delete(channel)
-	delete(r.retriedAt, channel)
+	delete(r.tries, channel)
 	delete(r.checked, channel)
 }

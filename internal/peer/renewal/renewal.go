@@ -3,6 +3,8 @@
 package renewal
 
 import (
+	"maps"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -35,6 +37,8 @@ type Peer interface {
 	Ask(limit time.Duration)
 	// Abandon cancels the call, whose end is then not reported.
 	Abandon()
+	// WokeAt is when the process last came out of a stall.
+	WokeAt() time.Duration
 	HasMap() bool
 	// Probe begins handshakes with a run of the map's bridges, taken as a ring, and ends in Probed.
 	Probe(first, count int)
@@ -51,6 +55,9 @@ type Renewal struct {
 	// expiresMs is the end of the backend's latest grant, and grantedAt when that came.
 	expiresMs int64
 	grantedAt time.Duration
+	// clockMs is the furthest that network time has been ahead of the driver's since then. A beat that
+	// has waited out a stall sets the peer's time back, and would bring an ended grant back to life.
+	clockMs int64
 	// lead is the share of that grant's life that is left when it is renewed.
 	lead float64
 	// saidUntil is how long that answer stands for the denials that follow it, if it answered an appeal.
@@ -75,20 +82,21 @@ type Renewal struct {
 	// unchecked are the held channels to try once a bridge answers, and checked those that have been.
 	unchecked []string
 	checked   map[string]bool
-	// retriedAt is when a channel was last tried after the backend's say.
-	retriedAt map[string]time.Duration
+	tries     map[string]try
 }
 
 // New returns a renewal that asks on its first Tick.
 func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
 	return &Renewal{
 		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
-		probing: probing{at: firstProbe}, checked: map[string]bool{}, retriedAt: map[string]time.Duration{},
+		probing: probing{at: firstProbe}, checked: map[string]bool{}, tries: map[string]try{}, clockMs: math.MinInt64,
 	}
 }
 
-func (r *Renewal) endAt() time.Duration {
-	return time.Duration(r.expiresMs-r.peer.NetworkMs(0)) * time.Millisecond
+func (r *Renewal) endAt() time.Duration { return r.endOf(r.expiresMs) }
+
+func (r *Renewal) endOf(expiresMs int64) time.Duration {
+	return time.Duration(expiresMs-max(r.clockMs, r.peer.NetworkMs(0))) * time.Millisecond
 }
 
 // renewAt is worked out afresh, because the first grant comes before any bridge has told the time.
@@ -125,10 +133,9 @@ func (r *Renewal) Tick(now time.Duration) {
 
 // Granted ends a call that brought a grant, which is fresh unless the last call brought it too.
 func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
-	if fresh && now >= r.endAt() {
-		// What was tried under the last grant says nothing of the denials that its end has brought.
-		clear(r.retriedAt)
-	}
+	// The bridges' time may also really go back, so each grant is judged afresh.
+	maps.DeleteFunc(r.tries, func(_ string, last try) bool { return fresh && now >= r.endOf(last.expiresMs) })
+	r.clockMs = math.MinInt64
 	// A Duration holds less than a grant that never ends might say.
 	r.expiresMs = min(max(expires.UnixMilli(), 1), r.peer.NetworkMs(now)+(wire.Never/4).Milliseconds())
 	r.grantedAt, r.saidUntil, r.lead = now, now+sayTime, (2+r.rand.Float64())/8
@@ -171,7 +178,7 @@ func (r *Renewal) Heard(now time.Duration, wall time.Time) {
 	if silence <= awayTime || r.appealing() && silence <= deniedAwayTime {
 		return
 	}
-	clear(r.retriedAt)
+	clear(r.tries)
 	clear(r.checked)
 	if r.backAt, r.saidUntil = now, 0; r.appealing() {
 		r.appealedAt = now

@@ -13,7 +13,7 @@ const day = 24 * time.Hour
 // device has a driver's clock, which stops while it sleeps, and an hour's grant for every channel.
 type device struct {
 	*Renewal
-	now, slept time.Duration
+	now, slept, wokeAt time.Duration
 	// known is network time less the driver's, as the device last learned it.
 	known, expires time.Duration
 	denied         bool
@@ -26,6 +26,7 @@ func (d *device) Answering() bool                          { return !d.denied }
 func (d *device) MayRead(now time.Duration, _ string) bool { return now+d.known < d.expires }
 func (d *device) Ask(time.Duration)                        { d.asked++ }
 func (d *device) Abandon()                                 { d.abandoned++ }
+func (d *device) WokeAt() time.Duration                    { return d.wokeAt }
 func (d *device) HasMap() bool                             { return false }
 func (d *device) Probe(int, int)                           {}
 func (d *device) Join(channels []string)                   { d.joined += len(channels) }
@@ -34,10 +35,12 @@ func (d *device) End(string, *wire.Problem)                { d.ended++ }
 func (d *device) trueTime() time.Time { return time.Unix(0, 0).Add(d.now + d.slept) }
 
 func newDevice(clockError time.Duration) *device {
-	d := &device{known: clockError}
+	// The first grant comes before any bridge has welcomed the device, and told it the time.
+	d := &device{known: clockError, denied: true}
 	d.Renewal = New(d, rand.New(rand.NewPCG(1, 0)), d.trueTime())
 	d.Tick(0)
 	d.grant()
+	d.denied = false
 	return d
 }
 
@@ -154,20 +157,55 @@ func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
 	}
 }
 
+func (d *device) grantFor(life time.Duration) {
+	d.expires = d.now + life
+	d.Granted(d.now, d.trueTime().Add(life), true)
+	d.Review(d.now)
+}
+
+// The backend answers every call half a second after the device has run again.
+func TestAStallOverAGrantsEndNeverEndsItsChannels(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for life := 2 * time.Second; life <= 12*time.Second; life += time.Second {
+		for stall := step; stall <= awayTime+time.Second; stall += step {
+			for over := time.Duration(0); over <= stall && stall-over < life; over += step {
+				d := newDevice(0)
+				d.grantFor(life)
+				for lapse := 1; lapse <= 3; lapse++ {
+					for d.now < d.expires+over-stall {
+						d.now += step
+						d.Heard(d.now, d.trueTime())
+						d.Review(d.now)
+						d.Tick(d.now)
+					}
+					d.now += stall
+					// The first beat that it reads has waited since the stall began.
+					d.known, d.wokeAt = -stall, d.now
+					d.Heard(d.now, d.trueTime())
+					d.deny()
+					d.known = 0
+					d.Tick(d.now)
+					d.now += 5 * step
+					d.Review(d.now)
+					if d.grantFor(life); d.ended != 0 || d.joined < lapse {
+						t.Fatalf("a grant of %v, and a stall of %v until %v after its end: by lapse %d, %d channels have ended and %d were joined again",
+							life, stall, over, lapse, d.ended, d.joined)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestASecondLapseSoonAfterTheFirstIsSurvivedToo(t *testing.T) {
 	d := newDevice(0)
-	grantFor := func(life time.Duration) {
-		d.expires = d.now + life
-		d.Granted(d.now, d.trueTime().Add(life), true)
-		d.Review(d.now)
-	}
-	grantFor(12 * time.Second)
+	d.grantFor(12 * time.Second)
 	for lapse := range 2 {
 		d.stayInTouch(8 * time.Second)
 		d.now += 4 * time.Second
 		d.Heard(d.now-time.Second, d.trueTime().Add(-time.Second))
 		d.deny()
-		if grantFor(12 * time.Second); d.ended != 0 || d.joined != lapse+1 {
+		if d.grantFor(12 * time.Second); d.ended != 0 || d.joined != lapse+1 {
 			t.Fatalf("after lapse %d, %d channels have ended and %d were joined again", lapse+1, d.ended, d.joined)
 		}
 	}
