@@ -5,8 +5,9 @@ import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from 
 import type { Moment, Sender } from "./sender.js";
 import type { Draft } from "./statements.js";
 
-/** Long enough for a large post on a slow link, and within the 30 s that a home allows. */
 const ATTEMPT_LIFE_MS = 15_000;
+/** For a post that its link may not carry in that time. A home allows 30 s. */
+const LONGEST_LIFE_MS = 28_000;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 32;
 /**
@@ -186,10 +187,11 @@ export class Home<T extends Draft, L> {
   }
 
   /** Each home may have a few posts in flight. For more they take turns at the links. */
-  private takeRoom({ post }: Slot<T>, { now, primary, standby, roomOn }: Moment<L>): boolean {
+  private takeRoom({ post }: Slot<T>, moment: Moment<L>): boolean {
+    const { now, primary, standby } = moment;
     if (this.flying + bytesOf(post) <= LEAST_FLIGHT_BYTES) return true;
     const link = !this.stall && this.link === standby ? standby : primary;
-    if (link !== undefined && this.sender.takeTurn(this, roomOn(link))) return true;
+    if (link !== undefined && this.sender.takeTurn(this, link, moment)) return true;
     // The wait for a turn is not the home's silence.
     if (this.stall && this.flying === 0) this.stall.scoutAt = now + this.pace.patienceMs(now);
     return false;
@@ -234,11 +236,12 @@ export class Home<T extends Draft, L> {
     return slot.open.filter((made) => made.link === link).at(-1);
   }
 
-  private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs }: Moment<L>): Attempt<T> {
+  private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs, crossingMs }: Moment<L>): Attempt<T> {
     const number = ++this.sender.lastAttempt;
     // Network time may have made up the skew. Too early a time costs a repeat, and too late a one outlives its sender.
     const madeMs = Math.round(Math.min(networkMs + this.skewMs, now + this.clockMs));
-    const expiresMs = madeMs + ATTEMPT_LIFE_MS;
+    const needsMs = Math.ceil(1.5 * crossingMs(link, bytesOf(slot.post)));
+    const expiresMs = madeMs + Math.min(Math.max(needsMs, ATTEMPT_LIFE_MS), LONGEST_LIFE_MS);
     this.sender.beganAt ??= now;
     const run = {
       boot: this.sender.boot,

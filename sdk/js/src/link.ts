@@ -48,8 +48,6 @@ export class Link {
   pingedAt = this.dialledAt;
   /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
   flowedAt = -Infinity;
-  /** When the bridge last said that a large frame from here is still arriving. */
-  uploadingAt = -Infinity;
   /** When the oldest ping that has no answer yet was sent. */
   askedAt?: number;
   /** The least round trip of a ping, or a guess until one is answered. */
@@ -155,8 +153,9 @@ export class Link {
     this.unreadBytes += message.length;
     if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
     const frames = this.decode(message);
-    if (frames.some((frame) => frame.case === "progress")) this.flowedAt = this.uploadingAt = arrivedAt;
-    if (this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
+    const progress = frames.filter((frame) => frame.case === "progress").at(-1);
+    if (progress) this.upload.progressed(progress.value.bytesPerSecond, arrivedAt);
+    if (progress || this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
     for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
     this.enqueue(async () => {
       for (const frame of frames) {

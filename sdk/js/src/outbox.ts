@@ -17,8 +17,6 @@ import type { Writer } from "./writer.js";
 
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;
-/** How long after a bridge's last word of its progress an upload counts as going on. */
-const UPLOAD_MS = 1000;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
 
@@ -329,9 +327,10 @@ export class Outbox implements Decisions<Entry, Link> {
     const [primary, standby] = [this.uplink.primary, this.uplink.standby].map((link) =>
       link?.welcomed ? link : undefined,
     );
-    const uploadingUntil = Math.max(primary?.uploadingAt ?? -Infinity, standby?.uploadingAt ?? -Infinity) + UPLOAD_MS;
-    const roomOn = (link: Link) => link.upload.room(now) - this.signingBytes;
+    const uploadingUntil = Math.max(primary?.upload.slowUntil ?? -Infinity, standby?.upload.slowUntil ?? -Infinity);
+    const roomOn = (link: Link, paced: number) => link.upload.room(now, paced) - this.signingBytes;
+    const crossingMs = (link: Link, bytes: number) => link.upload.crossingMs(now, bytes);
     const networkMs = this.uplink.steadyMs(now);
-    return { now, networkMs, rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil, roomOn };
+    return { now, networkMs, rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil, roomOn, crossingMs };
   }
 }

@@ -32,8 +32,10 @@ export interface Moment<L> {
   standby?: L;
   /** Until when a large frame counts as still on its way to a bridge. */
   uploadingUntil: number;
-  /** The bytes that may still be written to a link. */
-  roomOn(link: L): number;
+  /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */
+  roomOn(link: L, paced: number): number;
+  /** How long further bytes would take to cross a link that has lately been slow, and else 0. */
+  crossingMs(link: L, bytes: number): number;
 }
 
 /** What a sender has decided. */
@@ -106,11 +108,11 @@ export class Sender<T extends Draft, L> {
 
   /**
    * Whether a home may have more than a few posts in flight. What it has there already counts against
-   * it only while another waits, since its own pace bounds that.
+   * it only while another waits or the upload is slow, since its own pace bounds that.
    */
-  takeTurn(home: Home<T, L>, linkRoom: number): boolean {
+  takeTurn(home: Home<T, L>, link: L, { roomOn }: Moment<L>): boolean {
     const fits = this.flying < ALL_FLIGHT_BYTES || this.flying - this.scouting < ALL_FLIGHT_BYTES;
-    if (!fits || linkRoom + (this.crowded ? 0 : home.flying) <= 0) {
+    if (!fits || roomOn(link, this.crowded ? 0 : home.flying) <= 0) {
       this.crowded = true;
       return false;
     }

@@ -4,6 +4,11 @@ const PROBE_BYTES = 32 << 10;
 const LEAST_BYTES = 160 << 10;
 /** Beyond that, what it has carried in this long. */
 const QUEUE_MS = 1000;
+/** How long after a bridge's last word of its progress an upload counts as going on, and speaks for the next. */
+const SLOW_MS = 1000;
+const MEMORY_MS = 60_000;
+/** Keeps one hitch from making every post look slow. */
+const SLOWEST_BYTES_PER_MS = 4;
 
 /**
  * Tells how much of what was written to a link has yet to cross it. A socket takes any amount, and what it
@@ -14,6 +19,7 @@ export class Upload {
   private probed = 0;
   private arrived = 0;
   private answeredAt = 0;
+  private slow = { at: -Infinity, bytesPerMs: Infinity };
   private readonly pings: { stamp: number; written: number }[] = [];
   private readonly carried: { at: number; bytes: number }[] = [];
 
@@ -37,11 +43,31 @@ export class Upload {
     [this.arrived, this.answeredAt] = [written, now];
   }
 
-  /** The bytes that may still be written. It is negative if too many wait. */
-  room(now: number): number {
+  /** The bridge says that a frame is slow to arrive. */
+  progressed(bytesPerSecond: number, now: number): void {
+    this.slow = { at: now, bytesPerMs: Math.max(bytesPerSecond / 1000, SLOWEST_BYTES_PER_MS) };
+  }
+
+  /** Until when a large frame counts as still on its way. */
+  get slowUntil(): number {
+    return this.slow.at + SLOW_MS;
+  }
+
+  /**
+   * The bytes that may still be written. It is negative if too many wait. Those that a home has `paced` are
+   * left out, unless the upload is slow: a pace takes the upload's time off each wait, and so would only widen.
+   */
+  room(now: number, paced = 0): number {
+    const waiting = this.written - this.arrived;
+    if (now < this.slowUntil) return Math.max(this.slow.bytesPerMs * QUEUE_MS, PROBE_BYTES) - waiting;
     this.forget(now);
     const lately = this.carried.reduce((sum, { bytes }) => sum + bytes, 0);
-    return Math.max(lately, LEAST_BYTES) - (this.written - this.arrived);
+    return Math.max(lately, LEAST_BYTES) + paced - waiting;
+  }
+
+  /** How long further bytes would take to arrive, or 0 if no upload has lately been slow. */
+  crossingMs(now: number, bytes: number): number {
+    return now < this.slow.at + MEMORY_MS ? (this.written - this.arrived + bytes) / this.slow.bytesPerMs : 0;
   }
 
   /** Since when it has been full, and has carried nothing that a ping would show. */

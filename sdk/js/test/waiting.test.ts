@@ -63,7 +63,6 @@ class Rig {
       welcomed: true,
       upload: new Upload(),
       rttMs: 2,
-      uploadingAt: -Infinity,
       send: (frame: Outgoing) => {
         if (frame.case !== "send" || frozen()) return;
         const { attempt, key = "" } = frame.value;

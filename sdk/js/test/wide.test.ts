@@ -44,7 +44,8 @@ async function postPictures(homes: number, silent: number, bytesPerMs: number, r
   const owner: LinkOwner = { async opened() {}, arrived() {}, async received() {}, closed() {} };
   const link = Object.assign(new Link(WebSocket, { name: "", url: "" }, {} as Identity, owner), { welcomed: true });
   const moment = (now = performance.now()): Moment<Link> => {
-    return { now, networkMs: now, rttMs, primary: link, uploadingUntil: 0, roomOn: ({ upload }) => upload.room(now) };
+    const roomOn = ({ upload }: Link, paced: number) => upload.room(now, paced);
+    return { now, networkMs: now, rttMs, primary: link, uploadingUntil: 0, roomOn, crossingMs: () => 0 };
   };
   const sender: Sender<Draft, Link> = new Sender<Draft, Link>(
     {
@@ -94,3 +95,35 @@ test.each<[string, Fault]>([
     expect(new Set(posts.map(({ state }) => state))).toEqual(new Set(["saved"]));
   }),
 );
+
+/** Posts six of the largest pictures to one channel, and texts to another. Times are in pictures' crossings. */
+const postAlbum = (kilobits: number) =>
+  Model.play({ rttMs: 40 }, async (model) => {
+    model.upBytesPerMs = kilobits / 8;
+    const picture = new Uint8Array(128 << 10);
+    const crossingMs = picture.length / model.upBytesPerMs;
+    const client = await model.client("ada");
+    await sleep(3000);
+    const began = performance.now();
+    for (const key of numbered("picture", 6)) await client.send("album", picture, { key });
+    let slowestText = 0;
+    while (model.log("album").head < 6 && performance.now() < began + 15 * crossingMs) {
+      const at = performance.now();
+      const text = await client.send("chat", "hello");
+      while (text.state !== "saved" && performance.now() < at + 5 * crossingMs) await sleep(100);
+      slowestText = Math.max(slowestText, (performance.now() - at) / crossingMs);
+      await sleep(1000);
+    }
+    return { saved: model.log("album").head, took: (performance.now() - began) / crossingMs, slowestText };
+  });
+
+test.each([
+  { kilobits: 256, expired: 0 },
+  { kilobits: 128, expired: 0 },
+  { kilobits: 64, expired: 1 },
+])("an album over $kilobits kbit/s keeps a text waiting for one picture", async ({ kilobits, expired }) => {
+  const { saved, took, slowestText } = await postAlbum(kilobits);
+  expect(saved).toBe(6);
+  expect(took).toBeLessThan(6.9 + expired);
+  expect(slowestText).toBeLessThan(1.2);
+});

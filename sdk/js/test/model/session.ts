@@ -11,6 +11,7 @@ const STALE_MS = 900;
 const CONFIRM_MS = 1000;
 const CALL_MS = 2500;
 const DENIED = { code: Code.DENIED, detail: "the grant has expired" };
+const EXPIRED = { code: Code.EXPIRED };
 const REVOKED = { code: Code.DENIED, detail: "the grant has been revoked" };
 const ROLLED_BACK = { code: Code.UNAVAILABLE, detail: "the channel's home has been rolled back" };
 
@@ -143,6 +144,11 @@ export class Session implements FarEnd {
     this.model.attempts++;
     if (this.expired) {
       this.socket.give({ case: "ack", value: { attempt, problem: DENIED } });
+      return;
+    }
+    if (send.expiresMs < this.model.networkMs) {
+      const timeMs = BigInt(this.model.networkMs);
+      unlessLost(() => this.socket.give({ case: "ack", value: { attempt, timeMs, problem: EXPIRED } }), rttMs);
       return;
     }
     unlessLost(() => {

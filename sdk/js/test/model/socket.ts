@@ -4,6 +4,8 @@ import type { Socket } from "../../src/index.js";
 
 /** On a slow link, a large frame comes in parts. */
 const PART_BYTES = 4096;
+/** How often a bridge tells of a frame that is slow to arrive. */
+const PROGRESS_MS = 150;
 
 /** One way of a connection. As with TCP, a cut loses nothing and lets nothing pass. */
 export class Way {
@@ -53,7 +55,13 @@ export class ModelSocket implements Socket {
   }
 
   send(data: Bytes): void {
-    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame), data.length);
+    const { bytesPerMs } = this.up;
+    let left = data.length;
+    for (; left > PROGRESS_MS * bytesPerMs; left -= PROGRESS_MS * bytesPerMs) {
+      const tell = () => this.far && this.give({ case: "progress", value: { bytesPerSecond: 1000 * bytesPerMs } });
+      this.up.carry(tell, PROGRESS_MS * bytesPerMs);
+    }
+    for (const frame of decodeFrames(data)) this.up.carry(() => this.far?.take(frame), left);
   }
 
   close(): void {

@@ -32,7 +32,7 @@ export class Sending {
     const { now, rttMs } = this;
     const networkMs = this.offsetMs + now;
     const [primary, standby] = this.links;
-    return { now, rttMs, networkMs, primary, standby, uploadingUntil: 0, roomOn: () => Infinity };
+    return { now, rttMs, networkMs, primary, standby, uploadingUntil: 0, roomOn: () => Infinity, crossingMs: () => 0 };
   }
 
   post(channel: string, key: string, bytes = 1000, restored = false): Draft {
