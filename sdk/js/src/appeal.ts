@@ -30,6 +30,18 @@ export class Appeal {
     };
   }
 
+  /**
+   * Whether the backend has been asked since both the request and the news of a ban, and has given no other grant.
+   * That is how many a backend says no. Until then it has the backend asked.
+   */
+  banStands(): boolean {
+    const { ban, ended } = this.grants;
+    if (!ban) return false;
+    const afterCall = Math.max(this.afterCall ?? 0, ban.afterCall);
+    if (ended <= afterCall) this.grants.demand(afterCall);
+    return ended > afterCall;
+  }
+
   succeeded(): void {
     this.afterCall = undefined;
   }

@@ -2,6 +2,7 @@ import { decodeJwt } from "jose";
 import { Backoff } from "./backoff.js";
 import { Deferred } from "./deferred.js";
 import { asError, ShardlineError } from "./errors.js";
+import type { Rejected } from "./gen/wire_pb.js";
 import { checkKind, MAX_FRAME_BYTES } from "./limits.js";
 
 const FETCH_TIMEOUT_MS = 15_000;
@@ -23,6 +24,16 @@ export interface Grant {
   readonly expiresMs: number;
 }
 
+/** A revocation of the backend's latest grant. */
+export interface Ban {
+  readonly token: string;
+  /** It holds in all channels. */
+  readonly whole: boolean;
+  readonly detail: string;
+  /** The calls of the backend that had begun when a bridge told of it. */
+  readonly afterCall: number;
+}
+
 function parse(answer: string): Grant {
   checkKind("its result", typeof answer === "string", "the JWT as a string");
   const token = answer.trim();
@@ -42,6 +53,10 @@ export class Grants {
   /** The calls of the application so far, and the latest that has given a grant. */
   calls = 0;
   answered = 0;
+  /** The latest call that has ended, with or without a grant, and when. */
+  ended = 0;
+  private endedAt = 0;
+  ban?: Ban;
   /** A denial waits for a grant from a later call than this. */
   private demandedAfter = -1;
   /** While the latest call is open. */
@@ -65,7 +80,9 @@ export class Grants {
   /** Starts a renewal if one is due. */
   tick(now: number): void {
     const free = !this.waiting || (this.hurried && now - this.waiting.since > HUNG_MS);
-    if (this.due && free && now >= this.backoff.notBefore) void this.fetch();
+    // A banned user's backend may fail for good, and a post must not wait out the backoff for its denial.
+    const pressed = this.ban && this.calls <= this.demandedAfter;
+    if (this.due && free && now >= (pressed ? this.endedAt + LEAST_GAP_MS : this.backoff.notBefore)) void this.fetch();
   }
 
   /** By this device's clock, which may be wrong. So it is a reason to wait or to ask again, never to give a grant up. */
@@ -99,9 +116,12 @@ export class Grants {
   }
 
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
-  reject(tag: string): boolean {
+  reject({ grant: tag, revoked, partly, problem }: Rejected): boolean {
     if (!this.current?.token.endsWith(tag)) return false;
     this.rejected = this.current;
+    if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
+      this.ban = { token: this.current.token, whole: !partly, detail: problem?.detail ?? "", afterCall: this.calls };
+    }
     return true;
   }
 
@@ -140,7 +160,7 @@ export class Grants {
       return undefined;
     } catch (thrown) {
       const error = new ShardlineError("denied", `the grant callback failed: ${asError(thrown).message}`);
-      if (call === this.calls) this.stopWaiting(error);
+      if (call === this.calls) this.stopWaiting(call, error);
       return error;
     } finally {
       clearTimeout(timer);
@@ -151,18 +171,19 @@ export class Grants {
     if (call < this.answered) return;
     const last = this.current;
     this.answered = call;
+    if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
       this.current = grant;
       this.renewed(grant);
     }
     // What replaces a refused grant may be refused too, and by a wrong clock every grant is due at once.
     if (last && last !== this.rejected && this.networkMs() < grant.renewAtMs) this.backoff.reset();
-    this.stopWaiting(undefined);
+    this.stopWaiting(call, undefined);
   }
 
-  private stopWaiting(error: Error | undefined): void {
-    this.error = error;
-    this.backoff.fail(performance.now(), LEAST_GAP_MS);
+  private stopWaiting(call: number, error: Error | undefined): void {
+    [this.error, this.ended, this.endedAt] = [error, Math.max(this.ended, call), performance.now()];
+    this.backoff.fail(this.endedAt, LEAST_GAP_MS);
     this.waiting?.over.resolve();
     this.waiting = undefined;
   }

@@ -194,6 +194,13 @@ export class Outbox implements Decisions<Entry, Link> {
   }
 
   tick(now: number): void {
+    const { grants, primary } = this.uplink;
+    // No bridge admits a user who is banned from all channels, so no attempt would bring the denial.
+    if (grants.ban?.whole && !primary?.welcomed) {
+      for (const entry of this.entries.values()) {
+        if (entry.appeal.banStands()) this.sender.withdraw(entry, new ShardlineError("denied", grants.ban.detail), now);
+      }
+    }
     this.sender.tick(this.moment(now));
   }
 
@@ -215,9 +222,12 @@ export class Outbox implements Decisions<Entry, Link> {
     const review = entry.appeal.attempt();
     if (entry.state !== "sending") this.update(entry, "sending");
     this.transmit(entry, terms, link);
+    const { grants } = this.uplink;
+    const shown = grants.current;
+    const banned = () => shown?.token === grants.ban?.token && !grants.seemsOver(shown) && entry.appeal.banStands();
     // With this code only its own channel waits for the backend.
     return (problem) =>
-      review(problem) === problem ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
+      review(problem) === problem || banned() ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
   }
 
   saved(entry: Entry, { id, savedBy }: Ack): void {

@@ -275,9 +275,10 @@ export class Uplink implements LinkOwner {
     if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
   }
 
-  private takeRejection({ grant, problem }: Rejected): void {
+  private takeRejection(rejected: Rejected): void {
+    const { problem } = rejected;
     // A grant that ran out while the device was away is nobody's fault.
-    if (this.grants.reject(grant) && problem && !this.grants.seemsOver(this.grants.current)) {
+    if (this.grants.reject(rejected) && problem && !this.grants.seemsOver(this.grants.current)) {
       this.warned = { text: problem.detail, at: performance.now() };
     }
   }

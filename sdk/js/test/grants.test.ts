@@ -138,3 +138,35 @@ test("a post that has outlived a renewal is not lost when that grant runs out to
     await sleep(20_000);
     expect(client.outbox).toEqual([post]);
   }));
+
+test("a banned user's posts are denied at once, however long the backend has failed, and the subscription waits", () =>
+  Model.play({ rttMs: 80 }, async (model) => {
+    const { backend, client, heard } = await phone(model, 3600);
+    let calls = 0;
+    backend.answer = () => down().finally(() => calls++);
+    model.ban();
+    for (let round = 0; round < 3; round++) {
+      await sleep(25_000);
+      const post = await client.send("club", "banned");
+      await sleep(1000);
+      expect(post).toMatchObject({ state: "failed", error: { code: "denied" }, maybeSaved: false });
+    }
+    expect(calls).toBeLessThan(25);
+    backend.answer = async () => model.grant();
+    await say(client, "club", ["back"]);
+    await until(() => heard.texts.length > 0);
+    expect(heard.texts).toEqual(["back"]);
+  }));
+
+test("a revocation costs no post if the backend replaces the grant, though it failed while the phone was away", () =>
+  Model.play({ rttMs: 80 }, async (model) => {
+    const { backend, client } = await phone(model, 3600);
+    model.hold({ up: true, down: true });
+    backend.answer = down;
+    model.ban();
+    const post = await client.send("club", "queued");
+    await expect(client.refreshGrant()).rejects.toThrow();
+    backend.answer = () => sleep(3000).then(() => model.grant());
+    model.hold({});
+    await expect(post.saved).resolves.toMatchObject({ seq: 1 });
+  }));

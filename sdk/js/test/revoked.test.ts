@@ -32,15 +32,27 @@ test("a banned user is shut out, and told why", async () => {
   expect(await network.texts("square")).toEqual(["hello"]);
 });
 
-// A known issue: see journal/bugs/K17.md.
-test.fails("a banned user's post is denied though its backend fails", async () => {
+test.each([
+  { user: "dan", from: "one channel", flags: ["--channel=den"], backend: "fails" },
+  { user: "eve", from: "all channels", flags: [], backend: "fails" },
+  { user: "fay", from: "all channels", flags: [], backend: "repeats the revoked grant" },
+])("the post of a user who is banned from $from is denied while the backend $backend", async (ban) => {
+  let last = "";
   let banned = false;
-  const grant = (key: string) => (banned ? Promise.reject(new Error("403")) : network.grant("dan", key));
-  const client = await network.client("dan", { grant });
-  await say(client, "den", ["hello"]);
+  async function grant(key: string) {
+    if (!banned) last = await network.grant(ban.user, key);
+    else if (ban.backend === "fails") throw new Error("403");
+    return last;
+  }
+  const client = await network.client(ban.user, { grant });
+  await say(client, "den", [`${ban.user} before`]);
   banned = true;
-  await network.command("revoke", "dan", "--channel=den");
-  const outcome = say(client, "den", ["no"]).catch((error: unknown) => error);
-  const waited = new Promise((resolve) => setTimeout(resolve, 3000, "still waiting"));
-  expect(await Promise.race([outcome, waited])).toMatchObject({ code: "denied" });
+  await network.command("revoke", ban.user, ...ban.flags);
+  const post = await client.send("den", `${ban.user} banned`);
+  await expect.poll(() => post.state, { timeout: 13_000 }).toBe("failed");
+  expect(post.error?.code).toBe("denied");
+  banned = false;
+  await say(client, "den", [`${ban.user} back`]);
+  const texts = (await network.texts("den")).filter((text) => text.startsWith(ban.user));
+  expect(texts).toEqual([`${ban.user} before`, `${ban.user} back`]);
 });

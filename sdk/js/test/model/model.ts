@@ -40,6 +40,8 @@ export class Model implements Stage {
   clockErrorMs = 0;
   /** The grants up to this number let nobody read. */
   revokedThrough = 0;
+  /** The grants up to this number have been revoked in all channels. */
+  bannedThrough = 0;
   /** Bridges of release 0.3.0 do not say what a silent home had committed. */
   tellsCommitted = true;
   /** How fast new links bring what a client is sent, and take what it sends. */
@@ -105,6 +107,12 @@ export class Model implements Stage {
   revoke(): void {
     this.revokedThrough = this.grants;
     for (const session of this.sessions) session.dropUnallowed();
+  }
+
+  /** Revokes every grant so far. The bridges say so when the client dials again. */
+  ban(): void {
+    this.bannedThrough = this.grants;
+    for (const session of this.sessions) session.hangUp();
   }
 
   /** The hosts restart from snapshots, in which a channel ends at `seq`. */

@@ -40,6 +40,7 @@ export class Session implements FarEnd {
       this.role = frame.value.role;
       for (const token of frame.value.grants) this.takeGrant(token);
       if (this.role !== Role.GUEST && this.expired) this.dismiss();
+      else if (this.role !== Role.GUEST && this.banned) this.shutOut(frame.value.grants);
       else this.socket.give({ case: "welcome", value: { timeMs: BigInt(this.model.networkMs) } });
     }
     if (frame.case === "grant") this.takeGrant(frame.value);
@@ -101,6 +102,10 @@ export class Session implements FarEnd {
     return this.model.revokedThrough > 0 && this.newestGrant <= this.model.revokedThrough;
   }
 
+  private get banned(): boolean {
+    return this.model.bannedThrough > 0 && this.newestGrant <= this.model.bannedThrough;
+  }
+
   private get expired(): boolean {
     return this.grantEndMs <= this.model.networkMs;
   }
@@ -122,6 +127,13 @@ export class Session implements FarEnd {
   private dismiss(): void {
     for (const channel of this.joined.keys()) this.socket.give({ case: "joined", value: { channel, problem: DENIED } });
     this.socket.give({ case: "goodbye", value: DENIED });
+    this.hangUp();
+  }
+
+  private shutOut(grants: string[]): void {
+    for (const token of grants)
+      this.socket.give({ case: "rejected", value: { grant: token.slice(-16), revoked: true, problem: REVOKED } });
+    this.socket.give({ case: "goodbye", value: REVOKED });
     this.hangUp();
   }
 
