@@ -115,6 +115,8 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 // eraseIn stays with a seat for as long as that makes progress.
 func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Erasure, _ error) {
 	shard, seats := order.Shard, e.Map.Seated(order.Shard)
+	// epoch is the one in which everything before order.From has been deleted.
+	var epoch uint32
 	for seat, movedAt := 0, time.Now(); ; {
 		answer, err := e.ask(ctx, seats[seat], order)
 		e.deleted.Add(answer.GetDeleted())
@@ -125,14 +127,16 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 		case answer.Done.Epoch < e.Map.Shards[shard].Epoch:
 			err = errors.New("it is in an older epoch")
 		}
-		if err == nil && len(answer.Next) == 0 {
-			return answer.Done, nil
-		}
 		if err == nil || answer.GetDeleted() > 0 {
 			movedAt = time.Now()
 		}
 		if err == nil {
-			order.From = answer.Next
+			forced := len(order.From) > 0 && answer.Done.GetEpoch() != epoch
+			if order.From, epoch = answer.Next, answer.Done.GetEpoch(); forced {
+				order.From = nil
+			} else if len(answer.Next) == 0 {
+				return answer.Done, nil
+			}
 			continue
 		}
 		if ctx.Err() != nil || time.Since(movedAt) > erasePatience {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 
 // ledBy returns a network of one shard in epoch 2, whose leader gives one order an answer and is then gone.
 func ledBy(t *testing.T, answer *wire.Erased) *Network {
+	return ledFor(t, 1, func(*wire.Erase) *wire.Erased { return answer })
+}
+
+func ledFor(t *testing.T, orders int, answer func(*wire.Erase) *wire.Erased) *Network {
 	dir, key := t.TempDir(), identity.Generate()
 	issuer, unmade := keyfile.ReadOrCreate(filepath.Join(dir, IssuerKeyFile))
 	listener, taken := net.Listen("tcp", "127.0.0.1:0")
@@ -24,13 +29,20 @@ func ledBy(t *testing.T, answer *wire.Erased) *Network {
 	if unmade != nil || taken != nil || err != nil {
 		t.Fatal(unmade, taken, err)
 	}
+	t.Cleanup(func() { listener.Close() })
 	go func() {
 		defer listener.Close()
-		if conn, err := listener.Accept(); err != nil {
-			return
-		} else if l, err := endpoint.Accept(t.Context(), conn); err == nil {
-			l.Send(answer)
-			_ = l.Serve(func(*wire.Frame) error { return nil })
+		for range orders {
+			if conn, err := listener.Accept(); err != nil {
+				return
+			} else if l, err := endpoint.Accept(t.Context(), conn); err == nil {
+				_ = l.Serve(func(frame *wire.Frame) error {
+					if order := frame.GetErase(); order != nil {
+						l.Send(answer(order))
+					}
+					return nil
+				})
+			}
 		}
 	}()
 	draft := draftOf(3, 3, 0)
@@ -67,5 +79,27 @@ func TestARepeatNamesAnOlderLeaderAtOnce(t *testing.T) {
 	}
 	if _, err := n.RepeatErasures(t.Context(), nil); !errors.Is(err, ErrOlderLeader) {
 		t.Error(err)
+	}
+}
+
+// The shard has three pages of messages, and a force undoes the first page's deletions.
+func TestAnErasureBeginsAgainWhenAForceOvertakesIt(t *testing.T) {
+	for _, order := range []*wire.Erase{{User: "ada"}, {Again: []*wire.Erasure{{User: "ada", ThroughMs: 5}}}} {
+		var mu sync.Mutex
+		epoch, erasedIn := uint32(2), [3]uint32{}
+		n := ledFor(t, 10, func(order *wire.Erase) *wire.Erased {
+			mu.Lock()
+			defer mu.Unlock()
+			page := len(order.From)
+			answer := &wire.Erased{Next: make([]byte, (page+1)%len(erasedIn)), Done: &wire.Erasure{User: "ada", Epoch: epoch}}
+			erasedIn[page], epoch = epoch, 3
+			return answer
+		})
+		_, err := n.carryOut(t.Context(), [][]*wire.Erase{{order}})
+		mu.Lock()
+		if err != nil || erasedIn != [3]uint32{3, 3, 3} {
+			t.Errorf("the pages were last erased in epochs %v: %v", erasedIn, err)
+		}
+		mu.Unlock()
 	}
 }
