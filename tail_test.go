@@ -2,7 +2,10 @@ package shardline_test
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -95,6 +98,43 @@ func TestATailsCatchUpMakesNoLiveMessageLate(t *testing.T) {
 			post(t, sender, "club", i, i)
 			if expect(t, s, "club", i, i); time.Since(began) > 5*time.Second {
 				t.Fatalf("message %d took %v", i, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestABurstInEveryShardMakesNoLiveTailLate(t *testing.T) {
+	t.Parallel()
+	const shards = 16
+	config := testnet.Config{Shards: shards, Bridges: 3, RoundTrip: 280 * time.Millisecond, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		tail := must(tailer(t, n).Tail(t.Context(), shardline.TailStart))(t)
+		defer tail.Close()
+		var senders []*shardline.Peer
+		for range shards {
+			senders = append(senders, n.Peer(t))
+		}
+		for pictures := 1; pictures <= 2; pictures++ {
+			var posts sync.WaitGroup
+			for shard, sender := range senders {
+				for _, size := range append(slices.Repeat([]int{70_000}, pictures), 20) {
+					posts.Go(func() { must(sender.Send(t.Context(), localnet.ChannelIn(n.Map, uint32(shard), "album"), make([]byte, size)))(t) })
+					synctest.Wait()
+				}
+			}
+			began, left := time.Now(), shards*(pictures+1)
+			for event, err := range tail.Events(t.Context()) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				if event.Kind == shardline.EventMessage {
+					if left--; left == 0 {
+						break
+					}
+				}
+			}
+			if posts.Wait(); time.Since(began) > 5*time.Second {
+				t.Errorf("%d pictures and a caption in each shard took %v", pictures, time.Since(began))
 			}
 		}
 	})

@@ -87,7 +87,7 @@ func Start(config Config) (*Peer, error) {
 	p := &Peer{
 		config: config, endpoint: endpoint, checker: access.NewChecker(), readSlots: make(chan struct{}, wire.MaxReads*3/4),
 		reads: map[uint64]*read{}, watchers: map[string][]Watcher{}, state: uplink.Connecting, changed: make(chan struct{}),
-		tailRoom: newTailRoom(), catchUpRoom: newTailRoom(),
+		tailRoom: newTailRoom(false), catchUpRoom: newTailRoom(true),
 		callers: link.NewAllowance(wire.MaxFrameBytes),
 	}
 	attach := uplink.Config{

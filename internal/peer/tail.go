@@ -38,14 +38,19 @@ func (p *Peer) Shards() int {
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
-	for size, tries := uint32(liveTailBytes), (uplink.ReadTries{}); ; {
+	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
+	for cuts, tries := 0, (uplink.ReadTries{}); ; {
+		size := min(uint32(liveTailBytes)<<min(max(cuts-1, 0), 8), wire.MaxTailBytes)
 		if waited := time.Since(began); atStart && waited > startTime {
 			after = &wire.TailPlace{Epoch: after.Epoch, Begun: true, WaitedMs: uint64(waited.Milliseconds())}
 		}
 		answer, err := p.askTail(ctx, &wire.Tail{Shard: shard, After: after, Bytes: size}, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
 		pause := tailPause
-		switch size = liveTailBytes; {
+		if cuts++; answer.GetLeft() <= 1 {
+			cuts = 0
+		}
+		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case problem.Permanent() && (problem.Code != wire.Code_CODE_DENIED || p.denialEndsTail()):
@@ -53,7 +58,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		case err != nil:
 			pause = problem.Retry() + rand.N(tries.Failed(false))
 		case answer.More:
-			size, pause = wire.MaxTailBytes, 0
+			pause = 0
 			fallthrough
 		default:
 			after, wait, atStart = answer.Next, uplink.ReadWait{}, false
@@ -85,12 +90,12 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 	}
 	var askedAt time.Time
 	for _, room := range rooms {
-		if err := room.Acquire(ctx, bytes); err != nil {
+		if err := room.take(ctx, bytes); err != nil {
 			return nil, err
 		}
 		defer func() {
-			small := len(answer.GetMessages()) <= queuedBytes
-			room.free(bytes, small && room == p.tailRoom || !small && time.Since(askedAt) < queuedTime+3*p.roundTrip())
+			small := len(answer.GetMessages()) <= queuedBytes && (answer != nil || room == p.tailRoom)
+			room.free(bytes, small || answer != nil && time.Since(askedAt) < queuedTime+3*p.roundTrip())
 		}()
 	}
 	askedAt = time.Now()

@@ -20,15 +20,32 @@ const (
 // tailRoom bounds the answers that all of a peer's tails wait for. Live messages wait behind those, so it
 // starts small, and is larger only while they come promptly.
 type tailRoom struct {
-	*semaphore.Weighted
+	bytes *semaphore.Weighted
+	// forgets is set if it starts small again after each pause, when what it has learned may be hours old.
+	forgets bool
+
 	mu       sync.Mutex
 	withheld int64
+	requests int
 }
 
-func newTailRoom() *tailRoom {
-	r := &tailRoom{Weighted: semaphore.NewWeighted(tailRoomBytes), withheld: mostWithheld}
-	_ = r.Acquire(context.Background(), mostWithheld)
+func newTailRoom(forgets bool) *tailRoom {
+	r := &tailRoom{bytes: semaphore.NewWeighted(tailRoomBytes), forgets: forgets, withheld: mostWithheld}
+	r.bytes.TryAcquire(mostWithheld)
 	return r
+}
+
+func (r *tailRoom) take(ctx context.Context, bytes int64) error {
+	r.mu.Lock()
+	if r.requests++; r.forgets && r.requests == 1 && r.bytes.TryAcquire(mostWithheld-r.withheld) {
+		r.withheld = mostWithheld
+	}
+	r.mu.Unlock()
+	err := r.bytes.Acquire(ctx, bytes)
+	if err != nil {
+		r.free(0, false)
+	}
+	return err
 }
 
 // free ends a request. Its bytes are added to the room, or else taken from it.
@@ -39,6 +56,6 @@ func (r *tailRoom) free(bytes int64, widen bool) {
 	if widen {
 		withheld = max(r.withheld-bytes, 0)
 	}
-	r.Release(bytes + r.withheld - withheld)
-	r.withheld = withheld
+	r.bytes.Release(bytes + r.withheld - withheld)
+	r.withheld, r.requests = withheld, r.requests-1
 }
