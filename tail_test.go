@@ -118,7 +118,9 @@ func TestABurstInEveryShardMakesNoLiveTailLate(t *testing.T) {
 			var posts sync.WaitGroup
 			for shard, sender := range senders {
 				for _, size := range append(slices.Repeat([]int{70_000}, pictures), 20) {
-					posts.Go(func() { must(sender.Send(t.Context(), localnet.ChannelIn(n.Map, uint32(shard), "album"), make([]byte, size)))(t) })
+					posts.Go(func() {
+						must(sender.Send(t.Context(), localnet.ChannelIn(n.Map, uint32(shard), "album"), make([]byte, size)))(t)
+					})
 					synctest.Wait()
 				}
 			}
