@@ -7,9 +7,14 @@ It was a known exception. It showed with a backend that answers a banned user wi
 A bridge says when a revocation is why it rejects a grant. Once the backend has been asked to replace such a grant and has failed, a Go peer's sends are denied at once. Its subscriptions still wait, since they lose nothing by that.
 Test: `TestARevokedUsersPostIsDeniedThoughItsBackendFails`, which failed first.
 
+In TypeScript the post waited for as long as the backend failed, and under a ban from all channels even if the backend repeated the revoked grant, since no bridge admits that client to deny it.
+Now a post is denied once a call of the backend that began after both the post and the news of the revocation has failed, or given the same grant. That call skips the backoff, so it comes within half a second.
+A call from before the news does not count, or a phone that was offline would lose its outbox without the backend being asked.
+The cost: if a backend revokes, means to issue narrower grants, and is down just then, waiting posts fail as `denied` where they used to be sent later.
+Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three cases failed first, and the last two of `grants.test.ts`.
+
 Open:
 
 - A post that went to a frozen bridge ends unknown. The sender cannot know whether it was saved before the revocation, so no other answer would be true.
-- In TypeScript the post waits for as long as the backend fails, while the status gives the cause. Its outbox is durable, and a denial there is promised to be final only after a fresh grant has failed too. Denying it sooner would throw posts away when a backend revokes, means to issue narrower grants, and is down. It was left so. `revoked.test.ts` shows it, as a test that is expected to fail.
 
 No post that is made after the revocation is saved.

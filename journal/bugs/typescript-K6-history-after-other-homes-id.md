@@ -12,5 +12,6 @@ It is the TypeScript side of [K6](K6.md), found by reading when that was fixed i
 
 **Test.** "once a rollback has lost the ID that a history call is after" in `losses.test.ts`.
 
-**Also open.** A cursor that a build from before 0.1.0 stored with neither time nor hash has only its number, which a rollback gives again. Only a `reset` of every such cursor would be safe, and that would
-replay whole channels on sound networks. It gets its time at its first use. "a stored cursor with no time and no hash" in `losses.test.ts` is expected to fail.
+**A cursor with only a number.** A build from before 0.1.0 could store one with neither time nor hash, and a rollback gives its number again. It used to get its time at its first use, which skipped messages
+if a rollback had come first. It now gets one `reset` to the channel's start, since nothing can prove it. That replays the channel once, also on a sound network. No release stores such a cursor.
+Tests: "a stored cursor with no time and no hash" in `losses.test.ts`, which had been expected to fail, and `old-cursor.test.ts`.

@@ -90,6 +90,11 @@ export class Follower {
     return this.skipping ? { channel, after, newest: true, limit: BigInt(this.newest) } : { channel, after };
   }
 
+  /** Starts afresh from a stored place that has only its number, which a rollback may have given to another message. */
+  dropUnprovable(): void {
+    if (this.seq > 0 && !this.place?.time && !this.place?.hash) this.jump("reset", { seq: 0, epoch: 0 });
+  }
+
   /** The link has changed, so the channel may have moved on unseen. */
   doubt(): void {
     this.confirmed = false;
@@ -113,11 +118,8 @@ export class Follower {
     const fresh = !this.place;
     // A new place starts before what retention has removed, so that the gap has its event.
     this.place ??= toCursor(span.expiredThrough > 0 || this.skipping ? undefined : span.after);
-    // An old storage's cursor may have nothing by which to notice a rollback. From now on it has its time.
     const found = toCursor(span.after);
-    const dated = !this.place.time && !this.place.hash && !span.resetTo && found.seq === this.seq && !!found.time;
-    if (dated) this.place = found;
-    this.sink.placed(this.place, fresh || dated);
+    this.sink.placed(this.place, fresh);
     if (span.resetTo) {
       this.dropHeld();
       this.catchUp = undefined;

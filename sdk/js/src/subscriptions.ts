@@ -237,6 +237,7 @@ export class Subscriptions {
         follower.place = { seq: after.seq, epoch: after.epoch, time: after.time };
         await this.archive.jump(follower.channel, follower.place);
       } else if (open) await this.archive.mend(follower.channel);
+      follower.dropUnprovable();
       channel.loaded = true;
     } catch (thrown) {
       delivery.fail(thrown);

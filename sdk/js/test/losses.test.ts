@@ -93,8 +93,7 @@ test("once a rollback has lost the ID that a history call is after, the call's o
     for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([1, "new"]);
   }));
 
-// Nothing but its number is left to compare. See journal/bugs/typescript-K6-history-after-other-homes-id.md.
-test.fails("a stored cursor with no time and no hash is reset by a rollback before its next use", () =>
+test("a stored cursor with no time and no hash is reset by a rollback before its next use", () =>
   Model.play({}, async (model) => {
     const storage = new MemoryStorage();
     await new Archive(new Writer(storage), 10).jump("club", { seq: 2, epoch: 0 });
@@ -103,5 +102,6 @@ test.fails("a stored cursor with no time and no hash is reset by a rollback befo
     await sleep(10).then(() => model.post("club", "new 0", "new 1"));
     const heard = listen(await model.client("user", { storage }), "club");
     await sleep(1000);
-    expect(heard.texts.slice(-2)).toEqual(["new 0", "new 1"]);
+    expect(heard.others[0]).toEqual({ kind: "reset", cursor: { seq: 0, epoch: 0 } });
+    expect(heard.texts).toEqual(["kept", "new 0", "new 1"]);
   }));
