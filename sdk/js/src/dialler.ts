@@ -3,6 +3,7 @@ import { ifSound, ShardlineError } from "./errors.js";
 import type { PublicKey } from "./identity.js";
 import type { Link, Target } from "./link.js";
 import type { NetworkMap } from "./netmap.js";
+import { LEAST_HOLD_MS, LONGEST_HOLD_MS, Throttle } from "./throttle.js";
 
 type Dial = Pick<Link, "target" | "dialledAt" | "proved" | "welcomed">;
 
@@ -52,6 +53,11 @@ export class Dialler {
   private unanswered = 0;
   /** When none is answered, the link may be slow or the bridges crowded. So one dial keeps its place in the queue. */
   private kept?: Dial;
+  private readonly throttle = new Throttle();
+  /** The dials since the last welcome that the browser may be holding back. */
+  private throttled = new WeakSet<Dial>();
+  /** The last of those failed by itself, and late. The browser then spreads the dials, and only more of them close the gaps. */
+  private scattered = false;
 
   constructor(
     addresses: readonly string[],
@@ -99,7 +105,8 @@ export class Dialler {
     if (now < this.pause.notBefore) return undefined;
     if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
     if (this.held && now < this.searchAt && links.some((link) => link.welcomed)) return undefined;
-    const busy = links.filter((link) => link.proved || now - link.dialledAt <= ANSWER_MS);
+    const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : ANSWER_MS;
+    const busy = links.filter((link) => link.proved || now - link.dialledAt <= busyMs);
     const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
     // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
     const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
@@ -122,19 +129,22 @@ export class Dialler {
 
   dialled(dial: Dial, others: readonly Dial[]): void {
     if (this.isAside(dial.target)) return;
-    this.dialAt = dial.dialledAt + STAGGER_MS + (this.streak < ROUND ? 0 : this.random() * GAP_SPREAD_MS);
+    this.dialAt =
+      dial.dialledAt + STAGGER_MS + (this.streak < ROUND || this.scattered ? 0 : this.random() * GAP_SPREAD_MS);
     if (this.held) this.searchAt = dial.dialledAt + HELD_GAP_MS * (1 + this.random());
     const waiting = others.filter((link) => !link.proved).length;
+    if (this.throttle.holds(dial.dialledAt, waiting)) this.throttled.add(dial);
     if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
   }
 
   /** Whether to give up a dial that has had no answer. */
   stuck(dial: Dial, now: number): boolean {
-    return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now - dial.dialledAt > ANSWER_MS;
+    return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now > this.answerDue(dial);
   }
 
   welcomed(now: number): void {
-    this.unanswered = 0;
+    [this.unanswered, this.throttled, this.scattered] = [0, new WeakSet(), false];
+    this.throttle.note(true, now);
     if (this.streak < ROUND) this.dialAt = 0;
     this.spreadStandby(now);
   }
@@ -144,6 +154,10 @@ export class Dialler {
     const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
     this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs, urgentNotBefore: now + urgentHintMs });
     if (dial === this.kept) this.kept = undefined;
+    if (!dial.proved) this.throttle.note(false, now);
+    if (!dial.proved && !this.isAside(dial.target)) {
+      this.scattered = this.throttled.has(dial) && now - dial.dialledAt >= LEAST_HOLD_MS && now <= this.answerDue(dial);
+    }
     if (this.isAside(dial.target)) {
       this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
       return;
@@ -165,6 +179,10 @@ export class Dialler {
   /** The map or the device's own network has changed, so earlier failures say nothing about the bridges. */
   forgetFailures(): void {
     this.streak = this.dialAt = this.guestAt = 0;
+  }
+
+  private answerDue(dial: Dial): number {
+    return dial.dialledAt + (this.throttled.has(dial) ? LONGEST_HOLD_MS : 0) + ANSWER_MS;
   }
 
   private get targets(): Target[] {

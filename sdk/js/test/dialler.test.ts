@@ -13,25 +13,34 @@ const map = { placement: () => [0], seats: () => seats } as unknown as NetworkMa
 /** What becomes of a dial: refused at once, or answered at some time. */
 type Bridges = (url: string, dialledAt: number) => "refused" | number;
 
+/** How long a browser holds a dial back, by the dials that have failed or are open. It connects to an address one at a time. */
+type Browser = (unanswered: number, random: () => number) => number;
+const chromium: Browser = (unanswered, random) => (1000 + 4000 * random()) * 2 ** Math.min(unanswered - 16, 0);
+const firefox: Browser = () => 0;
+
 /** Drives a dialler as the uplink does, until a seat answers. */
-function connect(seed: number, bridges: Bridges) {
-  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, seeded(seed));
+function connect(seed: number, bridges: Bridges, browser?: Browser) {
+  const random = seeded(seed);
+  const dialler = new Dialler(["ws://a", "ws://b", "ws://c"], key, [], undefined, random);
   dialler.useMap(map);
-  let links: Parameters<Dialler["stuck"]>[0][] = [];
+  let links: (Parameters<Dialler["stuck"]>[0] & { heldUntil: number; leftAt?: number })[] = [];
   let dials = 0;
   for (let now = 0; now < 600_000; now += TICK_MS) {
     for (const link of links) {
-      const fate = bridges(link.target.url, link.dialledAt);
+      const locked = links.some(({ target, leftAt }) => target.url === link.target.url && leftAt !== undefined);
+      if (now >= link.heldUntil && !locked) link.leftAt ??= now;
+      const fate = link.leftAt === undefined ? Infinity : bridges(link.target.url, link.leftAt);
       const answered = fate !== "refused" && fate <= now;
       if (answered && link.target.key) return { now, dials, dialler };
       if (answered || fate === "refused" || dialler.stuck(link, now) || now - link.dialledAt > 11_300) {
         links = links.filter((other) => other !== link);
-        dialler.ended(Object.assign(link, { welcomed: answered }), now, 0);
+        dialler.ended(Object.assign(link, { proved: answered, welcomed: answered }), now, 0);
       }
     }
     const target = dialler.next(now, links, false);
     if (!target) continue;
-    const link = { target, dialledAt: now, proved: false, welcomed: false };
+    const wait = browser ? { heldUntil: now + browser(dials, random) } : { heldUntil: now, leftAt: now };
+    const link = { target, dialledAt: now, proved: false, welcomed: false, ...wait };
     dialler.dialled(link, links);
     links = [...links, link];
     dials++;
@@ -62,6 +71,28 @@ test("after a long cut the client is back within 3 s, though one seat stays froz
     expect(now - end).toBeLessThan(3000);
     expect(dials / (end / 1000)).toBeLessThan(1.3);
   }
+});
+
+/** The share of 1,000 outages after which the client takes over 3 s to be back. */
+function shareLate(browser: Browser, fate: (at: number, end: number) => "refused" | number, dead = ""): number {
+  const late = Array.from({ length: 1000 }).filter((_, seed) => {
+    const end = 20_000 + seed * 41;
+    const { now } = connect(seed, (url, at) => fate(at, url === dead ? Infinity : end), browser);
+    return now - end > 3000;
+  });
+  return late.length / 1000;
+}
+
+const refusedUntil = (at: number, end: number) => (at < end ? "refused" : at);
+
+test.each([
+  { name: "Chromium", browser: chromium, outage: "refuses", fate: refusedUntil, withSeatDead: 0.005 },
+  { name: "Chromium", browser: chromium, outage: "loses", fate: throughCut, withSeatDead: 0 },
+  { name: "Firefox", browser: firefox, outage: "loses", fate: throughCut, withSeatDead: 0 },
+])("$name is back within 3 s of an outage that $outage its dials", ({ browser, fate, withSeatDead }) => {
+  expect(shareLate(browser, fate)).toBe(0);
+  // Chromium draws each delay anew, so all dials to the two other seats can miss the 3 s.
+  expect(shareLate(browser, fate, "ws://a")).toBeLessThanOrEqual(withSeatDead);
 });
 
 test("where every dial takes 6 s, one of the first round is kept", () => {
