@@ -1,11 +1,13 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
+import { HEAP_AT } from "../src/log-format.js";
 import { FileStorage } from "../src/node.js";
 import { type Change, MemoryStorage, type Storage, sortable, under } from "../src/storage.js";
 import { type Files, ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
 const DIR = "device";
+const KEYS = ["0", "1", "2", "3", "4"];
 /** These found holes in the rule for a torn mark. */
 const KEPT_SEEDS = [46, 1247];
 const SEEDS = [
@@ -30,6 +32,10 @@ const contentOf = async (storage: Storage) =>
   (await storage.last(under(""), Infinity))
     .map(([key, value]) => `${key}=${Buffer.from(value).toString("hex")}`)
     .join();
+
+function asDamage(error: unknown): undefined {
+  expect(error).toMatchObject({ code: "damaged" });
+}
 
 /** A folder as some moment left it, and the contents that it may open with: the last synced one and all later. */
 interface Remains {
@@ -123,7 +129,7 @@ class Trial {
   /** Half of the values are zeros, which look like sectors that were never written. */
   private changes(): Change[] {
     return Array.from({ length: 1 + this.below(2) }, () => {
-      const key = String(this.below(5));
+      const key = KEYS[this.below(KEYS.length)] as string;
       const value = new Uint8Array(this.below(this.random() < 0.3 ? 1200 : 40)).fill(this.below(2) * this.below(256));
       return this.random() < 0.8 ? { put: key, value } : { remove: key };
     });
@@ -150,12 +156,25 @@ test.each(CASES)("damage is reported, or costs nothing that was synced: %o", asy
   let reported = 0;
   for (const { files, allowed } of await trial.live()) {
     if (!files.log) continue;
-    const outcome = await trial
-      .open(trial.damage(files))
-      .then(contentOf)
-      .catch((error) => error.code);
-    if (outcome === "damaged") reported++;
-    else expect(allowed).toContain(outcome);
+    const harmed = trial.damage(files);
+    const storage = await trial.open(harmed).catch(asDamage);
+    const whole = storage && (await contentOf(storage).catch(asDamage));
+    if (whole === undefined) reported++;
+    else expect(allowed).toContain(whole);
+    if (!storage || whole !== undefined) continue;
+    // Opening reads all but the sealed logs and the head's heap, so only their damage may wait for a read.
+    const heapOf = (log?: Buffer) => log?.toString("hex", HEAP_AT, Number(files.log?.readBigUInt64BE(HEAP_AT - 8)));
+    expect(Object.keys(harmed)).toHaveLength(Object.keys(files).length);
+    if (harmed.log !== files.log) expect(heapOf(harmed.log)).not.toBe(heapOf(files.log));
+    // One read's report must not excuse another's wrong answer.
+    let fitting = allowed.map(
+      (content) => new Map(content.split(",").map((one) => one.split("=") as [string, string])),
+    );
+    for (const key of KEYS) {
+      const value = await storage.get(key).then((got) => ({ hex: got && Buffer.from(got).toString("hex") }), asDamage);
+      if (value) fitting = fitting.filter((content) => content.get(key) === value.hex);
+    }
+    expect(fitting).not.toEqual([]);
   }
   expect(reported).toBeGreaterThan(0);
 });

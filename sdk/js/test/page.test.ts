@@ -57,26 +57,35 @@ test("a conversation goes on while a bridge is killed, and the picture shows it"
   await expect.poll(() => first.locator("#picture .edge.leads").count()).toBe(2);
 });
 
-test("a page that crashes in mid-send neither loses nor repeats its posts", async () => {
-  const page = await visit("mortal");
-  // A client that notices the silence keeps further posts back, so its clock stops.
-  await page.evaluate(() => {
-    const now = performance.now();
-    performance.now = () => now;
-  });
-  // The bridges take the attempts only when they wake, so they save posts whose answers nobody gets.
-  for (const { name } of network.bridges) await network.freeze(name);
-  await type(page, ...numbered("line", 5));
-  await shown(page, '[data-state="sending"] .text').toEqual(numbered("line", 5));
-  const session = await browser.newCDPSession(page);
-  await Promise.all([page.waitForEvent("crash"), void session.send("Page.crash").catch(() => {})]);
-  for (const { name } of network.bridges) network.signal(name, "SIGCONT");
-  const reborn = await visit("mortal");
-  await type(reborn, "line 5");
-  await shown(reborn, '[data-state="saved"] .text').toEqual(numbered("line", 6));
-  await shown(reborn).toEqual(numbered("line", 6));
-  expect(await network.texts("general")).toEqual(numbered("line", 6));
-});
+test.each(["all", "some"])(
+  "a page that crashes with %s of its posts sent neither loses nor repeats any",
+  async (sent) => {
+    const page = await visit("mortal");
+    // A client that notices the silence keeps further posts back, so for all to be sent its clock stops.
+    if (sent === "all") {
+      await page.evaluate(() => {
+        const now = performance.now();
+        performance.now = () => now;
+      });
+    }
+    // The bridges take the attempts only when they wake, so they save posts whose answers nobody gets.
+    for (const { name } of network.bridges) await network.freeze(name);
+    await type(page, ...numbered("line", 2));
+    if (sent === "some") await page.waitForSelector('#state:not([data-state="connected"])');
+    await type(page, ...numbered("line", 3, 2));
+    const unsaved = sent === "all" ? '[data-state="sending"]' : "#messages [data-state]";
+    await shown(page, `${unsaved} .text`).toEqual(numbered("line", 5));
+    await shown(page, '[data-state="sending"] .text').toContain("line 0");
+    const session = await browser.newCDPSession(page);
+    await Promise.all([page.waitForEvent("crash"), void session.send("Page.crash").catch(() => {})]);
+    for (const { name } of network.bridges) network.signal(name, "SIGCONT");
+    const reborn = await visit("mortal");
+    await type(reborn, "line 5");
+    await shown(reborn, '[data-state="saved"] .text').toEqual(numbered("line", 6));
+    await shown(reborn).toEqual(numbered("line", 6));
+    expect(await network.texts("general")).toEqual(numbered("line", 6));
+  },
+);
 
 test("going offline, catching up and scrolling back show each message once", async () => {
   const [page, neighbour] = [await visit("traveller"), await network.client("neighbour")];

@@ -129,14 +129,19 @@ test("posts wait until every attempt of those that failed before them has lapsed
   expect(made.at(-1)?.behind).toMatchObject({ key: "not hedged", lapsesMs: lastHedge?.expiresMs });
 });
 
-test("a post that gets no answer for a minute is still attempted every 2 s, and on each link every 4 s", () => {
+test("a post that gets no answer is attempted on each link every 2 s for 10 s, and then on the two in turn", () => {
   const times: number[][] = [[], []];
   const s: Sending = new Sending({ attempt: (_, __, link) => times[link - 1]?.push(s.now) });
   s.post("c", "k");
   for (; s.now < 60_000; s.now += STEP_MS) s.tick();
-  const longestGap = (sorted: number[]) => Math.max(...sorted.map((at, i) => (sorted[i + 1] ?? s.now) - at));
+  const longestGap = (sorted: number[], until = s.now) =>
+    Math.max(...sorted.filter((at) => at < until).map((at, i) => Math.min(sorted[i + 1] ?? until, until) - at));
   expect(longestGap(times.flat().sort((a, b) => a - b))).toBeLessThan(2000);
-  for (const onLink of times) expect(longestGap(onLink)).toBeLessThan(4000);
+  for (const onLink of times) {
+    expect(onLink[0]).toBeLessThan(2000);
+    expect(longestGap(onLink, 10_000)).toBeLessThan(2000);
+    expect(longestGap(onLink)).toBeLessThan(3200);
+  }
 });
 
 test.each(["a new primary", "a saved hedge"])("after a stall, %s lets the queued posts go together", (relief) => {
