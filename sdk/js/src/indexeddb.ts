@@ -38,6 +38,8 @@ interface Connection {
   /** The number of the last synced write. */
   count: number;
   readonly lostWrites: boolean;
+  /** Nothing is left to show whether it has its newest writes. */
+  readonly lostWitness: boolean;
 }
 
 async function connect(name: string): Promise<Connection> {
@@ -52,8 +54,8 @@ async function connect(name: string): Promise<Connection> {
   try {
     const { store } = db.transaction(STORE);
     const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
-    void witness.record(count);
-    return { db, emptied, witness, count, lostWrites: hasGap || lostPosts || count < witness.count };
+    const lostWitness = await witness.begin(count);
+    return { db, emptied, witness, count, lostWitness, lostWrites: hasGap || lostPosts || count < witness.count };
   } catch (error) {
     db.close();
     throw error;
@@ -111,17 +113,18 @@ export class IndexedDbStorage implements Storage {
     private readonly unlock: () => void,
   ) {}
 
-  /** Rejects with `damaged` if the browser has lost synced writes. The next call goes on with what is left. */
+  /** Rejects with `damaged` if the browser has lost synced writes, or all that would show it. The next call goes on with what is left. */
   static async open(name: string): Promise<IndexedDbStorage> {
     const unlock = await lock(name);
     try {
       const connection = await connect(name);
-      const { emptied, lostWrites } = connection;
-      if (!emptied && !lostWrites) return new IndexedDbStorage(connection, unlock);
+      const { emptied, lostWrites, lostWitness } = connection;
+      if (!emptied && !lostWrites && !lostWitness) return new IndexedDbStorage(connection, unlock);
       // If this fails, the next call reports the loss again.
       if (lostWrites) await writeOff(connection).catch(() => {});
       await disconnect(connection);
-      throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which has lost writes`);
+      const loss = lostWrites ? "has lost writes" : "has lost its witness, and perhaps writes";
+      throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which ${loss}`);
     } catch (error) {
       unlock();
       throw error;

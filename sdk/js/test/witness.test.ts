@@ -224,6 +224,31 @@ test.each<[string, RegExp, Harm]>([
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
 
+const wipe: Harm = () => "";
+
+test.each<[string, RegExp, Harm, Harm, number]>([
+  ["emptied", WITNESSES, wipe, cutLastPost, 4],
+  ["cut short", WITNESSES, cutInHalf, cutLastPost, 4],
+  ["lost with its file system", /File System.*(\.log|MANIFEST-\d+)$/, (bytes) => bytes.fill(0xff, 8), cutLastPost, 4],
+  ["emptied, as is the database", WITNESSES, wipe, wipe, 0],
+])("a loss is reported once though the witness's note is gone and its file %s", async (_, which, harm, loss, left) => {
+  await sandbox.call("store", "a", 5);
+  sandbox = await sandbox.restart(async () => {
+    await harmFiles(sandbox.dir, DATABASE_LOG, loss);
+    await harmFiles(sandbox.dir, which, harm);
+    await harmFiles(sandbox.dir, /Local Storage.*\.(log|ldb)$/, wipe);
+  });
+  await sandbox.load(1);
+  expect(await countTwice("a")).toEqual(["damaged", left]);
+});
+
+test("a witness that is gone raises no alarm where its file cannot be written", async () => {
+  await sandbox.call("store", "a", 5);
+  await clear("local_storage,file_systems");
+  await sandbox.call("barWitnesses", "writing");
+  expect(await sandbox.call("count", "a")).toBe(5);
+});
+
 test.each(["reading", "writing"] as const)("a browser that bars %s the witness stores as before", async (how) => {
   await sandbox.call("store", "a", 5);
   await sandbox.call("barWitnesses", how);
