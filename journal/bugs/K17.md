@@ -11,7 +11,7 @@ In TypeScript the post waited for as long as the backend failed, and under a ban
 Now a post is denied once a call of the backend that began after both the post and the news of the revocation has failed, or given the same grant. That call skips the backoff, so it comes within half a second.
 A call from before the news does not count, or a phone that was offline would lose its outbox without the backend being asked.
 The cost: if a backend revokes, means to issue narrower grants, and is down just then, waiting posts fail as `denied` where they used to be sent later.
-Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three cases failed first, and the last two of `grants.test.ts`.
+Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three cases failed first, and the last three of `grants.test.ts`. The very last, which failed first, has the client heed [a goodbye's word on what it crossed](ci-post-crosses-goodbye.md).
 
 Open:
 

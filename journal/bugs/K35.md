@@ -38,9 +38,19 @@ Nobody but their author has checked these new forms. "Fails" means that the chan
 Played once more, alone on those four, `storm` and `rollbacks` held. `rollbacks-fed` had 8,384 late deliveries, the examples all to phones and up to 4.9 s late, and `phones-stalled` had 9, the examples up to 49 ms late. The cause is not known.
 The records of the first fifteen runs have 158 queries that were reset, and 23 subscriptions that began in a stalled channel.
 
+## In TypeScript
+
+Nobody but their author has checked these.
+
+| what was loose | now |
+| --- | --- |
+| `log.test.ts` took a report of damage at any read, which excused all other reads | Only damage to what `open` does not read may wait: a sealed log's bytes, or the head's heap. Each key must then give `damaged` or its right value. The old form would have `open` read every file, which format 3 is there to avoid |
+| Each link's 2 s had become 4 s | It is 2 s for a stall's first 10 s, and 3.2 s after them, when the links take turns on purpose |
+| The page's clock was stopped for its crash | The test also runs with the clock going, and posts that are held back |
+
 ## Still loose
 
 - The feeds' tests have 50,000 peers. At 5,000, the second reader saw `TestEveryBridgeFindsASurgeAndOnlyASurge` and `TestTargetLoadInLonePostsWaitsForRoundsAndIsNoSurge` fail. The latter's audiences may assume 50,000.
 - The audit's `surges` and its byte limit.
 - `stress-refill-on-narrow-links-late` and `record-far-bridge-cut-late` have left only tests of models, with no deadline for a delivery.
-- One user for a crowd's devices; in TypeScript, damage that is reported at a read, each link's 2 s, and the page's stopped clock. The second reader did not check these.
+- One user for a crowd's devices. The second reader did not check this.

@@ -83,6 +83,7 @@ export class Client {
         if (promoted) this.requests.hasten();
       },
       detached: () => this.reads.cancelAll("the link was lost"),
+      dismissed: (link, goodbye) => this.posts.takeGoodbye(link, goodbye),
       mapChanged: (map) => {
         this.subscriptions.mapChanged(map);
         this.posts.mapChanged();

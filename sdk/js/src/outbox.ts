@@ -4,7 +4,7 @@ import { randomBytes, utf8, view } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { closedError, maybeSavedError, ShardlineError } from "./errors.js";
-import { type Ack, Code } from "./gen/wire_pb.js";
+import { type Ack, Code, type Problem } from "./gen/wire_pb.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "./id.js";
 import type { Identity, PublicKey } from "./identity.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "./limits.js";
@@ -210,6 +210,10 @@ export class Outbox implements Decisions<Entry, Link> {
 
   takeAck(ack: Ack): void {
     this.sender.takeAck(ack, this.moment(performance.now()));
+  }
+
+  takeGoodbye(link: Link, { unpassedFrom }: Problem): void {
+    if (unpassedFrom > 0n) this.sender.unpassed(link, Number(unpassedFrom));
   }
 
   close(): void {

@@ -135,6 +135,11 @@ export class Sender<T extends Draft, L> {
     this.homeFor(slot.post.channel).take(made, ack, moment);
   }
 
+  /** A bridge has ended a link, and says that it gave no home the attempts from this one on. */
+  unpassed(link: L, from: number): void {
+    for (const made of this.attempts.values()) if (made.link === link && made.number >= from) this.close(made, false);
+  }
+
   /** The bytes in flight to the homes that are stalled. */
   get scouting(): number {
     return [...this.homes.values()].reduce((sum, home) => sum + home.scouting, 0);

@@ -26,6 +26,7 @@ export interface UplinkUser {
   /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
   attached(promoted: boolean): void;
   detached(): void;
+  dismissed(link: Link, goodbye: Problem): void;
   mapChanged(map: NetworkMap): void;
   received(frame: Incoming): Promise<void>;
   followsHome(shard: number): boolean;
@@ -286,6 +287,7 @@ export class Uplink implements LinkOwner {
   private takeGoodbye(link: Link, problem: Problem): void {
     const now = performance.now();
     const error = fromProblem(problem);
+    this.client.dismissed(link, problem);
     if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
     if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
     if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);

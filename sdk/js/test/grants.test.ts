@@ -170,3 +170,18 @@ test("a revocation costs no post if the backend replaces the grant, though it fa
     model.hold({});
     await expect(post.saved).resolves.toMatchObject({ seq: 1 });
   }));
+
+test("a post that crosses a ban's goodbye is denied for certain, and one that the bridge had passed on is in doubt", () =>
+  Model.play({ rttMs: 80 }, async (model) => {
+    const { backend, client } = await phone(model, 3600);
+    backend.answer = down;
+    const passed = await client.send("club", "passed on");
+    await sleep(50);
+    model.ban();
+    const crossing = await client.send("club", "crossing");
+    await sleep(10);
+    expect(crossing.state).toBe("sending");
+    await sleep(2000);
+    expect([passed, crossing]).toMatchObject([true, false].map((maybeSaved) => ({ state: "failed", maybeSaved })));
+    expect(model.log("club").head).toBe(1);
+  }));

@@ -109,10 +109,10 @@ export class Model implements Stage {
     for (const session of this.sessions) session.dropUnallowed();
   }
 
-  /** Revokes every grant so far. The bridges say so when the client dials again. */
+  /** Revokes every grant so far. */
   ban(): void {
     this.bannedThrough = this.grants;
-    for (const session of this.sessions) session.hangUp();
+    for (const session of this.sessions) if (session.open) session.shutOut();
   }
 
   /** The hosts restart from snapshots, in which a channel ends at `seq`. */

@@ -23,6 +23,9 @@ export class Session implements FarEnd {
   private role = Role.GUEST;
   private grantEndMs = 0;
   private newestGrant = 0;
+  private token = "";
+  /** The last attempt that it has read. */
+  private passed = 0n;
 
   constructor(
     private readonly model: Model,
@@ -40,7 +43,7 @@ export class Session implements FarEnd {
       this.role = frame.value.role;
       for (const token of frame.value.grants) this.takeGrant(token);
       if (this.role !== Role.GUEST && this.expired) this.dismiss();
-      else if (this.role !== Role.GUEST && this.banned) this.shutOut(frame.value.grants);
+      else if (this.role !== Role.GUEST && this.banned) this.shutOut();
       else this.socket.give({ case: "welcome", value: { timeMs: BigInt(this.model.networkMs) } });
     }
     if (frame.case === "grant") this.takeGrant(frame.value);
@@ -65,6 +68,16 @@ export class Session implements FarEnd {
 
   dropUnallowed(): void {
     if (this.revoked) for (const channel of this.joined.keys()) this.drop(channel, REVOKED);
+  }
+
+  get open(): boolean {
+    return this.socket.far !== undefined;
+  }
+
+  shutOut(): void {
+    this.socket.give({ case: "rejected", value: { grant: this.token.slice(-16), revoked: true, problem: REVOKED } });
+    this.socket.give({ case: "goodbye", value: { ...REVOKED, unpassedFrom: this.passed + 1n } });
+    this.hangUp();
   }
 
   hangUp(): void {
@@ -115,6 +128,7 @@ export class Session implements FarEnd {
   }
 
   private takeGrant(token: string): void {
+    this.token = token;
     this.grantEndMs = Math.max(this.grantEndMs, (decodeJwt(token).exp ?? 0) * 1000);
     this.newestGrant = Math.max(this.newestGrant, Number(decodeJwt(token).number ?? 0));
   }
@@ -127,13 +141,6 @@ export class Session implements FarEnd {
   private dismiss(): void {
     for (const channel of this.joined.keys()) this.socket.give({ case: "joined", value: { channel, problem: DENIED } });
     this.socket.give({ case: "goodbye", value: DENIED });
-    this.hangUp();
-  }
-
-  private shutOut(grants: string[]): void {
-    for (const token of grants)
-      this.socket.give({ case: "rejected", value: { grant: token.slice(-16), revoked: true, problem: REVOKED } });
-    this.socket.give({ case: "goodbye", value: REVOKED });
     this.hangUp();
   }
 
@@ -154,6 +161,7 @@ export class Session implements FarEnd {
     const unlessLost = (step: () => void, afterMs: number) =>
       this.waitMs(channel) === 0 && setTimeout(() => this.waitMs(channel) === 0 && step(), afterMs);
     this.model.attempts++;
+    this.passed = attempt;
     if (this.expired) {
       this.socket.give({ case: "ack", value: { attempt, problem: DENIED } });
       return;

@@ -1,6 +1,7 @@
 // A post that `send` has returned is either still there after a restart, or its loss is reported.
+import { cpSync, rmSync } from "node:fs";
 import { backend, DATABASE_LOG, harm, start } from "./device.mjs";
-import { sleep, up, verdict } from "./lib.mjs";
+import { up, verdict } from "./lib.mjs";
 
 await verdict(async (control) => {
   const net = await up(`${process.env.WORK}/net`);
@@ -22,12 +23,19 @@ await verdict(async (control) => {
     if (outbox.length < sent && !report) silent.push(name);
   }
   try {
-    await scene("all-three-damaged", 5, async ({ page, browser }, profile) => {
-      await post(page, 0, 5);
-      await sleep(1000);
+    await scene("two-damaged-and-the-note-goes-back", 5, async ({ page, browser }, profile) => {
+      await post(page, 0, 2);
       await browser.close();
+      const [notes, earlier] = [`${profile}/Default/Local Storage`, `${profile}-notes`];
+      cpSync(notes, earlier, { recursive: true });
+      const again = await start(net, origin, profile, false);
+      await post(again.page, 2, 3);
+      await again.browser.close();
       harm(profile, DATABASE_LOG, cutAt("post-2;"));
-      if (!control) harm(profile, /File System.*\d{8}$|Local Storage.*\.(log|ldb)$/, () => "");
+      if (control) return;
+      harm(profile, /File System.*\d{8}$/, () => "");
+      rmSync(notes, { recursive: true });
+      cpSync(earlier, notes, { recursive: true });
     });
     return silent.length > 0 && `posts were lost without a word in: ${silent.join(", ")}`;
   } finally {
