@@ -15,3 +15,4 @@ It is the TypeScript side of [K6](K6.md), found by reading when that was fixed i
 **A cursor with only a number.** A build from before 0.1.0 could store one with neither time nor hash, and a rollback gives its number again. It used to get its time at its first use, which skipped messages
 if a rollback had come first. It now gets one `reset` to the channel's start, since nothing can prove it. That replays the channel once, also on a sound network. No release stores such a cursor.
 Tests: "a stored cursor with no time and no hash" in `losses.test.ts`, which had been expected to fail, and `old-cursor.test.ts`.
+That file, and one case of "a storage from before cursors had times" in `store-faults.test.ts`, had demanded the old behaviour. They now demand the one `reset`, and the messages after it.

@@ -161,9 +161,9 @@ test("a cursor whose time is damaged takes its message's, and without that is da
   }));
 
 test.each([
-  ["keeps no messages", { keep: 0 }, 1],
-  ["has had no message since its start", {}, 0],
-])("a storage from before cursors had times resumes though it %s", (_, options, heardBefore) =>
+  ["keeps no messages", { keep: 0 }, 1, ["caught-up"], ["missed"]],
+  ["has had no message since its start, from a reset", {}, 0, ["reset", "caught-up"], ["old", "missed"]],
+])("a storage from before cursors had times resumes though it %s", (_, options, heardBefore, kinds, texts) =>
   Model.play({}, async (model) => {
     const storage = new MemoryStorage();
     const talker = await model.client("talker");
@@ -178,8 +178,8 @@ test.each([
     await say(talker, "club", ["missed"]);
     const heard = listen(await model.client("phone", { storage, ...options }), "club");
     await heard.ready;
-    await until(() => heard.others.length > 0);
-    expect(heard.texts).toEqual(["missed"]);
+    await until(() => heard.others.at(-1)?.kind === "caught-up");
+    expect([heard.others.map(({ kind }) => kind), heard.texts]).toEqual([kinds, texts]);
   }),
 );
 
