@@ -124,20 +124,47 @@ func TestABurstInEveryShardMakesNoLiveTailLate(t *testing.T) {
 					synctest.Wait()
 				}
 			}
-			began, left := time.Now(), shards*(pictures+1)
-			for event, err := range tail.Events(t.Context()) {
-				if err != nil {
-					t.Fatal(err)
-				}
-				if event.Kind == shardline.EventMessage {
-					if left--; left == 0 {
-						break
-					}
-				}
-			}
+			began := time.Now()
+			takeMessages(t, tail, shards*(pictures+1))
 			if posts.Wait(); time.Since(began) > 5*time.Second {
 				t.Errorf("%d pictures and a caption in each shard took %v", pictures, time.Since(began))
 			}
 		}
 	})
+}
+
+func TestALiveTailOfManyFarShardsIsOnTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 384 seats")
+	}
+	t.Parallel()
+	const shards = 128
+	config := testnet.Config{Shards: shards, Bridges: 3, RoundTrip: 300 * time.Millisecond, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
+	testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
+		sender, tail := n.Peer(t), must(tailer(t, n).Tail(t.Context(), shardline.TailNow))(t)
+		defer tail.Close()
+		began := time.Now()
+		for shard := range uint32(shards) {
+			// The first is too large for the answer to a shard that has been quiet.
+			payload := make([]byte, map[uint32]int{0: 100_000}[shard])
+			go func() { must(sender.Send(t.Context(), localnet.ChannelIn(n.Map, shard, "club"), payload))(t) }()
+		}
+		takeMessages(t, tail, shards)
+		if time.Since(began) > 5*time.Second {
+			t.Errorf("a message in each shard took %v", time.Since(began))
+		}
+	})
+}
+
+func takeMessages(t *testing.T, tail *shardline.Tail, count int) {
+	for event, err := range tail.Events(t.Context()) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if event.Kind == shardline.EventMessage {
+			if count--; count == 0 {
+				return
+			}
+		}
+	}
 }

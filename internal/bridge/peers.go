@@ -33,9 +33,9 @@ type session struct {
 	// standby is whether sends on this link are hedges.
 	standby bool
 	strange strangeGrants
-	// running counts the reads that have not stopped.
-	running atomic.Int32
-	budget  userBudget
+	// running counts the reads that have not stopped, and tailing the tails' requests.
+	running, tailing atomic.Int32
+	budget           userBudget
 
 	mu    sync.Mutex
 	reads map[uint64]reading

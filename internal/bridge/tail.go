@@ -18,16 +18,16 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 		problem = s.feeds.Stalled(now, request.Shard)
 		s.hub.Unlock()
 	}
-	if problem == nil && s.running.Load() >= maxRunning {
+	if problem == nil && s.tailing.Load() >= maxRunning {
 		problem = wire.Problemf(wire.Code_CODE_OVERLOADED, "the link has too many requests at once").WithRetry(startingWait)
 	}
 	if problem != nil {
 		s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		return
 	}
-	s.running.Add(1)
+	s.tailing.Add(1)
 	go func() {
-		defer s.running.Add(-1)
+		defer s.tailing.Add(-1)
 		frame, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
 			return s.call(ctx, request.Shard, seat, wire.Role_ROLE_PAGES, func(call uint64) wire.Message {
 				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: request.Bytes}
@@ -38,6 +38,9 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 			problem = s.checkTail(id)
 		}
 		if answer := frame.GetTailed(); problem == nil && answer != nil {
+			if request.Room > 0 && len(answer.Messages) > int(request.Room) {
+				answer = &wire.Tailed{Next: request.After, More: true, Left: 1, Committed: answer.Committed}
+			}
 			answer.Id = request.Id
 			s.link.Send(answer)
 		} else {

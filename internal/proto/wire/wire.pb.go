@@ -4023,7 +4023,9 @@ type Tail struct {
 	// Absent: only the shard's present place is wanted.
 	After *TailPlace `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// The answer is cut at the record that reaches this size.
-	Bytes         uint32 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint32 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If set, the peer's bridge sends no messages rather than more bytes of them than this, and says that there are more.
+	Room          uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4082,6 +4084,13 @@ func (x *Tail) GetAfter() *TailPlace {
 func (x *Tail) GetBytes() uint32 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Tail) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
 	}
 	return 0
 }
@@ -5756,12 +5765,13 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\bR\x05begun\x12+\n" +
 	"\x04ends\x18\x04 \x03(\v2\x17.shardline.v1.TailPlaceR\x04ends\x12\x1b\n" +
-	"\twaited_ms\x18\x05 \x01(\x04R\bwaitedMs\"q\n" +
+	"\twaited_ms\x18\x05 \x01(\x04R\bwaitedMs\"\x85\x01\n" +
 	"\x04Tail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x05after\x18\x03 \x01(\v2\x17.shardline.v1.TailPlaceR\x05after\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\rR\x05bytes\"\xd9\x01\n" +
+	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12\x12\n" +
+	"\x04room\x18\x05 \x01(\rR\x04room\"\xd9\x01\n" +
 	"\x06Tailed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bmessages\x18\x02 \x01(\fR\bmessages\x12+\n" +

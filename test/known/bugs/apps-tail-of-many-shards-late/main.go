@@ -14,7 +14,7 @@ import (
 func main() {
 	control := flag.Bool("control", false, "16 shards, and a peer for each tail")
 	shards := flag.Int("shards", 128, "")
-	tails := flag.Int("tails", 1, "")
+	tails := flag.Int("tails", 2, "")
 	rtt := flag.Duration("rtt", 280*time.Millisecond, "the round trip between any two nodes")
 	flag.Parse()
 	if *control {
