@@ -21,3 +21,29 @@ func TestAForceThatReachedNoBridgeDoesNotGoOutUnasked(t *testing.T) {
 	c.Operate("network", "force", "0", "--survivor", "bridge-1", "--yes")
 	c.AwaitHealthy()
 }
+
+// The bridges that a force has unseated never hear of it while its new seats are out of reach.
+func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	c.AwaitHealthy()
+	eachNode(unseated, (*cluster.Node).Kill)
+	c.Operate("network", "force", "0", "--survivor", seats[0].Name, "--replace", unseated[0].Name+"=one", "--replace", unseated[1].Name+"=other", "--yes")
+	eachNode(seats, (*cluster.Node).AwaitReady)
+	ledger.Post(c.Peers[0], "talk")
+	c.Peers[0].Kill()
+	eachNode(seats, (*cluster.Node).Kill)
+	unseated[0].Launch()
+	awaitFault(t, c, "no bridge that answers")
+	wantFailure(t, networkIn(t, c.Dir, "reconcile", "--yes"), "may have begun")
+	if c.Map().Shards[0].Epoch != 1 {
+		t.Fatal("the folder has lost the force")
+	}
+	gone := copyOfFolder(t, c)
+	wantText(t, networkIn(t, gone, "reconcile", "--keep", unseated[0].Name, "--yes").Stdout, "may have begun", "repeat your change")
+	eachNode(append(seats, unseated[1]), (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	c.Peers[0].Start()
+	ledger.Check(c.Peers...)
+}

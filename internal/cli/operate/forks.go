@@ -143,8 +143,6 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 		return errors.New("no bridge answers")
 	case slices.ContainsFunc(sides, func(s side) bool { return len(s.Shards) != len(sides[0].Shards) }):
 		return errors.New("the bridges' maps have different numbers of shards, and cannot be joined: give each bridge the map that its data is from")
-	case len(sides) == 1:
-		return n.rejoin(survey, sides[0].Map, confirmed, say)
 	}
 	if keep != "" {
 		kept := slices.IndexFunc(sides, func(s side) bool { return slices.Contains(s.holders(), keep) })
@@ -153,6 +151,9 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 		}
 		sides[0], sides[kept] = sides[kept], sides[0]
 		sides[0].kept = true
+	}
+	if len(sides) == 1 {
+		return n.rejoin(survey, sides[0], confirmed, say)
 	}
 	for _, s := range sides {
 		say(fmt.Sprintf("map %s is held by %s", s.ID(), cmp.Or(strings.Join(s.holders(), ", "), "no bridge that answers")))
@@ -179,19 +180,27 @@ func (n *Network) Reconcile(ctx context.Context, keep string, confirmed bool, sa
 }
 
 // rejoin gives up a map that only this folder has, if it is pending or the bridges have gone another way.
-func (n *Network) rejoin(survey Survey, theirs *netmap.Map, confirmed bool, say func(string)) error {
-	if n.Map.Signed == theirs.Signed || n.Map.Replaces(theirs) && survey.pending(n.Map) == "" {
+func (n *Network) rejoin(survey Survey, theirs side, confirmed bool, say func(string)) error {
+	if n.Map.Signed == theirs.Signed || n.Map.Replaces(theirs.Map) && survey.pending(n.Map) == "" {
 		say("the map has not forked")
 		return nil
 	}
 	say(fmt.Sprintf("no bridge that answers has taken this folder's map %s, and they hold version %d", n.Map.ID(), theirs.Version))
+	doubts := survey.forcesThatMayHaveBegun(n.Map, theirs.Map)
+	for _, doubt := range doubts {
+		say(doubt)
+	}
+	if len(doubts) > 0 && !theirs.kept {
+		return errors.New("nothing was changed: a force that may have begun is dropped only on purpose: start that shard's seats, " +
+			"or give up what they have saved since with --keep and a bridge that answers")
+	}
 	if !confirmed {
 		return errors.New("nothing was changed: to drop this folder's map and take theirs, repeat this with --yes")
 	}
 	if err := WriteMap(filepath.Join(n.Dir, droppedMapFile), n.Map); err != nil {
 		return err
 	}
-	if err := n.store(theirs); err != nil {
+	if err := n.store(theirs.Map); err != nil {
 		return err
 	}
 	say(fmt.Sprintf("the folder has their map, and its own is in %s: repeat your change", droppedMapFile))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -42,6 +43,18 @@ func forcesAnew(held, next *netmap.Map) bool {
 		}
 	}
 	return false
+}
+
+// forcesThatMayHaveBegun describes the forces that m has and held lacks, unless they are shown not to have run. A force
+// begins only on all three of its own seats, so other bridges prove nothing, nor does one seat, whose host may have gone back.
+func (s Survey) forcesThatMayHaveBegun(m, held *netmap.Map) (doubts []string) {
+	for number, shard := range m.Shards[:min(len(m.Shards), len(held.Shards))] {
+		unforced := slices.DeleteFunc(slices.Clone(shard.Seats[:]), func(name string) bool { return s.Of(name).held == nil })
+		if epochsClash(held.Shards[number], shard) && (shard.Begun() || 2*len(unforced) < netmap.Seats) {
+			doubts = append(doubts, fmt.Sprintf("its force of shard %d may have begun on %s, and saved messages", number, strings.Join(shard.Seats[:], ", ")))
+		}
+	}
+	return doubts
 }
 
 // pending says that m has reached no bridge, or returns "".

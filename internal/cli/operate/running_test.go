@@ -67,7 +67,10 @@ func TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown(t *testing.T) {
 			t.Errorf("%s gave %v", command, err)
 		}
 	}
-	check(t, n.Reconcile(t.Context(), "", true, say))
+	if err := n.Reconcile(t.Context(), "", true, say); err == nil {
+		t.Error("the force was dropped on the word of one seat")
+	}
+	check(t, n.Reconcile(t.Context(), "bridge-0", true, say))
 	if check(t, n.Change(t.Context(), add, say)); n.Map.Shards[0].Epoch != 0 {
 		t.Fatal("the force has gone out, though it was dropped")
 	}
@@ -75,6 +78,18 @@ func TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown(t *testing.T) {
 	check(t, n.Impose(t.Context(), force(0), say))
 	if held := running.Bridges[0].Status("").MapVersion; held != n.Map.Version {
 		t.Errorf("after the force was repeated, the bridge holds version %d", held)
+	}
+}
+
+func TestAForceThatTwoOfItsSeatsLackIsDroppedUnlessItWasSeenToBegin(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	check(t, running.Bridges[2].Close())
+	force := Force([]uint32{0}, []string{"bridge-0"})
+	for begun, n := range map[bool]*Network{false: folderOf(t, running, force), true: folderOf(t, running, force, settle)} {
+		if err := n.Reconcile(t.Context(), "", true, func(string) {}); (err != nil) != begun || (n.Map.Shards[0].Epoch == 1) != begun {
+			t.Errorf("begun %v: the folder has epoch %d: %v", begun, n.Map.Shards[0].Epoch, err)
+		}
 	}
 }
 

@@ -1,0 +1,16 @@
+# `reconcile --yes` dropped a force that had run, on the word of one unseated bridge
+
+**State:** fixed
+
+**Found** by reading the code, and then shown on real processes. A force gave two dead bridges' seats to new ones, and the shard saved a post. With its three seats down, one of the dead bridges came back.
+`network check` advised `reconcile`, which took the force out of the folder and said "repeat your change". The next `add` forked the map.
+
+No message was seen to be lost by that alone: the old seats could not begin without the survivor. But the folder had forgotten epoch 1, so a repeated force would have used it again, and `--keep` could then take the first back.
+
+**Cause.** Any bridge that answered without the force counted as proof that it had reached none. [An earlier fix](operator-pending-force-goes-out-with-minority.md) had made one such bridge enough.
+
+**Fix.** A force begins only on all three of its own seats. `reconcile` drops it if two of those answer without it and the map has not seen it begin. Otherwise it names the seats and refuses, unless `--keep` says that they are given up.
+
+**Cost.** With two of the seats down, dropping a force takes `--keep`.
+
+**Test.** `TestReconcileDoesNotDropAForceThatHasRun` and `TestAForceThatTwoOfItsSeatsLackIsDroppedUnlessItWasSeenToBegin`, which failed first.
