@@ -10,4 +10,6 @@ A model-run tester of the connectors found it, with one SIGTERM.
 
 **Cost.** A write for each 4 KiB in place of each 128 KiB, which was not measured. A tail whose reader is stuck takes 5 s to end, unless it gets a second signal.
 
+**Left as it is.** `tail --all | head` ends by SIGPIPE with no cursor. The last line written lies past all that `head` left unread in the pipe, so that cursor would skip messages.
+
 **Tests.** `TestATailIntoASlowReaderEndsWithWholeLinesAndTheirCursor`, `TestATailWhoseOutputFailsSaysWhereItWas`.

@@ -1,4 +1,4 @@
-# A fork of the map locks out the users of an issuer that 0.3.0 had added
+# A fork of the map locks out the users of an issuer that an older release had added
 
 **State:** partly fixed
 
@@ -6,8 +6,11 @@
 
 **Cause.** A map of 0.3.0 does not record whether a key was added or dropped, so a key that one side lacks counts as dropped.
 
-**Fix.** `reconcile --keep` now settles a key of which no side has a record, and the command says so. While the fork lasts the key stays untrusted, and no fix is possible: a key that one side added and a leaked key that the other dropped give the same two maps.
+**Fix.** A map says in `noted_since` from which ancestor its record is unbroken. A side whose record reaches back to the parting, and has no turn of the key since, never had it. So the key stays trusted whichever tool added it, if today's has signed the other side.
+The first attempt only let `reconcile --keep` settle the key, and wrongly held that nothing more was possible. The tester's script now passes.
 
-**Cost.** The issuer's users are denied until the operator has reconciled.
+**Cost.** About 20 bytes in each map.
 
-**Test.** `TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord`, which failed first. `test/known/run recovery-fork-drops-added-issuer` shows the rest, and is expected to fail.
+**What remains.** If older tools have signed on both sides, the key is untrusted until `reconcile --keep`. No fix is possible there: a key that one side added and a leaked key that the other dropped give the same two maps.
+
+**Test.** `TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne` and `TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord`, which failed first. `TestAnIssuerThatOneOldToolAddedOutlastsAForkByAnother` shows the rest, and is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -22,17 +23,19 @@ const Name = "revocations.1"
 // completeLine has no checksum, so a release that does not know it passes over it.
 const completeLine = "\nwhole"
 
-// File is one such file, which need not exist yet. It takes one writer at a time.
+// File is one such file, which need not exist yet. Within a process it takes one writer at a time.
 type File struct {
 	FS   vfs.FS
 	Path string
+	// lockPath is set for a file that other processes write too.
+	lockPath string
 }
 
-// Beside returns the file that lies beside a map.
-func Beside(mapFile string) File { return File{vfs.Default, mapFile + "." + Name} }
+// Beside returns the file that lies beside a map. A bridge may share it with the operator's commands.
+func Beside(mapFile string) File { return File{vfs.Default, mapFile + "." + Name, mapFile + ".lock"} }
 
 // In returns the file in a data folder.
-func In(disk vfs.FS, dir string) File { return File{disk, disk.PathJoin(dir, Name)} }
+func In(disk vfs.FS, dir string) File { return File{FS: disk, Path: disk.PathJoin(dir, Name)} }
 
 // Read returns the bans that are whole.
 func (f File) Read() ([]*wire.Ban, error) {
@@ -65,7 +68,7 @@ func (f File) Add(bans []*wire.Ban) error {
 	if len(bans) == 0 {
 		return nil
 	}
-	return f.append(linesOf(bans))
+	return f.alone(func() error { return f.append(linesOf(bans)) })
 }
 
 // Complete adds all that a bridge holds and then a mark, unless the file has that. It tells the file from that of
@@ -77,17 +80,32 @@ func (f File) Complete(all func() []*wire.Ban) error {
 	if err := f.Add(all()); err != nil {
 		return err
 	}
-	return f.append([]byte(completeLine))
+	return f.alone(func() error { return f.append([]byte(completeLine)) })
 }
 
 // Trim rewrites the file without repeats and the bans that had ended by a time, once those are most of it.
 func (f File) Trim(endedByMs int64) error {
+	return f.alone(func() error { return f.trim(endedByMs) })
+}
+
+func (f File) alone(write func() error) error {
+	if f.lockPath == "" {
+		return write()
+	}
+	lock := flock.New(f.lockPath)
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(write(), lock.Close())
+}
+
+func (f File) trim(endedByMs int64) error {
 	stored, complete, err := f.Recall()
 	kept := new(bans.Set).Add(stored, endedByMs)
 	if err != nil || 2*len(kept) >= len(stored) {
 		return err
 	}
-	text, draft := linesOf(kept), File{f.FS, f.Path + ".new"}
+	text, draft := linesOf(kept), File{FS: f.FS, Path: f.Path + ".new"}
 	if complete {
 		text = append(text, completeLine...)
 	}

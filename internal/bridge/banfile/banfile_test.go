@@ -3,7 +3,11 @@ package banfile
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,7 +51,7 @@ func TestTrimmingLeavesEachBanThatHoldsOnceAndTheMark(t *testing.T) {
 			err = errors.Join(err, file.Complete(func() []*wire.Ban { return holding }))
 		}
 		// That is what a trim leaves which was cut short.
-		err = errors.Join(err, File{file.FS, file.Path + ".new"}.Add([]*wire.Ban{{User: "stale"}}))
+		err = errors.Join(err, File{FS: file.FS, Path: file.Path + ".new"}.Add([]*wire.Ban{{User: "stale"}}))
 		if err := errors.Join(err, file.Trim(2000), file.Add([]*wire.Ban{{User: "dan"}})); err != nil {
 			t.Fatal(err)
 		}
@@ -55,5 +59,29 @@ func TestTrimmingLeavesEachBanThatHoldsOnceAndTheMark(t *testing.T) {
 		if err != nil || marked != complete || len(bans) != 3 || bans[0].User+bans[1].User+bans[2].User != "adabobdan" {
 			t.Errorf("it holds %v, marked %v: %v", bans, marked, err)
 		}
+	}
+}
+
+// A bridge that runs with the map in the operator's folder shares the file with `shardline revoke`.
+func TestWritersOfTheFileBesideAMapLoseNoneOfEachOthersBans(t *testing.T) {
+	const count = 40
+	mapFile := filepath.Join(t.TempDir(), "network.map")
+	var writers sync.WaitGroup
+	writers.Go(func() {
+		for range count {
+			if err := errors.Join(Beside(mapFile).Add(slices.Repeat([]*wire.Ban{{User: "ended", UntilMs: 1}}, 2*count)), Beside(mapFile).Trim(2000)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for i := range count {
+		if err := Beside(mapFile).Add([]*wire.Ban{{User: strconv.Itoa(i)}}); err != nil {
+			t.Error(err)
+		}
+	}
+	writers.Wait()
+	bans, err := Beside(mapFile).Read()
+	if bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool { return ban.UntilMs != 0 }); err != nil || len(bans) != count {
+		t.Errorf("%d of %d are left: %v", len(bans), count, err)
 	}
 }

@@ -149,6 +149,7 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 func onlyListsHosts(old, draft netmap.Map) bool {
 	grows := len(draft.Bridges) >= len(old.Bridges)
 	draft.Version, draft.Lineage, draft.Bridges, draft.Retired = old.Version, old.Lineage, old.Bridges, old.Retired
+	draft.NotedSince = old.NotedSince
 	return grows && reflect.DeepEqual(old, draft)
 }
 

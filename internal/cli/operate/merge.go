@@ -62,6 +62,7 @@ func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 	draft.Issuers, draft.IssuerTurns, draft.IssuerTurned = nil, map[identity.Key]int{}, map[identity.Key]uint64{}
 	for _, s := range sides {
 		listed, draft.Issuers = append(listed, s.Issuers...), append(draft.Issuers, s.Heeding(mapsOf(sides)...).Issuers...)
+		draft.NotedSince = max(draft.NotedSince, s.NotedFrom())
 		for key, turns := range s.IssuerTurns {
 			draft.IssuerTurns[key] = max(draft.IssuerTurns[key], turns)
 			if turned := s.IssuerTurned[key]; turned > draft.IssuerTurned[key] {
@@ -69,8 +70,10 @@ func mergeIssuers(draft *netmap.Map, sides []side, say func(string)) {
 			}
 		}
 	}
-	// Release 0.3.0 recorded no turns, so only the operator can say whether such a key was added or dropped.
-	unrecorded := func(key identity.Key) bool { return draft.IssuerTurns[key] == 0 }
+	// Where older tools have left out the record, only the operator can say whether a key was added or dropped.
+	unrecorded := func(key identity.Key) bool {
+		return draft.IssuerTurned[key] == 0 && !slices.ContainsFunc(sides, func(s side) bool { return s.IssuerTurns[key] > 0 && !slices.Contains(s.Issuers, key) })
+	}
 	for _, key := range sides[0].Issuers {
 		if sides[0].kept && unrecorded(key) {
 			draft.Issuers = append(draft.Issuers, key)
@@ -170,7 +173,7 @@ func describeListing(b netmap.Bridge) string {
 func settingsThatDiffer(a, b *netmap.Map) (names []string) {
 	parts := func(m netmap.Map) (parts map[string]json.RawMessage) {
 		m.Format, m.Version, m.Lineage, m.Bridges, m.Retired, m.Shards = 0, 0, nil, nil, nil, nil
-		m.Issuers, m.IssuerTurns, m.IssuerTurned, m.Tuned = nil, nil, nil, 0
+		m.Issuers, m.IssuerTurns, m.IssuerTurned, m.NotedSince, m.Tuned = nil, nil, nil, 0, 0
 		text, _ := json.Marshal(m) // It has been signed as JSON.
 		_ = json.Unmarshal(text, &parts)
 		return parts

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -50,6 +51,15 @@ func (h *history) after(m *netmap.Map, edits ...Edit) *netmap.Map {
 // stale is an `add` from an old copy of the folder, while most bridges are down.
 func (h *history) stale(m *netmap.Map) *netmap.Map {
 	return h.sign((&Network{Map: m}).draft(versionAboveAll(m), addHost("late", newKey())))
+}
+
+// byRelease is after, as the tool of 0.3.0 or 0.4.0 signs it: with only the fields that it knows.
+func (h *history) byRelease(minor int, m *netmap.Map, edit Edit) *netmap.Map {
+	draft, err := (&Network{Map: m}).Preview(edit)
+	if draft.IssuerTurned, draft.NotedSince = nil, 0; minor < 4 {
+		draft.IssuerTurns, draft.Tuned = nil, 0
+	}
+	return h.sign(draft, err)
 }
 
 func (h *history) merge(sides ...side) *netmap.Map {
@@ -102,15 +112,62 @@ func TestAMergeTrustsNoIssuerThatEitherSideHasDropped(t *testing.T) {
 func TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord(t *testing.T) {
 	h := newHistory(t, 1)
 	own, leaked, added := h.first.Issuers[0], h.first.Issuers[1], newKey()
-	// Release 0.3.0 counted no turns.
-	draft, err := (&Network{Map: h.first}).Preview(setIssuers(own, leaked, added))
-	draft.IssuerTurns = nil
-	old, other := h.sign(draft, err), h.after(h.stale(h.first), setIssuers(own))
-	for kept, want := range map[bool][]identity.Key{false: {own}, true: {own, added}} {
-		if m := h.merge(side{Map: old, kept: kept}, side{Map: other}); !slices.Equal(m.Issuers, want) {
-			t.Errorf("kept %v: the issuers are %v, not %v", kept, m.Issuers, want)
+	other := h.after(h.byRelease(3, h.first, Add(nil)), setIssuers(own))
+	for minor := 3; minor <= 4; minor++ {
+		old := h.byRelease(minor, h.first, setIssuers(own, leaked, added))
+		for kept, want := range map[bool][]identity.Key{false: {own}, true: {own, added}} {
+			if m := h.merge(side{Map: old, kept: kept}, side{Map: other}); !slices.Equal(m.Issuers, want) {
+				t.Errorf("0.%d.0, kept %v: the issuers are %v, not %v", minor, kept, m.Issuers, want)
+			}
 		}
 	}
+}
+
+// Each side takes seeded steps with the tools of any release. The truth is what the steps did.
+func TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne(t *testing.T) {
+	h, key := newHistory(t, 1), newKey()
+	own := h.first.Issuers[0]
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		// walk makes the edits among others, and reports whether today's tool has signed them all.
+		walk := func(m *netmap.Map, name string, edits ...Edit) (_ *netmap.Map, today bool) {
+			edits = append(edits, addHost(name, newKey()))
+			if seed%30 == 0 && random.IntN(2) == 0 {
+				edits = slices.Insert(edits, random.IntN(len(edits)), slices.Repeat([]Edit{Add(nil)}, 33)...)
+			}
+			today = true
+			for _, edit := range edits {
+				if minor := 3 + random.IntN(4); minor < 5 {
+					m, today = h.byRelease(minor, m, edit), false
+				} else {
+					m = h.after(m, edit)
+				}
+			}
+			return m, today
+		}
+		common, _ := walk(h.first, "common", setIssuers(own, key))
+		kept, _ := walk(common, "keeps")
+		dropped, _ := walk(common, "drops", setIssuers(own))
+		if slices.Contains(kept.Heeding(dropped).Issuers, key) || slices.Contains(h.merge(side{Map: kept}, side{Map: dropped}).Issuers, key) {
+			t.Errorf("seed %d: the dropped issuer is trusted", seed)
+		}
+		common, _ = walk(h.first, "common")
+		added, _ := walk(common, "adds", setIssuers(own, key))
+		idle, today := walk(common, "idles")
+		if today && netmap.LastInCommon(added, idle) > 0 &&
+			(!slices.Contains(added.Heeding(idle).Issuers, key) || !slices.Contains(h.merge(side{Map: idle}, side{Map: added}).Issuers, key)) {
+			t.Errorf("seed %d: the added issuer is not trusted", seed)
+		}
+	}
+}
+
+func TestAnIssuerThatOneOldToolAddedOutlastsAForkByAnother(t *testing.T) {
+	h, key := newHistory(t, 1), newKey()
+	added, idle := h.byRelease(3, h.first, setIssuers(h.first.Issuers[0], key)), h.byRelease(3, h.first, addHost("late", newKey()))
+	if slices.Contains(added.Heeding(idle).Issuers, key) {
+		t.Fatal("the bug of journal/bugs/recovery-fork-drops-added-issuer.md has not shown")
+	}
+	t.Skip("expected to fail, see journal/bugs/recovery-fork-drops-added-issuer.md: the issuer is not trusted")
 }
 
 func TestAMergeKeepsTheSettingsThatWereMadeLast(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/peer"
@@ -72,13 +70,7 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 	if err != nil {
 		return err
 	}
-	file := banfile.Beside(filepath.Join(n.Dir, MapFile))
-	lock := flock.New(filepath.Join(n.Dir, MapFile) + ".lock")
-	if err := lock.Lock(); err != nil {
-		return err
-	}
-	defer lock.Close()
-	return file.Add([]*wire.Ban{ban})
+	return banfile.Beside(filepath.Join(n.Dir, MapFile)).Add([]*wire.Ban{ban})
 }
 
 // RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -112,6 +114,28 @@ func TestAFormerSeatsDataFromBeforeAForceStaysOnceItIsDamaged(t *testing.T) {
 	former.wreck()
 	c.start(former)
 	c.wantAsideToStay(former, "a force may have lost some of it")
+}
+
+// Its old map gives it a seat, in an epoch of which it never gets anything.
+func TestDamagedDataGoesFromABridgeThatStartedAfreshWithAMapFromBeforeAForce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	fresh := c.nodes[2]
+	fresh.fs, fresh.dir = vfs.Default, t.TempDir()
+	t.Cleanup(func() { c.stop(fresh) })
+	c.served.Store(true)
+	c.start(fresh)
+	note := func() string { text, _ := os.ReadFile(fresh.dir + "/db/epochs.1"); return string(text) }
+	c.await("the empty seat", func() bool { _, held, _ := fresh.host.Load().store.Holds(0); return held && note() != "" })
+	before := note()
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0] = netmap.Shard{Seats: [3]string{"bridge-0", "bridge-1", "bridge-3"}, Epoch: 1, Survivor: "bridge-0"}
+	})
+	c.await("the next note", func() bool { return note() != before && note() != "" })
+	c.stop(fresh)
+	fresh.wreck()
+	c.start(fresh)
+	c.awaitErasure(fresh)
 }
 
 func TestOnlyTheNetworksOwnDamagedFoldersGo(t *testing.T) {

@@ -28,7 +28,9 @@ func (h *Host) findLeftovers(m *netmap.Map) error {
 		case err != nil:
 			return err
 		case held && epoch != m.Shards[shard].Epoch:
-			h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", epoch)
+			if err := h.keepUnlessEmpty(shard, m.Shards[shard].Epoch); err != nil {
+				return err
+			}
 		case held && m.Shards[shard].Settled():
 			h.leftovers = append(h.leftovers, shard)
 		case held:
@@ -36,6 +38,17 @@ func (h *Host) findLeftovers(m *netmap.Map) error {
 		}
 	}
 	return nil
+}
+
+// keepUnlessEmpty judges a former seat's data of another epoch. A seat that only an old map gave this bridge has
+// no log, and would pass for a copy from before the force for ever.
+func (h *Host) keepUnlessEmpty(shard, epoch uint32) error {
+	held, err := h.store.Copy(shard)
+	if err != nil || held.Index > 0 || held.Epoch > epoch {
+		h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", held.Epoch)
+		return nil
+	}
+	return h.store.Discard(shard)
 }
 
 // discardLeftover deletes one that has both.

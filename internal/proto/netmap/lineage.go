@@ -52,6 +52,24 @@ func LastInCommon(maps ...*Map) uint64 {
 	return 0
 }
 
+// parting bounds the version of two maps' last common ancestor, which may be older than their lineages.
+func parting(a, b *Map) (earliest, latest uint64) {
+	if common := LastInCommon(a, b); common > 0 {
+		return common, common
+	}
+	if len(a.Lineage) == 0 || len(b.Lineage) == 0 {
+		return 1, min(a.Version, b.Version)
+	}
+	// It is no later than the start of either lineage that has gone past it.
+	start, latest := max(a.Lineage[0].version(), b.Lineage[0].version()), min(a.Lineage[0].version(), b.Lineage[0].version())
+	for _, id := range slices.Concat(a.Lineage, b.Lineage) {
+		if id.version() < start {
+			latest = max(latest, id.version())
+		}
+	}
+	return 1, latest
+}
+
 // Follows reports whether m was made from old, in any number of steps. A map from before m's
 // lineage begins gets the benefit of the doubt.
 func (m *Map) Follows(old *Map) bool {

@@ -35,6 +35,8 @@ type Map struct {
 	IssuerTurns map[identity.Key]int `json:"issuer_turns,omitempty"`
 	// IssuerTurned is the version of each key's last turn, where that is known. A reader may ignore it too.
 	IssuerTurned map[identity.Key]uint64 `json:"issuer_turned,omitempty"`
+	// NotedSince is the ancestor after which every turn is recorded, or 0. An older release's tool leaves it out, with the record.
+	NotedSince uint64 `json:"noted_since,omitempty"`
 	// DialRanges hold every address at which a node may dial a peer.
 	DialRanges []netip.Prefix `json:"dial_ranges"`
 	Limits     Limits         `json:"limits"`

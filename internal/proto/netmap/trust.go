@@ -1,6 +1,7 @@
 package netmap
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -11,6 +12,7 @@ import (
 // NoteChanges records in a draft how its settings differ from those of the map that it is made from.
 // Without that, the two sides of a fork would show that they differ, and not which has changed.
 func (m *Map) NoteChanges(old *Map) {
+	m.NotedSince = old.NotedFrom()
 	turns, turned := map[identity.Key]int{}, map[identity.Key]uint64{}
 	maps.Copy(turns, old.IssuerTurns)
 	maps.Copy(turned, old.IssuerTurned)
@@ -24,6 +26,9 @@ func (m *Map) NoteChanges(old *Map) {
 		m.Tuned = m.Version
 	}
 }
+
+// NotedFrom returns the NotedSince of a map that is made from m.
+func (m *Map) NotedFrom() uint64 { return cmp.Or(m.NotedSince, m.Version) }
 
 // Heeding returns m less the issuers that a rival has dropped, and with the longest retention of them all.
 // It is m itself if the rivals take nothing away, and else a copy that keeps m's signed text.
@@ -41,12 +46,16 @@ func (m *Map) Heeding(rivals ...*Map) *Map {
 	return &heeding
 }
 
-// droppedBy reports whether a rival lacks one of m's issuers, and not just for having parted before that was added.
-// Release 0.3.0 signs maps without turns. In m that leaves a drop possible, and in the rival it must not hide one.
+// droppedBy reports whether a rival lacks one of m's issuers, unless one of their records proves that m added it after
+// they parted. Older tools leave records out, so the lack of one proves nothing.
 func (m *Map) droppedBy(rival *Map, key identity.Key) bool {
-	added := m.IssuerTurned[key]
-	return !slices.Contains(rival.Issuers, key) &&
-		(rival.IssuerTurns[key] >= m.IssuerTurns[key] || added > 0 && added <= LastInCommon(m, rival))
+	if slices.Contains(rival.Issuers, key) {
+		return false
+	}
+	earliest, latest := parting(m, rival)
+	outranks := m.IssuerTurns[key] > rival.IssuerTurns[key]
+	rivalNeverHadIt := rival.NotedSince > 0 && rival.NotedSince <= earliest && rival.IssuerTurned[key] <= earliest
+	return !rivalNeverHadIt && (!outranks || m.IssuerTurned[key] <= latest)
 }
 
 // HeededBy returns what one of m's bridges goes by: Heeding, less the other bridges that a rival has retired.
