@@ -44,11 +44,11 @@ func (h *Host) findLeftovers(m *netmap.Map) error {
 // no log, and would pass for a copy from before the force for ever.
 func (h *Host) keepUnlessEmpty(shard, epoch uint32) error {
 	held, err := h.store.Copy(shard)
-	if err != nil || held.Index > 0 || held.Epoch > epoch {
-		h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", held.Epoch)
-		return nil
+	if err == nil && held.Index == 0 && held.Epoch < epoch {
+		return h.store.Discard(shard)
 	}
-	return h.store.Discard(shard)
+	h.config.Logger.Warn("keeping a former seat's data, which is of another epoch", "shard", shard, "epoch", held.Epoch)
+	return nil
 }
 
 // discardLeftover deletes one that has both.
