@@ -250,6 +250,37 @@ func TestABridgeThatLostItsBansIsNotOneOfMost(t *testing.T) {
 	}
 }
 
+// Most bridges have saved a revocation, though not two of every shard. One of them loses its disk, and refills from fellows that missed it.
+func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T) {
+	t.Parallel()
+	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
+	m, issued := network.Map, time.Now()
+	index := func(name string) int {
+		return slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return b.Name == name })
+	}
+	emptied, fellows := m.Shards[0].Seats[0], m.Shards[0].Seats[1:]
+	have := append([]string{emptied}, m.Shards[1].Seats[:]...)
+	for _, name := range fellows {
+		must(0, network.Bridges[index(name)].Close())(t)
+	}
+	token, endpoint := must(access.Revoke(network.Issuer, "eve", nil, issued, 0))(t), must(link.NewEndpoint(identity.Generate(), nil))(t)
+	for _, name := range have {
+		must(0, peer.Deposit(t.Context(), endpoint, m, *m.Named(name), []string{token}))(t)
+	}
+	for _, name := range have {
+		must(0, network.Bridges[index(name)].Close())(t)
+	}
+	network.Restart(t, index(emptied), func(config *bridge.Config) { config.Dir = t.TempDir() })
+	for _, name := range fellows {
+		network.Restart(t, index(name))
+	}
+	testnet.Eventually(t, "the bug of journal/bugs/bans-lost-bans-count-as-most.md shows", func() bool {
+		_, welcomed := sayHello(t, network, fellows[0], "eve", issued)
+		return welcomed
+	})
+	t.Skip("expected to fail, see journal/bugs/bans-lost-bans-count-as-most.md: the user is let in")
+}
+
 func TestBridgesWithTheFoldersOfAnOlderReleaseCountTowardsMost(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})

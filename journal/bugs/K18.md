@@ -20,5 +20,7 @@ No post failed. WebSocket floods were not measured.
 
 Open:
 
-- A flood that fills the network link or the kernel's queues, or that takes every connection anew within 2 s, cannot be stopped by the process that it hits. One machine cannot show it either, so it has no test.
+- A flood that fills the network link or the kernel's queues, or that takes every connection anew within 2 s, cannot be stopped by the process that it hits. A stranger and a peer look alike until the handshake has been paid for.
+  `TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut` shows the last of these on virtual time, and is expected to fail. One machine cannot show the others.
 - Over `ws://` whoever is on the path can forge an acknowledgment, as it can read everything. `wss://` is the protection. A signed acknowledgment would cost a signature for each post and a change of protocol, and was not tried.
+  `sdk/js/test/forged.test.ts` shows it against real bridges, and is expected to fail.

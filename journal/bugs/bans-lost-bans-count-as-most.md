@@ -11,6 +11,6 @@ A revocation that had succeeded was not at risk, since two seats of every shard 
 
 **Cost.** After hosts were lost, a shard that starts may wait for more bridges before it admits anyone.
 
-**What remains.** A failed revocation can still be missed if the emptied bridge's own fellows had missed it too. Closing that would keep a new or rebuilt network shut until every one of its bridges runs.
+**What remains.** A failed revocation can still be missed if the emptied bridge's own fellows had missed it too. The three cannot tell that from a new or rebuilt network, so closing it would keep those shut until every one of their bridges runs, for the sake of a call that had reported failure.
 
-**Test.** `TestABridgeThatLostItsBansIsNotOneOfMost`.
+**Test.** `TestABridgeThatLostItsBansIsNotOneOfMost`. `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt` shows the rest, and is expected to fail.

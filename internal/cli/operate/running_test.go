@@ -135,6 +135,26 @@ func TestABridgeShutsOutASpareKeyThatARivalMapHasRetired(t *testing.T) {
 	}
 }
 
+func TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired(t *testing.T) {
+	t.Parallel()
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4})
+	spare := seatless(running.Map)
+	seated := (spare + 1) % len(running.Bridges)
+	retiring := folderOf(t, running, Replace(running.Map.Bridges[seated].Name, running.Map.Bridges[spare].Name))
+	_, err := folderOf(t, running, Add(nil)).Publish(t.Context(), func(string) {})
+	check(t, err)
+	survey, err := retiring.handOut(t.Context())
+	if check(t, err); slices.ContainsFunc(survey, func(r Report) bool { return len(r.rivals) == 0 }) {
+		t.Fatalf("a bridge does not know the fork: %+v", survey)
+	}
+	_, err = running.Peer(t).Send(t.Context(), "club", nil)
+	check(t, err)
+	testnet.Eventually(t, "the bug of journal/bugs/operator-fork-trusts-retired-key.md shows", func() bool {
+		return running.Bridges[seated].Status("club").Channel.Head == 1
+	})
+	t.Skip("expected to fail, see journal/bugs/operator-fork-trusts-retired-key.md: the retired key gets new messages")
+}
+
 func TestABackendsLeadOutlastsARestartOfEveryBridge(t *testing.T) {
 	t.Parallel()
 	running, ahead := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), time.Now().Add(4*time.Minute).Truncate(time.Second)
