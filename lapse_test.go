@@ -413,3 +413,19 @@ func TestSubscribingAgainAndAgainGetsARejectedGrantReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadInAnOutageIsNotDeniedForAGrantThatHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	withPhone(t, func(t *testing.T, p *phone) {
+		p.beAway(t, 2*phoneGrantLife, failing)
+		// By then a bridge has turned the old grant down.
+		time.Sleep(15 * time.Second)
+		p.network.Cables.Cut(func(from, to string) bool { return from == phoneHost || to == phoneHost })
+		p.setBackend(p.renew)
+		for _, err := range p.History(t.Context(), shardline.Query{Channel: "club"}).Messages() {
+			if !errors.Is(err, shardline.ErrUnavailable) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}

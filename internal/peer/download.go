@@ -164,9 +164,10 @@ func (l *Live) Home(channel string) (shard, epoch uint32) {
 }
 
 func (p *Peer) whyUnavailable(last error) error {
-	p.hub.Lock()
+	now := p.hub.Lock()
 	defer p.hub.Unlock()
-	if refusal := p.core.Uplink.Refusal; refusal.Permanent() {
+	// A denial may be of a grant that the backend has replaced, or is about to.
+	if refusal := p.core.Uplink.Refusal; refusal.Permanent() && (refusal.Code != wire.Code_CODE_DENIED || p.lockedOut(now) != nil) {
 		return refusal
 	}
 	return fmt.Errorf("%w: %v", ErrUnavailable, last) //nolint:errorlint // The last cause is only for people to read.

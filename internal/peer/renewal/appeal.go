@@ -139,8 +139,8 @@ func (r *Renewal) RequestDenied(now time.Duration, named bool) (final bool) {
 		r.appeal(now)
 		return false
 	}
-	// The denial may be older than a grant that has just come.
-	return now >= r.saidUntil || r.rejected || !named
+	// The denial may be older than a grant that has just come, or may have waited out an absence.
+	return now >= max(r.grantedAt, r.backAt)+sayTime || r.rejected || !named
 }
 
 // ReadDenied is RequestDenied for a read.

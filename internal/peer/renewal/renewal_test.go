@@ -210,3 +210,23 @@ func TestASecondLapseSoonAfterTheFirstIsSurvivedToo(t *testing.T) {
 		}
 	}
 }
+
+// A request leaves under the old grant, and its denial comes behind the new one.
+func TestADenialFromBeforeAnAbsenceDoesNotCountAgainstANewGrant(t *testing.T) {
+	for _, grantsFirst := range []bool{false, true} {
+		d := newDevice(0)
+		d.stayInTouch(time.Minute)
+		if grantsFirst {
+			d.grant()
+		}
+		if d.now += 20 * time.Second; !grantsFirst {
+			d.grant()
+		}
+		if d.Heard(d.now, d.trueTime()); d.ReadDenied(d.now, "club") {
+			t.Errorf("with the grant first (%v), the denial was final", grantsFirst)
+		}
+		if d.stayInTouch(sayTime); !d.ReadDenied(d.now, "club") {
+			t.Error("a denial of the new grant is never final")
+		}
+	}
+}
