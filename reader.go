@@ -69,7 +69,7 @@ func (s *Subscription) take() (Event, bool) {
 	}
 	if event.Kind == EventCaughtUp {
 		event.Cursor = *l.cursor.Load()
-	} else if l != nil {
+	} else if l != nil && event.Kind != EventStalled {
 		l.cursor.Store(new(event.Cursor))
 	}
 	return event, true

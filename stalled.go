@@ -20,14 +20,14 @@ func (s *Subscription) setAside(live *peer.Live, l *lane, cause error) (stalled 
 	if l.removed.Load() {
 		return false
 	}
-	event := Event{Kind: EventStalled, Channel: l.channel, Cursor: l.from.asCursor(), Err: cause}
+	told := notice{Event{Kind: EventStalled, Channel: l.channel, Cursor: l.from.asCursor(), Err: cause}, l}
 	if isDenial(cause) {
-		event.Kind = EventDenied
+		told.Kind, told.lane = EventDenied, nil
 		s.deny(live, l)
 	}
-	s.notices = append(s.notices, notice{Event: event})
+	s.notices = append(s.notices, told)
 	s.signal()
-	return event.Kind == EventStalled
+	return told.Kind == EventStalled
 }
 
 // scouts picks the lanes to ask for. Every channel that is asked for counts against the user's reads, so one lane

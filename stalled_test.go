@@ -216,3 +216,28 @@ func TestEveryStalledChannelIsToldWhenItsGrantEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestAChannelThatWasRemovedIsNotReportedAsStalled(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 4, Bridges: 4, RoundTrip: 2 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		seats, healthy := n.Map.Shards[0].Seats[:2], uint32(1)
+		for n.Map.HasSeat(seats[0], healthy) && n.Map.HasSeat(seats[1], healthy) {
+			healthy++
+		}
+		good, stalled := localnet.ChannelIn(n.Map, healthy, "good"), localnet.ChannelIn(n.Map, 0, "stalled")
+		peer := n.Peer(t, inShard(int(healthy)))
+		n.Cables.Cut(func(from, to string) bool { return slices.Contains(seats, from) || slices.Contains(seats, to) })
+		time.Sleep(20 * time.Second)
+		s := must(peer.Subscribe(t.Context(), map[string]shardline.Position{good: shardline.Now(), stalled: shardline.Now()}))(t)
+		s.Remove(stalled)
+		post(t, peer, good, 1, 1)
+		for event, err := range s.Events(t.Context()) {
+			if err != nil || event.Channel == stalled {
+				t.Fatalf("got %+v, %v", event, err)
+			}
+			if event.Kind == shardline.EventMessage {
+				return
+			}
+		}
+	})
+}

@@ -220,6 +220,8 @@ func (s *Subscription) Remove(channels ...string) {
 			if l := s.lanes[channel]; l != nil {
 				s.remove(live, l)
 			}
+			// Close has removed the lanes, and kept them for their places.
+			delete(s.lanes, channel)
 		}
 	})
 }

@@ -391,5 +391,8 @@ func TestAClosedSubscriptionKeepsItsPlaces(t *testing.T) {
 			t.Fatalf("its cursor is %v", cursor)
 		}
 		expect(t, must(peer.Subscribe(t.Context(), s.Positions()))(t), "club", 3, 4)
+		if s.Remove("club"); len(s.Positions()) > 0 {
+			t.Error("a channel that was removed after Close has kept its place")
+		}
 	})
 }
