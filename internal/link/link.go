@@ -41,6 +41,8 @@ type Link struct {
 	// wholeBytes is the most that the stream passes to the socket in one write.
 	wholeBytes int
 	allowance  *Allowance
+	// stillArriving is set by the reader during ReadWithin.
+	stillArriving func()
 
 	mu       sync.Mutex
 	queued   *[]byte
@@ -180,10 +182,15 @@ func (l *Link) Read() (*wire.Frame, error) {
 // FrameBytes returns the size of the frame that was read last. It is for the goroutine that reads.
 func (l *Link) FrameBytes() int { return int(binary.BigEndian.Uint32(l.header[:])) }
 
-// ReadWithin is Read with a time limit, after which the link is of no further use.
+// ReadWithin is Read with a time limit, after which the link is of no further use. Under WatchSlowFrames
+// the limit is on the time in which nothing arrives.
 func (l *Link) ReadWithin(limit time.Duration) (*wire.Frame, error) {
 	timer := time.AfterFunc(limit, func() { l.socket.fail(fmt.Errorf("no frame came in %v", limit)) })
-	defer timer.Stop()
+	l.stillArriving = func() { timer.Reset(limit) }
+	defer func() {
+		timer.Stop()
+		l.stillArriving = nil
+	}()
 	return l.Read()
 }
 

@@ -45,6 +45,8 @@ func (t *trickle) whole() { t.began, t.bytes = time.Time{}, 0 }
 func (l *Link) WatchSlowFrames(arriving func()) {
 	l.socket.trickle.tell = func(bytesPerSecond uint32) {
 		l.Send(&wire.Progress{BytesPerSecond: bytesPerSecond})
-		arriving()
+		if arriving(); l.stillArriving != nil {
+			l.stillArriving()
+		}
 	}
 }

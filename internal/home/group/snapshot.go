@@ -25,7 +25,7 @@ import (
 const (
 	// stallTime without progress ends a transfer.
 	stallTime      = 15 * time.Second
-	marksPerPacket = 2048
+	marksPerPacket = 256
 	// syncBytes of staged records are synced at a time, so that no log write has much to wait for.
 	syncBytes = 2 << 20
 	// The leader holds its state still once it has caught up in closeTime, or has tried maxApproaches times.
@@ -74,8 +74,15 @@ func (t transfer) endTurn(marks []*savepb.Mark, progress *savepb.Progress) error
 func (t transfer) sendPaced(w *window, packet *savepb.Packet) error {
 	packet.Shard = t.shard
 	w.sent(time.Now(), packet.SizeVT())
-	err := t.send(packet)
-	for err == nil && w.full(time.Now()) {
+	t.link.Send(wire.Group(savepb.Encode(packet)))
+	ctx, cancel := context.WithTimeout(t.ctx, queueTarget)
+	defer cancel()
+	err := t.link.Drained(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		// On a narrow link a piece can outlast stallTime, and only the receiver can say that it still moves.
+		err = nil
+	}
+	for err == nil && (w.full(time.Now()) || w.bytes > 0 && t.link.Backlog() > 0) {
 		if _, err = readPacket(t.link, stallTime); err == nil {
 			w.stored(time.Now())
 		}
@@ -89,6 +96,9 @@ func (t transfer) sendPaced(w *window, packet *savepb.Packet) error {
 // readTurn reads up to the other side's end. It passes runs and pairs to take, unless that is nil.
 func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, error) {
 	manifest := new(savepb.Manifest)
+	if take != nil {
+		t.link.WatchSlowFrames(func() {})
+	}
 	for manifest.Progress == nil {
 		packet, err := readPacket(t.link, stallTime)
 		if err == nil && take != nil && (packet.GetRun() != nil || packet.GetPairs() != nil) {
