@@ -429,3 +429,22 @@ func TestAReadInAnOutageIsNotDeniedForAGrantThatHasBeenReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestATailAndAPostAreDeniedWithin5sOfTheirGrantsEnd(t *testing.T) {
+	t.Parallel()
+	for _, backend := range []grantFunc{failing, hanging} {
+		withPhone(t, func(t *testing.T, p *phone) {
+			p.setBackend(backend)
+			end := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time
+			must(0, p.AddGrant(must(access.Issue(p.network.Issuer, "ada", access.Grant{Identity: p.Status().Identity, Tail: true}, time.Now(), time.Until(end)))(t)))(t)
+			tail := must(p.Tail(t.Context(), shardline.TailNow))(t)
+			defer tail.Close()
+			for _, err := range tail.Events(t.Context()) {
+				if _, denied := errors.AsType[*shardline.DeniedError](err); err != nil && (!denied || time.Since(end) > 5*time.Second) {
+					t.Errorf("%v after the grant's end: %v", time.Since(end), err)
+				}
+			}
+			expectDenial(t, p.Peer, "club")
+		})
+	}
+}

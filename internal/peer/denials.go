@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
@@ -83,12 +84,12 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 
 // lockedOut returns the bridges' denial of the peer, once its backend has had its say.
 func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
-	return p.denialIf(p.renewal.Hopeless(now))
+	return p.denialIf(p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
 }
 
 // denialOfSends is lockedOut for sends.
 func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
-	return p.denialIf(p.renewal.Hopeless(now) || p.banned(now))
+	return cmp.Or(p.lockedOut(now), p.denialIf(p.banned(now)))
 }
 
 func (p *Peer) denialIf(final bool) *wire.Problem {
@@ -98,7 +99,14 @@ func (p *Peer) denialIf(final bool) *wire.Problem {
 	return nil
 }
 
+// denialOfReads lets a read use its patience while a grant may yet come. A tail has no end to that.
 func (p *Peer) denialOfReads() *wire.Problem {
+	now := p.hub.Lock()
+	defer p.hub.Unlock()
+	return p.denialIf(p.renewal.Hopeless(now))
+}
+
+func (p *Peer) denialOfTails() *wire.Problem {
 	now := p.hub.Lock()
 	defer p.hub.Unlock()
 	return p.lockedOut(now)

@@ -88,7 +88,7 @@ func (p *Peer) denialEndsTail() bool {
 }
 
 func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.ReadWait, standby bool) (answer *wire.Tailed, err error) {
-	if denial := p.denialOfReads(); denial != nil {
+	if denial := p.denialOfTails(); denial != nil {
 		return nil, denial
 	}
 	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.

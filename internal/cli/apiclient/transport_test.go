@@ -21,9 +21,11 @@ func freezingPeer(t *testing.T, parts ...string) Client {
 	t.Cleanup(func() { direct = usual })
 	direct = newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
+		said := parts
+		parts = nil
 		go func() {
 			_, _ = http.ReadRequest(bufio.NewReader(far))
-			for _, part := range parts {
+			for _, part := range said {
 				time.Sleep(15 * time.Second)
 				fmt.Fprint(far, part)
 			}
@@ -89,6 +91,35 @@ func TestASendMayBeSavedOnceAnyConnectionHasCarriedIt(t *testing.T) {
 				t.Errorf("send %d may have been saved: %v (%v)", i, !want, err)
 			}
 			synctest.Wait()
+		}
+	})
+}
+
+// History that waits behind other downloads has nothing to write for minutes.
+func TestASlowAnswerIsAwaitedWhileThePeerAnswersOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newHTTPClient(func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				request, _ := http.ReadRequest(bufio.NewReader(far))
+				for _, part := range []string{"HTTP/1.1 200 OK\r\n\r\nfirst ", "second"} {
+					if request.URL.Path == "/v1/messages" {
+						time.Sleep(3 * time.Minute)
+					}
+					fmt.Fprint(far, part)
+				}
+			}()
+			return near, nil
+		})
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/v1/messages", nil)
+		answer, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Body.Close()
+		if body, err := io.ReadAll(answer.Body); err != nil || string(body) != "first second" {
+			t.Errorf("got %q, %v", body, err)
 		}
 	})
 }

@@ -160,9 +160,14 @@ func (r *Renewal) answered(now time.Duration) bool {
 
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.
 func (r *Renewal) backendHasSpoken(now time.Duration) bool {
+	return r.answered(now) || r.MissedLastCall(now) || r.heardAt-r.appealedAt >= appealTime
+}
+
+// MissedLastCall reports whether the backend has let the grant run out, while the peer was in touch.
+func (r *Renewal) MissedLastCall(now time.Duration) bool {
 	// The peer has been in touch and undenied from when the renewal fell due to about the grant's end.
 	sawItEnd := r.backAt < r.renewAt() && min(r.heardAt, r.appealedAt) >= max(r.renewAt(), r.endAt()-awayTime)
-	return r.answered(now) || sawItEnd && now >= r.lastCallEnd() || r.heardAt-r.appealedAt >= appealTime
+	return sawItEnd && now >= r.lastCallEnd()
 }
 
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
