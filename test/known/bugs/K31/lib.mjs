@@ -1,0 +1,1 @@
+../../rigs/typescript/lib.mjs
