@@ -82,7 +82,8 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 		wait, over = surgeWait, together.over
 	}
 	if c.limits.ByteRate == 0 {
-		if wait > 0 {
+		solvent := counted.spent <= burst && alone.spent <= deliveryBurstTime.Seconds()
+		if wait > 0 && (u.floods(now) || !r.takeTurn(now, send, wait, solvent)) {
 			return overloaded(over, wait)
 		}
 		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods && !u.floods(now) {

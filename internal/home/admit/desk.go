@@ -98,7 +98,7 @@ type Desk struct {
 func NewDesk(log Log, ledger apply.Ledger, audience Audience) *Desk {
 	return &Desk{
 		log: log, ledger: ledger, users: newAccounts[user](), channels: newAccounts[channel](),
-		rates:   rates{audience: audience, posters: newAccounts[time.Duration](), askers: newAccounts[fading]()},
+		rates:   rates{audience: audience, posters: newAccounts[time.Duration](), askers: newAccounts[fading](), turns: newAccounts[turn]()},
 		boots:   boots{latest: newAccounts[runs]()},
 		flights: map[apply.Name][]*flight{}, deleting: map[apply.Name]*flight{},
 	}

@@ -62,6 +62,7 @@ type rates struct {
 	posters accounts[time.Duration]
 	// askers has how much of a channel's bursts each user has asked for while those were half spent.
 	askers accounts[fading]
+	turns  accounts[turn]
 }
 
 func (r *rates) limitsOf(name string, c *channel) netmap.ChannelLimits {
