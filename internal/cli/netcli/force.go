@@ -35,7 +35,7 @@ func forceCommand() *cobra.Command {
 	flags.StringSliceVar(&f.survivors, "survivor", nil, "the `bridge` whose disk counts; of several, each shard takes the one seated in it that is seen to hold most, or else the first")
 	flags.StringToStringVar(&f.replacements, "replace", nil, "also give the seats of a dead bridge in these shards to an added one, as `OLD=NEW`")
 	flags.StringArrayVar(&f.moves, "move", nil, "also move one seat, such as back to the bridge that has its backup, as `SHARD:FROM=TO`")
-	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, or not the latest copy")
+	flags.BoolVar(&f.empty, "empty", false, "begin a shard even if its survivor holds nothing of it, not the latest copy, or a damaged one")
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
@@ -157,6 +157,7 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
 	if next.Empty {
 		say("  If that disk holds nothing of the shard, it begins with no messages.")
+		say("  If it has damaged messages that no other seat has, their channels lose those and all before them.")
 	}
 	for _, name := range m.Shards[shard].Seats {
 		if seat := survey.Of(name).Seat(shard); seat != nil {

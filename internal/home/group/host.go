@@ -229,7 +229,7 @@ func (h *Host) arrangeSeats() error {
 	for shard := range uint32(len(m.Shards)) {
 		keys := replica.LayoutOf(m, shard).Keys
 		index, s := slices.Index(keys[:], h.self), seats[shard]
-		if s != nil && s.index == index {
+		if s != nil && s.index == index && !s.outdated.Load() {
 			s.do(func() { s.setMap(m) })
 			continue
 		}

@@ -32,6 +32,8 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 			if seat := h.seat(rot.Shard); seat == nil {
 				// The data of a former seat waits until the seat is given back, or the data is discarded.
 				err = errors.Join(err, s.DropDiscarded(ctx, rot))
+			} else if seat.check.Load() != nil {
+				continue
 			} else if failure := seat.mend(rot); failure != nil {
 				err = errors.Join(err, failure)
 			} else {
@@ -56,10 +58,7 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 	}
 	defer s.users.Done()
 	// The state stands still during a mending, which must hold up no acks.
-	founding := make(chan bool, 1)
-	if !s.do(func() { s.core.Ail(); founding <- s.core.Founding() }) {
-		return nil
-	}
+	s.do(s.core.Ail)
 	behind := 0
 	for _, other := range s.others() {
 		err := s.mendFrom(other, rot)
@@ -72,11 +71,23 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", other.Name, err))
 	}
-	// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
-	if <-founding || s.stuck.Load() > 0 && behind == netmap.Seats-1 {
+	err := s.disk.Renew(s.ctx, rot)
+	switch {
+	case err == nil:
+		s.host.metrics.mended.Inc()
+		s.logger.Warn("replaced a damaged table whose damage no read needs")
+		return nil
+	case s.stuck.Load() > 0 && behind == netmap.Seats-1:
+		// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
+	case errors.Is(err, store.ErrRotten) && rot.HasRecords():
+		s.do(func() {
+			if s.core.Founding() && s.check.Load() == nil {
+				s.core.Withhold(forceAgain)
+			}
+		})
 	}
-	return failures
+	return errors.Join(failures, err)
 }
 
 func (s *seat) mendFrom(other *netmap.Bridge, rot store.Rot) error {
@@ -111,6 +122,12 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 		}
 		return
 	}
+	if mend.AnyCopy {
+		if err := t.lendCopy(mend); err != nil {
+			s.logger.Info("cannot lend the survivor a copy", "error", err)
+		}
+		return
+	}
 	_, problem := s.await(s.ctx, 0, confirmTime)
 	if problem == nil {
 		problem = s.read(mend.Epoch, func() error { return t.supply(mend) })
@@ -130,15 +147,18 @@ func (t transfer) supply(mend *savepb.Mend) error {
 	if err != nil {
 		return err
 	}
-	var paced window
-	err = view.Range(mend.Lower, mend.Upper, func(pairs *savepb.Pairs) error {
-		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Pairs{Pairs: pairs}})
-	})
-	if err != nil {
+	if err := t.sendRange(view, mend); err != nil {
 		// An answer cannot be begun again, as a read is that meets damage.
 		return errors.New(err.Error())
 	}
 	return t.endAnswer(marks, view.Progress)
+}
+
+func (t transfer) sendRange(view *store.View, mend *savepb.Mend) error {
+	var paced window
+	return view.Range(mend.Lower, mend.Upper, func(pairs *savepb.Pairs) error {
+		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Pairs{Pairs: pairs}})
+	})
 }
 
 func (t transfer) endAnswer(marks []*savepb.Mark, progress *savepb.Progress) error {

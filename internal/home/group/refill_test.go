@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -156,6 +157,16 @@ func TestAReadThatMeetsDamageIsAnswered(t *testing.T) {
 	ids, rotten := []chain.ID{c.save("club", "a", []byte("hello")), c.save("club", "b", nil)}, c.nodes[1]
 	c.wantHistory("club", ids, rotten)
 	c.rot(rotten, ids[0][:])
+	c.awaitCleared(rotten)
+	// On a starved machine the mending can outlast a read's wait for it, and the reader then asks again.
+	c.await("a page", func() bool {
+		began := time.Now()
+		_, problem := rotten.host.Load().Page("club", 0, 0, 2)
+		if took := time.Since(began); problem != nil && (took < mendWait || !strings.Contains(problem.Detail, store.ErrRotten.Error())) {
+			t.Fatalf("after %v: %v", took, problem)
+		}
+		return problem == nil
+	})
 	c.wantHistory("club", ids, rotten)
 	c.wantNothingSetAside(rotten)
 }

@@ -21,7 +21,6 @@ func (n *node) garble(part string, at func(size int64) int64) {
 	}
 }
 
-// The damage in a table shows only once the epoch has begun, as the survivor refills the others.
 func TestADamagedSurvivorDoesNotBeginAnEmptyEpoch(t *testing.T) {
 	t.Parallel()
 	for part, at := range map[string]func(size int64) int64{

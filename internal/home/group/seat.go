@@ -60,6 +60,10 @@ type seat struct {
 	confirmedMs atomic.Int64
 	// stuck counts the entries and snapshots that cannot go on until a table is mended.
 	stuck atomic.Int32
+	// outdated is set once work from before the map's epoch is stuck. No seat can mend its table, so this one must start again.
+	outdated atomic.Bool
+	// check is set while the seat is a force's survivor that has yet to enter the epoch.
+	check atomic.Pointer[check]
 	// doubt is a string, as for Replica.Doubt. doubting keeps it in step with the disk.
 	doubt    atomic.Value
 	doubting sync.Mutex
@@ -160,6 +164,7 @@ func (s *seat) do(event func()) bool { return s.events.put(event) }
 func (s *seat) setMap(m *netmap.Map) {
 	s.netmap, s.layout = m, replica.LayoutOf(m, s.shard)
 	s.core.SetLayout(s.layout)
+	s.followForce()
 	s.desk.SetMap(m.Shards[s.shard].Seats, m.Limits)
 	s.desk.SetOwnLimits(m.OwnLimits)
 	s.retention.Store(int64(s.layout.Retention))
@@ -198,6 +203,7 @@ func (s *seat) loop() {
 			return
 		}
 		s.perform(s.core.Take())
+		s.queueCheck()
 		s.show()
 		s.release(now)
 		s.reply(now)

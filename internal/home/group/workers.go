@@ -14,8 +14,9 @@ import (
 // epoch, it knows those messages to be committed, and they keep their IDs.
 const settleTime = 200 * time.Millisecond
 
-// stateJob is entries to apply, or else a write that rebuilds the state.
+// stateJob is entries to apply, a write that rebuilds the state, or the check of a survivor's copy.
 type stateJob struct {
+	check   *check
 	apply   replica.Apply
 	rebuild *replica.Write
 	rebuilt chan struct{}
@@ -77,7 +78,7 @@ func (s *seat) changeState() {
 		case <-s.jobs.ready:
 			for _, job := range s.jobs.take() {
 				if err == nil && s.ctx.Err() == nil {
-					err = s.onceMended(s.ctx, func() error { return s.run(job) })
+					err = s.onceMended(s.ctx, func() error { return s.runInItsEpoch(job) })
 				}
 			}
 			settle.Reset(settleTime)
@@ -102,7 +103,20 @@ func (s *seat) onceMended(ctx context.Context, change func() error) error {
 	return err
 }
 
+// runInItsEpoch has the seat started again if a job that a force has overtaken meets a damaged table. The force's own would wait behind it.
+func (s *seat) runInItsEpoch(job stateJob) error {
+	err := s.run(job)
+	if errors.Is(err, store.ErrRotten) && s.disk.Epoch() < s.host.netmap.Load().Shards[s.shard].Epoch {
+		s.outdated.Store(true)
+		signal(s.host.newMap)
+	}
+	return err
+}
+
 func (s *seat) run(job stateJob) error {
+	if job.check != nil {
+		return job.check.run()
+	}
 	if job.rebuild != nil {
 		progress, err := s.disk.Rebuild(job.rebuild)
 		if err != nil {

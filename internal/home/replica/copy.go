@@ -50,3 +50,30 @@ func (r *Replica) betterSeat() int {
 	}
 	return seat
 }
+
+// refillsFirst returns a seat that has yet to get the epoch, and has a lesser copy of an earlier one than this seat, or
+// Nobody. While there is one, only the survivor has the epoch, and this seat's copy is the best beside it.
+func (r *Replica) refillsFirst() int {
+	own := CopyOf(r.hard, r.tail)
+	for _, other := range r.others() {
+		answer := r.roll.answers[other]
+		theirs := decodeCopy(answer.Copy)
+		lesser := own.Later(theirs) || !theirs.Later(own) && other < r.config.Seat
+		if own.Epoch < r.layout.Epoch && own.Index > 0 && answer.LastIndex == 0 && lesser {
+			return other
+		}
+	}
+	return Nobody
+}
+
+// DueEpoch returns the epoch that this seat is the survivor of and has yet to enter, or 0.
+func (r *Replica) DueEpoch() uint32 {
+	if r.layout.Survivor != r.config.Seat || r.hard.Epoch >= r.layout.Epoch {
+		return 0
+	}
+	return r.layout.Epoch
+}
+
+// Withhold says why no epoch can start from this seat's copy, or "" if one can. A survivor waits for that
+// before it begins one, and shows it afterwards until another seat has refilled.
+func (r *Replica) Withhold(reason string) { r.withheld = reason }

@@ -141,7 +141,9 @@ type Replica struct {
 	space  savepb.Space
 	strain strain
 	doubt  string
-	out    Output
+	// withheld is as in Withhold.
+	withheld string
+	out      Output
 }
 
 // New starts a seat, which is suspect until its roll call clears it.
@@ -204,6 +206,8 @@ func (r *Replica) Status() Status {
 	status.Newcomer = r.roll.calling && r.mayBeNewcomer()
 	if status.Cleared && r.doubt != "" {
 		status.Cleared, status.Waiting = false, r.doubt
+	} else if status.Cleared && r.hard.Founding && r.withheld != "" {
+		status.Cleared, status.Waiting = false, r.withheld
 	}
 	if r.node != nil {
 		raftStatus := r.node.BasicStatus()

@@ -102,10 +102,14 @@ func (r *Replica) obstacle(t tally) string {
 		return WaitingForOperator + "the survivor's copy is from before another bridge held its seat, so force the shard from that bridge with --move, or accept this copy with --empty"
 	case unfounded && !r.layout.Empty && r.betterSeat() != Nobody:
 		return WaitingForOperator + r.layout.Names[r.betterSeat()] + " holds a later copy than the survivor, so force this shard again with it as --survivor, or give that copy up with --empty"
+	case unfounded && r.withheld != "":
+		return r.withheld
 	case !t.blank && !t.founding && t.newcomers > 1:
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:
 		return WaitingForOperator + "a disk has gone back to an old copy, and a second is old or new too, so put one's latest data back, or force the shard"
+	case !t.blank && r.refillsFirst() != Nobody:
+		return r.layout.Names[r.refillsFirst()] + " to refill, before this seat gives up its copy from before the force"
 	}
 	return ""
 }

@@ -20,7 +20,7 @@ const maxOwed = 1 << 18
 type audit struct {
 	*Shard
 	wait pace
-	// inherited is set for what an earlier release stored, where all three seats may have saved a key twice.
+	// inherited is set for what an earlier release may have stored, where all three seats may have saved a key twice.
 	inherited bool
 	owed      []owedKey
 }
@@ -43,7 +43,7 @@ func (s *Shard) Audit(ctx context.Context, urgent bool) error {
 
 // run checks the stretches that reach into a range of keys. It passes over damaged tables, since mending them checks their range.
 func (a *audit) run(lower, upper []byte) error {
-	now, err := a.store.freeze()
+	now, err := a.freeze()
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (a *audit) follow(l leg) error {
 
 // next reads the page of a leg that follows a seq, or what retention has left of it.
 func (a *audit) next(l leg, after uint64) (chain.Run, error) {
-	now, err := a.store.freeze()
+	now, err := a.freeze()
 	if err != nil {
 		return chain.Run{}, err
 	}
@@ -149,7 +149,7 @@ func (a *audit) findKeys() error {
 
 func (a *audit) missingKeys(owed []owedKey) (missing []owedKey, err error) {
 	lower, upper := a.bounds(kindName)
-	iterator, err := a.store.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := a.store.iterate(a.store.db, lower, &pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return nil, err
 	}

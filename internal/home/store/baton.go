@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -29,6 +30,8 @@ type part struct {
 	changing sync.Mutex
 	// batons are the numbers that were left last, or zero during a migration.
 	batons [writers]uint64
+	// swap is closed once the latest mending has put its range in place. It is nil before the first.
+	swap atomic.Pointer[chan struct{}]
 }
 
 func batonKey(shard uint32, w writer, number uint64) []byte {

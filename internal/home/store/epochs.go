@@ -25,3 +25,10 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	}
 	return 0, false
 }
+
+// Epoch returns that of the state.
+func (s *Shard) Epoch() uint32 {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.epoch
+}

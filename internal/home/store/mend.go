@@ -112,13 +112,15 @@ type Fetch func(epoch uint32, span Rot, take func(*savepb.Pairs) error) ([]*save
 
 func (s *Store) mendingPath() string { return s.folder.fs.PathJoin(s.folder.dir, "mending") }
 
-// Mend replaces a Rot and its damaged neighbours, one at a time in a Store, and checks the records that it brings.
+// Mend replaces a Rot and its damaged neighbours, and checks the records that it brings.
 func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
+	s.store.mending.Lock()
+	defer s.store.mending.Unlock()
 	rot, err := s.store.widen(ctx, rot)
 	if err == nil {
 		err = s.replace(ctx, rot, fetch)
 	}
-	if err != nil || rot.Lower[0] != kindRecord {
+	if err != nil || !rot.HasRecords() {
 		return err
 	}
 	return (&audit{Shard: s, wait: untilDone(ctx)}).run(rot.Lower, rot.Upper)
@@ -160,6 +162,9 @@ func (s *Shard) replace(ctx context.Context, rot Rot, fetch Fetch) error {
 	}
 	s.store.events.excising.Store(&rot)
 	defer s.store.events.excising.Store(nil)
+	swapped := make(chan struct{})
+	s.swap.Store(&swapped)
+	defer close(swapped)
 	span := pebble.KeyRange{Start: rot.Lower, End: rot.Upper}
 	if written, _ := table.Metadata(); written.HasPointKeys {
 		_, err = db.IngestAndExcise(ctx, []string{path}, nil, nil, span)

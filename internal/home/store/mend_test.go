@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -304,4 +308,36 @@ func TestAMendChecksWhatItBrings(t *testing.T) {
 	if err := p.mend(Rot{p.number, lower, upper}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a mending that left a hole ended with %v", err)
 	}
+}
+
+// Pebble shows that a range is cut out a moment before it shows what replaces it.
+func TestNoReadSeesTheRangeOfAMendingEmpty(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.table(kindRecord, "club", "club")
+	var readers sync.WaitGroup
+	var done atomic.Bool
+	for _, read := range []func() bool{
+		func() bool { _, err := p.Page("club", 0, 2); return err == nil },
+		func() bool { return must(p.Find(apply.Name{Channel: "club", User: "ada", Key: "club/0"})) != nil },
+		func() bool {
+			posts, _, _ := p.PostsBy(map[string]int64{"ada": math.MaxInt64}, nil)
+			return len(posts) == 2
+		},
+	} {
+		readers.Go(func() {
+			for ; !done.Load(); runtime.Gosched() {
+				if !read() {
+					t.Error("a read found no messages")
+					return
+				}
+			}
+		})
+	}
+	for i := 0; i < 200 && !t.Failed(); i++ {
+		lower, upper := p.bounds([]byte{kindRecord, kindName}[i%2])
+		ok(p.mend(Rot{p.number, lower, upper}))
+	}
+	done.Store(true)
+	readers.Wait()
 }

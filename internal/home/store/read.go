@@ -21,7 +21,7 @@ var (
 
 // Page returns a channel's records from after+1 to through, cut once they reach chain.RunBytes.
 func (s *Shard) Page(name string, after, through uint64) (chain.Run, error) {
-	now, err := s.store.freeze()
+	now, err := s.freeze()
 	if err != nil {
 		return chain.Run{}, err
 	}

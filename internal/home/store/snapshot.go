@@ -107,7 +107,7 @@ func (r *Refill) follow(legs []leg, next func(leg) (chain.Run, error)) error {
 
 // Approach sends what the seat lacks now. It can take hours, so it holds nothing still for longer than a page.
 func (r *Refill) Approach() error {
-	now, err := r.shard.store.freeze()
+	now, err := r.shard.freeze()
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (r *Refill) Approach() error {
 		return err
 	}
 	return r.follow(legs, func(l leg) (chain.Run, error) {
-		now, err := r.shard.store.freeze()
+		now, err := r.shard.freeze()
 		if err != nil {
 			return chain.Run{}, err
 		}

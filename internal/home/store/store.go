@@ -4,6 +4,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ type Store struct {
 	tables *pebble.Options
 	// copying keeps a purge from emptying a log that a backup has yet to copy.
 	copying sync.Mutex
+	// mending lets in one at a time.
+	mending sync.Mutex
 }
 
 // prepareMalloc does something only where Pebble's cache lives in the C library's heaps.
@@ -154,20 +157,25 @@ func (f *Folder) memTableBytes() uint64 {
 }
 
 // get returns a copy of a value, or nil.
-func (s *Store) get(from reader, key []byte) ([]byte, error) {
-	value, closer, err := from.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+func (s *Store) get(from reader, key []byte) (value []byte, err error) {
+	death := s.betweenSwaps(from, key, func() {
+		var closer io.Closer
+		if value, closer, err = from.Get(key); err == nil {
+			value = slices.Clone(value)
+			_ = closer.Close()
+		}
+	})
+	if death != nil || errors.Is(err, pebble.ErrNotFound) {
+		return nil, death
 	} else if err != nil {
 		return nil, s.events.check(err)
 	}
-	defer closer.Close()
-	return slices.Clone(value), nil
+	return value, nil
 }
 
 // scan visits keys from lower up to upper, until visit returns false or an error.
 func (s *Store) scan(from reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := s.iterate(from, lower, &pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return s.events.check(err)
 	}

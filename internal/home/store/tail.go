@@ -184,12 +184,19 @@ func (v tailView) tail(request *wire.Tail, w *walk, resumed bool) (*wire.Tailed,
 
 // answer takes some of a walk, and parks the rest. An old walk ends short of what has been saved since it began.
 func (v tailView) answer(w *walk, size int, old bool) (*wire.Tailed, error) {
-	messages, err := w.take(v, size)
-	if err != nil {
-		return nil, err
+	answer := &wire.Tailed{Expired: w.atForfeit()}
+	for w.atForfeit() {
+		w.at, w.forfeits = w.forfeits[0], w.forfeits[1:]
 	}
-	answer := &wire.Tailed{Messages: messages, Next: v.place(w.at), More: old || w.left > 0, Left: w.left}
-	if w.left > 0 {
+	if !answer.Expired {
+		var err error
+		if answer.Messages, err = w.take(v, size); err != nil {
+			return nil, err
+		}
+	}
+	unfinished := w.left > 0 || len(w.forfeits) > 0 || answer.Expired
+	answer.Next, answer.More, answer.Left = v.place(w.at), old || unfinished, w.left
+	if unfinished {
 		v.shard.tails.park(w)
 	}
 	return answer, nil
@@ -260,11 +267,17 @@ func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
 	var finders []finder
 	w := &walk{epoch: v.Epoch, at: after, horizon: chain.Stamp(v.Progress.Stamp)}
 	err := v.shard.eachChannel(v.moment, func(name string, c channel) error {
-		if c.head.ID.Stamp() > after {
-			finders, w.at = append(finders, finder{channel: c, name: name, view: v}), max(w.at, c.gone.ID.Stamp())
+		if gone := c.gone.ID.Stamp(); gone < chain.Stamp(v.Progress.Cutoff) {
+			w.at = max(w.at, gone)
+		} else if gone > after {
+			w.forfeits = append(w.forfeits, gone)
+		}
+		if c.head.ID.Stamp() > after && c.head != c.gone {
+			finders = append(finders, finder{channel: c, name: name, view: v})
 		}
 		return nil
 	})
+	slices.Sort(w.forfeits)
 	lower, upper := v.shard.bounds(kindRecord)
 	iterator, opening := v.moment.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if opening != nil {
@@ -275,7 +288,9 @@ func (v *View) walkFrom(after chain.Stamp) (*walk, error) {
 	if cutoff := chain.Stamp(v.Progress.Cutoff); after == 0 && cutoff > 0 {
 		for _, f := range finders {
 			f.iterator = iterator
-			w.at = max(w.at, f.lastBefore(cutoff).Stamp())
+			if last := f.lastBefore(cutoff).Stamp(); last < cutoff {
+				w.at = max(w.at, last)
+			}
 			err = cmp.Or(err, f.err)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -20,9 +21,42 @@ type reader interface {
 // snapshots, for which compactions would carry deleted text into tables that may never be rewritten.
 type moment struct{ iterator *pebble.Iterator }
 
-func (s *Store) freeze() (moment, error) {
-	iterator, err := s.db.NewIter(nil)
+func (s *Shard) freeze() (moment, error) {
+	iterator, err := s.store.iterate(s.store.db, prefix(kindRecord, s.number, 0), nil)
 	return moment{iterator}, err
+}
+
+// betweenSwaps repeats a read that begins at a key, until no mending of that shard has overlapped it. Pebble shows
+// that a range is cut out before it shows what replaces it. A lock would hang its readers if the disk failed.
+func (s *Store) betweenSwaps(from reader, key []byte, read func()) error {
+	if _, still := from.(moment); still || !mendable(key, key) || int(shardOf(key)) >= len(s.parts) {
+		read()
+		return nil
+	}
+	for latest := &s.parts[shardOf(key)].swap; ; {
+		swap := latest.Load()
+		if swap != nil {
+			select {
+			case <-*swap:
+			case <-s.Dead():
+				return s.Death()
+			}
+		}
+		if read(); latest.Load() == swap {
+			return nil
+		}
+	}
+}
+
+// iterate opens an iterator for the shard of a key.
+func (s *Store) iterate(from reader, key []byte, options *pebble.IterOptions) (iterator *pebble.Iterator, err error) {
+	death := s.betweenSwaps(from, key, func() {
+		if iterator != nil {
+			_ = iterator.Close()
+		}
+		iterator, err = from.NewIter(options)
+	})
+	return iterator, cmp.Or(death, err)
 }
 
 func (m moment) close() { _ = m.iterator.Close() }
@@ -55,7 +89,7 @@ type View struct {
 
 // View holds the state still until Close.
 func (s *Shard) View() (*View, error) {
-	now, err := s.store.freeze()
+	now, err := s.freeze()
 	if err != nil {
 		return nil, err
 	}

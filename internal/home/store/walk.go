@@ -19,6 +19,8 @@ type walk struct {
 	held        int
 	// rivals were parked when it last was.
 	rivals int
+	// forfeits are the stamps, in order, through which a force has given up some channel's messages.
+	forfeits []chain.Stamp
 }
 
 // room is what it may read ahead. Half of parkedBytes is left for the walks' strands.
@@ -67,11 +69,15 @@ func (w *walk) add(st *strand) {
 	heap.Push(&w.strands, st)
 }
 
+func (w *walk) atForfeit() bool {
+	return len(w.forfeits) > 0 && (len(w.strands) == 0 || w.strands[0].next.Stamp() > w.forfeits[0])
+}
+
 // take returns the next messages, up to the one that reaches a size. After an error the walk is spent.
 func (w *walk) take(v tailView, size int) (messages []byte, err error) {
 	const slack = 8 << 10
 	messages = make([]byte, 0, min(uint64(size), w.left<<10)+slack)
-	for len(w.strands) > 0 && len(messages) < size {
+	for len(w.strands) > 0 && len(messages) < size && !w.atForfeit() {
 		st := w.strands[0]
 		seq := st.next.Seq()
 		if st.ahead.Len() == 0 || st.revision != v.revision(st.name) {
@@ -86,7 +92,7 @@ func (w *walk) take(v tailView, size int) (messages []byte, err error) {
 			return nil, err
 		}
 	}
-	if len(w.strands) == 0 {
+	if len(w.strands) == 0 && !w.atForfeit() {
 		w.at = w.horizon
 	}
 	return messages, nil

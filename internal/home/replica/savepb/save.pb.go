@@ -806,7 +806,9 @@ type Mend struct {
 	Lower []byte                 `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
 	Upper []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
 	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
-	HeadsAt       uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
+	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
+	// If set, a force's survivor wants whatever the seat can read there, cleared or not. Releases up to 0.4.0 do not answer.
+	AnyCopy       bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +869,13 @@ func (x *Mend) GetHeadsAt() uint64 {
 		return x.HeadsAt
 	}
 	return 0
+}
+
+func (x *Mend) GetAnyCopy() bool {
+	if x != nil {
+		return x.AnyCopy
+	}
+	return false
 }
 
 // Keys of the store in order, and their values.
@@ -1719,12 +1728,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairsB\x06\n" +
-	"\x04kind\"c\n" +
+	"\x04kind\"~\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
-	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\"3\n" +
+	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xca\x05\n" +

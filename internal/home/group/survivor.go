@@ -1,0 +1,179 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A force's survivor reads all of its copy before it begins the epoch, while the other seats still have theirs.
+
+const (
+	waitingForCheck  = "the check of its copy, from which the epoch begins"
+	waitingForCopies = "both other seats to say what they have of its damaged tables"
+	forceAgain       = replica.WaitingForOperator + "the survivor's copy has gone bad since the epoch began, so force the shard again"
+)
+
+// check is the work for one force. It is a job of the state, so nothing is applied beside it.
+type check struct {
+	*seat
+	epoch  uint32
+	ctx    context.Context
+	cancel context.CancelFunc
+	queued bool
+}
+
+// followForce belongs to the loop. It holds the core back from the moment that it knows of a force.
+func (s *seat) followForce() {
+	due, last := s.core.DueEpoch(), s.check.Load()
+	if last != nil && last.epoch == due {
+		return
+	} else if last != nil {
+		last.cancel()
+		s.check.Store(nil)
+		s.core.Withhold("")
+	}
+	if due > 0 {
+		c := &check{seat: s, epoch: due}
+		c.ctx, c.cancel = context.WithCancel(s.ctx)
+		s.check.Store(c)
+		s.core.Withhold(waitingForCheck)
+	}
+}
+
+// queueCheck comes after the entries that the core has handed out.
+func (s *seat) queueCheck() {
+	s.followForce()
+	if c := s.check.Load(); c != nil && !c.queued {
+		c.queued = true
+		s.jobs.put(stateJob{check: c})
+	}
+}
+
+func (c *check) withhold(reason string) {
+	c.do(func() {
+		if c.ctx.Err() == nil {
+			c.core.Withhold(reason)
+		}
+	})
+}
+
+// run returns once the copy is sound, or the force is no longer this seat's to begin.
+func (c *check) run() error {
+	rots, err := c.disk.CheckTables(c.ctx)
+	for proved := false; c.ctx.Err() == nil; {
+		switch {
+		case errors.Is(err, store.ErrDamaged):
+			return err
+		case err != nil:
+			c.logger.Warn("the survivor's copy cannot be checked yet", "error", err)
+			rest(c.ctx, mendRest)
+			rots, err = c.disk.CheckTables(c.ctx)
+			proved = false
+			continue
+		case len(rots) > 0:
+			proved, err = false, c.salvage(rots)
+		case !proved:
+			proved, err = true, c.disk.Prove(c.ctx)
+		default:
+			c.withhold("")
+			return nil
+		}
+		if err == nil {
+			rots, err = c.disk.Rots()
+		}
+	}
+	return nil
+}
+
+// salvage replaces damaged tables. Those of records come first, since their audit expects the send keys.
+func (c *check) salvage(rots []store.Rot) error {
+	holes, err := c.disk.Holes(c.ctx, rots)
+	for pause := mendInterval; err == nil && len(holes) > 0; pause = min(2*pause, mendRest) {
+		if holes, err = c.fill(holes); err == nil && len(holes) > 0 && !rest(c.ctx, pause) {
+			return c.ctx.Err()
+		}
+	}
+	for err == nil && len(rots) > 0 {
+		if err = c.disk.Rewrite(c.ctx, rots[max(slices.IndexFunc(rots, store.Rot.HasRecords), 0)]); err == nil {
+			c.host.metrics.mended.Inc()
+			c.logger.Warn("rewrote a damaged table of the survivor's copy")
+			rots, err = c.disk.Rots()
+		}
+	}
+	return err
+}
+
+// fill asks both other seats. What neither has goes only by the operator's word, and only if nothing else holds the epoch up.
+func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
+	var failures error
+	for _, other := range c.others() {
+		var err error
+		holes, err = c.disk.Fill(holes, c.fetchFrom(other))
+		failures = errors.Join(failures, err)
+	}
+	if len(holes) == 0 {
+		return nil, nil
+	} else if failures != nil {
+		c.logger.Info("cannot fill the survivor's copy yet", "error", failures)
+		c.withhold(waitingForCopies)
+		return holes, nil
+	}
+	forfeit, err := c.disk.ForfeitOf(holes)
+	if err != nil {
+		return nil, err
+	}
+	channels := slices.Sorted(maps.Keys(forfeit.Through))
+	reason := fmt.Sprintf("%sthe survivor's copy is damaged, and no other seat has that part, so restore a copy on another seat's bridge, "+
+		"or force the shard again with --empty to give up the oldest %d messages of %d channels, such as %q",
+		replica.WaitingForOperator, forfeit.Messages, len(channels), channels[0])
+	m := c.host.netmap.Load()
+	if shard := m.Shards[c.shard]; !shard.Empty || shard.Epoch != c.epoch {
+		c.withhold(reason)
+		return holes, nil
+	} else if !slices.Contains([]string{waitingForCheck, waitingForCopies, reason}, c.status().Waiting) {
+		return holes, nil
+	}
+	aside, err := c.store.SetShardAside(m, c.shard)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range channels {
+		c.logger.Error("giving up damaged messages that no seat has, and those before them", "channel", name, "through_seq", forfeit.Through[name].ID.Seq(), "kept_in", aside)
+	}
+	return nil, c.disk.GiveUp(forfeit)
+}
+
+func (c *check) fetchFrom(other *netmap.Bridge) store.Fetch {
+	return func(_ uint32, span store.Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		return nil, c.consult(other, func(t transfer) error {
+			defer context.AfterFunc(c.ctx, t.link.Close)()
+			_, err := t.request(&savepb.Mend{Epoch: c.epoch, Lower: span.Lower, Upper: span.Upper, AnyCopy: true}, take)
+			return err
+		})
+	}
+}
+
+// lendCopy sends what this seat can read of a range, of whatever epoch. The asker checks it against its own chains.
+func (t transfer) lendCopy(mend *savepb.Mend) error {
+	if _, ok := t.enter(); !ok {
+		return nil
+	}
+	defer t.users.Done()
+	view, err := t.disk.View()
+	if err != nil {
+		return err
+	}
+	err = t.sendRange(view, mend)
+	if view.Close(); err != nil && !errors.Is(err, store.ErrRotten) {
+		return err
+	}
+	return t.endAnswer(nil, view.Progress)
+}

@@ -1,0 +1,296 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// No seat is cleared while a force waits for its survivor, so none can vouch for a mending. The survivor keeps what
+// it can read of a damaged table, and takes the rest from any copy whose hashes lead to its own. Nothing may
+// be applied meanwhile.
+
+// Hole is records of one channel and period, of which at least the first and the last cannot be read.
+type Hole struct{ leg }
+
+// CheckTables reads at full speed every table that the shard needs, and returns those of its own that are damaged.
+func (s *Shard) CheckTables(ctx context.Context) ([]Rot, error) {
+	// Staged records are no part of the next epoch, and a salvage does not keep them.
+	s.changing.Lock()
+	err := s.dropStaged()
+	s.changing.Unlock()
+	if err = errors.Join(err, s.store.events.unlessDead(s.store.db.Flush)); err != nil {
+		return nil, err
+	}
+	tables, err := s.store.listTables()
+	for _, table := range tables {
+		first, last := table.Smallest.UserKey, table.Largest.UserKey
+		if _, known := s.store.events.rotten.Load(fileOf(table)); known || mendable(first, last) && shardOf(first) != s.number {
+			continue
+		}
+		if err := s.store.scrubTable(table, untilDone(ctx)); err != nil && !errors.Is(err, ErrRotten) {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Rots()
+}
+
+// Rots lists the shard's tables that are known to be damaged.
+func (s *Shard) Rots() ([]Rot, error) {
+	rots, err := s.store.Rots()
+	return slices.DeleteFunc(rots, func(rot Rot) bool { return rot.Shard != s.number }), err
+}
+
+// HasRecords reports whether the range is one of records, and not of send keys.
+func (r Rot) HasRecords() bool { return r.Lower[0] == kindRecord }
+
+// legsIn lists the records that count in a range of keys.
+func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
+	now, err := s.freeze()
+	if err != nil {
+		return nil, err
+	}
+	defer now.close()
+	all, err := (&Refill{shard: s, tips: map[string]uint64{}}).plan(now)
+	for _, l := range all {
+		from := func(bound []byte) uint64 {
+			return l.first + uint64(sort.Search(int(l.through+1-l.first), func(i int) bool {
+				return bytes.Compare(s.recordKey(l.period, l.name, l.first+uint64(i)), bound) >= 0
+			}))
+		}
+		if first, end := from(rot.Lower), from(rot.Upper); first < end {
+			c, err := s.channel(now, l.name)
+			if err != nil {
+				return nil, err
+			}
+			legs = append(legs, leg{l.name, l.period, max(first, c.gone.ID.Seq()+1), end - 1})
+		}
+	}
+	return legs, err
+}
+
+// Holes finds what cannot be read of some damaged tables. A read that fails can take Pebble a second, so it
+// looks at each stretch from both ends, and does not try what lies between two failures.
+func (s *Shard) Holes(ctx context.Context, rots []Rot) (holes []Hole, err error) {
+	for _, rot := range joined(rots) {
+		legs, err := s.legsIn(rot)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range legs {
+			readable := func(seq uint64) bool {
+				_, err = s.store.get(s.store.db, s.recordKey(l.period, l.name, seq))
+				return err == nil && ctx.Err() == nil
+			}
+			for l.first <= l.through && readable(l.first) {
+				l.first++
+			}
+			for l.first < l.through && errors.Is(err, ErrRotten) && readable(l.through) {
+				l.through, err = l.through-1, ErrRotten
+			}
+			if ctx.Err() != nil || err != nil && !errors.Is(err, ErrRotten) {
+				return nil, errors.Join(err, ctx.Err())
+			} else if l.first <= l.through {
+				holes = append(holes, Hole{l})
+			}
+		}
+	}
+	return holes, nil
+}
+
+// joined returns the ranges of records in order, with those that overlap as one.
+func joined(rots []Rot) (ranges []Rot) {
+	for _, rot := range slices.SortedFunc(slices.Values(rots), func(a, b Rot) int { return bytes.Compare(a.Lower, b.Lower) }) {
+		switch last := len(ranges) - 1; {
+		case !rot.HasRecords():
+		case last < 0 || bytes.Compare(ranges[last].Upper, rot.Lower) < 0:
+			ranges = append(ranges, rot)
+		case bytes.Compare(ranges[last].Upper, rot.Upper) < 0:
+			ranges[last].Upper = rot.Upper
+		}
+	}
+	return ranges
+}
+
+// recordAt reads one record without an iterator, which would also open the blocks beside it.
+func (s *Shard) recordAt(name string, seq uint64) (chain.Record, apply.Mark, error) {
+	stretches, err := s.stretchesFrom(s.store.db, name, seq)
+	if err != nil {
+		return nil, apply.Mark{}, err
+	}
+	value, err := s.store.get(s.store.db, s.recordKey(stretches[0].period, name, seq))
+	if err != nil {
+		return nil, apply.Mark{}, err
+	}
+	return decodeRecord(value)
+}
+
+// Fill takes what another copy has of some holes, and returns what is left of them. The last comes first, since
+// a record counts only by the one after it.
+func (s *Shard) Fill(holes []Hole, fetch Fetch) ([]Hole, error) {
+	holes = slices.Clone(holes)
+	var err error
+	for i := len(holes) - 1; i >= 0 && err == nil; i-- {
+		h, theirs := &holes[i], map[string][]byte{}
+		span := Rot{s.number, s.recordKey(h.period, h.name, h.first), s.recordKey(h.period, h.name, h.through+1)}
+		_, err = fetch(0, span, func(pairs *savepb.Pairs) error {
+			for i, key := range pairs.GetKeys()[:min(len(pairs.GetKeys()), len(pairs.GetValues()))] {
+				theirs[string(key)] = slices.Clone(pairs.Values[i])
+			}
+			return nil
+		})
+		if err == nil && len(theirs) > 0 {
+			err = s.repair(func(batch *pebble.Batch) error { return s.fill(batch, h, theirs) })
+		}
+	}
+	return slices.DeleteFunc(holes, func(h Hole) bool { return h.first > h.through }), err
+}
+
+// fill shortens a hole from its end. What it writes hides the damaged table from a read of that key.
+func (s *Shard) fill(batch *pebble.Batch, h *Hole, theirs map[string][]byte) error {
+	c, err := s.channel(s.store.db, h.name)
+	next, nextMark := chain.Record(nil), c.head
+	if err == nil && h.through < c.head.ID.Seq() {
+		next, nextMark, err = s.recordAt(h.name, h.through+1)
+	}
+	if errors.Is(err, ErrRotten) {
+		return nil
+	}
+	for ; err == nil && h.through >= h.first; h.through-- {
+		key := s.recordKey(h.period, h.name, h.through)
+		record, mark, missing := decodeRecord(theirs[string(key)])
+		if missing != nil || next == nil && mark != nextMark || next != nil && next.Extend(mark.Hash) != nextMark.Hash {
+			break
+		}
+		_ = batch.Set(key, theirs[string(key)], nil)
+		next, nextMark = record, mark
+	}
+	return err
+}
+
+// Forfeit is what giving holes up takes: of each channel, the records through a mark. A channel has no gaps,
+// and the hash before a hole's next record is lost with it, so that is all up to and with that record.
+type Forfeit struct {
+	Messages uint64
+	Through  map[string]apply.Mark
+}
+
+// ForfeitOf takes holes in their order.
+func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
+	f := Forfeit{Through: map[string]apply.Mark{}}
+	for _, h := range slices.Backward(holes) {
+		if _, later := f.Through[h.name]; later {
+			continue
+		}
+		c, err := s.channel(s.store.db, h.name)
+		mark := c.head
+		if err == nil && h.through < c.head.ID.Seq() {
+			_, mark, err = s.recordAt(h.name, h.through+1)
+		}
+		if err != nil {
+			return f, err
+		}
+		f.Through[h.name] = mark
+		f.Messages += mark.ID.Seq() - min(c.gone.ID.Seq(), mark.ID.Seq())
+	}
+	return f, nil
+}
+
+// GiveUp removes a Forfeit, of which readers are told as they are of retention.
+func (s *Shard) GiveUp(f Forfeit) error {
+	return s.repair(func(batch *pebble.Batch) error {
+		for name, mark := range f.Through {
+			c, err := s.channel(s.store.db, name)
+			if err != nil {
+				return err
+			} else if mark.ID.Seq() <= c.gone.ID.Seq() {
+				continue
+			}
+			stretches, err := s.stretchesFrom(s.store.db, name, c.gone.ID.Seq()+1)
+			if err != nil {
+				return err
+			}
+			end, kept := c.head.ID.Seq(), mark.ID.Seq()+1
+			for _, st := range slices.Backward(stretches) {
+				if st.first < kept {
+					_ = batch.DeleteRange(s.recordKey(st.period, name, 0), s.recordKey(st.period, name, kept), nil)
+					s.noteResidue(batch, st.period)
+				}
+				if end < kept {
+					_ = batch.Delete(s.stretchKey(name, st.period), nil)
+				}
+				end = st.first - 1
+			}
+			c.raiseGone(mark)
+			s.putChannel(batch, name, c)
+		}
+		return nil
+	})
+}
+
+// Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys, which Prove restores.
+func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		legs, err := s.legsIn(span)
+		for _, l := range legs {
+			for seq := l.first; err == nil && seq <= l.through; seq++ {
+				key := s.recordKey(l.period, l.name, seq)
+				var value []byte
+				if value, err = s.store.get(s.store.db, key); value != nil {
+					err = errors.Join(take(&savepb.Pairs{Keys: [][]byte{key}, Values: [][]byte{value}}), ctx.Err())
+				}
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.tips()
+	})
+}
+
+// Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.
+func (s *Shard) Prove(ctx context.Context) error {
+	return (&audit{Shard: s, wait: untilDone(ctx), inherited: true}).run(s.bounds(kindRecord))
+}
+
+// Renew replaces a Rot by this seat's own content, if no read of that meets the damage: as when all the table's keys are deleted.
+func (s *Shard) Renew(ctx context.Context, rot Rot) error {
+	own := func(span Rot, take func(*savepb.Pairs) error) error {
+		view, err := s.View()
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		return view.Range(span.Lower, span.Upper, take)
+	}
+	// The state need not stand still for a failure.
+	if err := own(rot, func(*savepb.Pairs) error { return ctx.Err() }); err != nil {
+		return err
+	}
+	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
+		if err := own(span, take); err != nil {
+			return nil, err
+		}
+		return s.tips()
+	})
+}
+
+// tips returns the marks of a seat that mends itself, and so has all that it needs.
+func (s *Shard) tips() (marks []*savepb.Mark, err error) {
+	err = s.eachChannel(s.store.db, func(name string, c channel) error {
+		marks = append(marks, channel{head: c.tip(), gone: c.gone}.mark(name))
+		return nil
+	})
+	return marks, err
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+func (p *pair) rewriteAll() {
+	for rots := must(p.Rots()); len(rots) > 0; rots = must(p.Rots()) {
+		ok(p.Rewrite(p.t.Context(), rots[0]))
+	}
+	ok(p.Prove(p.t.Context()))
+}
+
+func TestASalvageTakesOnlyRecordsOfItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	for place, at := range map[string]int{"data": 60, "footer": -20} {
+		t.Run(place, func(t *testing.T) {
+			p, rival := newPair(t), open(t, vfs.NewMem(), "/data")
+			channels := []string{"ants", "bees", "ants", "bees"}
+			for i, name := range channels {
+				rival.save(name, fmt.Sprint(name, "/", i), []byte("another text"))
+			}
+			bad := p.table(kindRecord, channels...)
+			p.table(kindRecord, "bees")
+			p.restart(at, nil, bad)
+			holes := must(p.Holes(t.Context(), must(p.CheckTables(t.Context()))))
+			if left := must(p.Fill(holes, (&pair{helper: rival}).fetch)); len(holes) != 2 || !slices.Equal(left, holes) {
+				t.Fatalf("of %v, another history left %v", holes, left)
+			}
+			if left := must(p.Fill(holes, p.fetch)); len(left) > 0 {
+				t.Fatalf("a sound copy left %v", left)
+			}
+			p.rewriteAll()
+			p.wantWhole()
+		})
+	}
+}
+
+func TestASalvageFromAnOlderCopyBringsNoDeletedTextBack(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.table(kindRecord, "club", "club")
+	p.commit(deletion(3, "ada", false, p.ids["club/0"]))
+	p.helper.commit(deletion(3, "ada", false, p.ids["club/0"]))
+	text := must(p.Page("club", 1, 2)).Record(2)
+	p.commit(deletion(4, "ada", false, text.ID()))
+	ok(p.store.db.Flush())
+	ok(p.fillAsIfLost("club", 1, 2))
+	if ok(p.Prove(t.Context())); !p.erased(1) || !p.erased(2) {
+		t.Error("a deleted message has its text")
+	}
+}
+
+func (p *pair) fillAsIfLost(name string, first, through uint64) error {
+	left, err := p.Fill([]Hole{{leg{name, periodOf(stampOf(1)), first, through}}}, p.fetch)
+	if len(left) > 0 {
+		return errors.New("the hole was not filled")
+	}
+	return err
+}
+
+func TestReadersAreToldOfWhatIsGivenUpAndMissNothingElse(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	var ids []chain.ID
+	for i, name := range []string{"ants", "bees", "cats", "ants", "bees", "ants", "bees", "cats", "ants"} {
+		ids = append(ids, s.save(name, fmt.Sprint(i), nil))
+	}
+	period := periodOf(stampOf(1))
+	forfeit := must(s.ForfeitOf([]Hole{{leg{"bees", period, 1, 1}}, {leg{"cats", period, 2, 2}}}))
+	if ok(s.GiveUp(forfeit)); forfeit.Messages != 4 {
+		t.Errorf("%d messages were given up", forfeit.Messages)
+	}
+	ok(s.Prove(t.Context()))
+	s.found(1)
+	for after, want := range map[chain.Stamp]tailer{
+		0:              {ids: []chain.ID{ids[0], ids[3], ids[5], ids[6], ids[8]}, expired: 2},
+		ids[4].Stamp(): {ids: []chain.ID{ids[5], ids[6], ids[8]}, expired: 1},
+		ids[7].Stamp(): {ids: ids[8:]},
+	} {
+		if got := tailFrom(after).catchUp(s); !slices.Equal(got.ids, want.ids) || got.expired != want.expired {
+			t.Errorf("a tail after %d has %d messages, and was told of %d gaps", after, len(got.ids), got.expired)
+		}
+	}
+	view := must(s.View())
+	defer view.Close()
+	for name, want := range map[string]uint64{"ants": 0, "bees": 2, "cats": 2} {
+		if span := must(view.Spans([]*wire.Query{{Channel: name}}))[0]; span.ExpiredThrough != want || span.After.Seq != want {
+			t.Errorf("%s: %v", name, span)
+		}
+	}
+	if record := must(s.Find(apply.Name{Channel: "cats", User: "ada", Key: "2"})); record != nil {
+		t.Error("a send key names a message that no other seat will have")
+	}
+}
+
+func TestADamagedTableWhoseKeysAreAllDeletedNeedsNoOtherSeat(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []byte{kindRecord, kindName} {
+		p := newPair(t)
+		bad := p.table(kind, "club", "chess")
+		p.restart(60, nil, bad)
+		p.store.events.compactions.allowed.Store(false)
+		p.store.scrubNow(filepath.Base(bad))
+		rot := must(p.Rots())[0]
+		if err := p.Renew(t.Context(), rot); !errors.Is(err, ErrRotten) {
+			t.Fatalf("a table that is needed was renewed: %v", err)
+		}
+		must(p.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1}, Rebuild: &replica.Rebuild{}}))
+		if ok(p.Renew(t.Context(), rot)); len(must(p.Rots())) > 0 {
+			t.Error("the table is still there")
+		}
+	}
+}
