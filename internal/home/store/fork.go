@@ -8,11 +8,13 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them and
-// its time is in no gap.
+// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them, and
+// its time is neither in a gap nor past that epoch's end.
 func (f *finder) onChain(cursor *wire.Cursor) bool {
 	if cursor.Seq < f.gone.ID.Seq() {
-		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(chain.StampsIn(cursor.TimeMs))
+		first, last := chain.StampsIn(cursor.TimeMs)
+		end, had := f.view.endOf(cursor.Epoch)
+		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(first, last) && (!had || first <= end)
 	}
 	if cursor.Seq > f.head.ID.Seq() {
 		return false

@@ -5,13 +5,15 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Format is the version of all that is stored: the keys in keys.go, their values and the log's entries.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 3
+const Format = 4
 
 // labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2).
 var labelKey = []byte("!shardline")
@@ -45,8 +47,11 @@ func (s *Store) claim(m *netmap.Map) error {
 		return s.upgrade(m)
 	case !bytes.Equal(label, labelOf(label[0], m)):
 		return otherShards(fmt.Sprint("it belongs to a network of ", binary.BigEndian.Uint16(label[shardsAt:]), " shards"), m)
-	case label[0] < Format:
+	case label[0] == 2:
 		return s.upgrade(m)
+	case label[0] < Format:
+		// Format 4 only lets a channel's state be longer.
+		return s.db.Set(labelKey, labelOf(Format, m), pebble.Sync)
 	}
 	return nil
 }

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -25,6 +27,11 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	s := open(t, files, dir)
 	s.save("club", "a", []byte("hello"))
 	s.found(1)
+	ok(s.repair(func(batch *pebble.Batch) error {
+		last := apply.Mark{ID: chain.NewID(stampOf(0)+2, s.number, 1, 2)}
+		s.putChannel(batch, "expired", channel{head: last, gone: last, epochEnds: []chain.ID{chain.NewID(stampOf(0)+1, s.number, 0, 1)}})
+		return nil
+	}))
 	s.save("club", "b", []byte("again"))
 	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, s.last+1, "club", "c", []byte("only in the log"))}, Sync: true}}))
 	deleted := chain.NewID(stampOf(1), s.number, 1, 1)

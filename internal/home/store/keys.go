@@ -131,6 +131,8 @@ type channel struct {
 	// once the log has overwritten some, which may have given one its payload back.
 	staged      apply.Mark
 	stagedAfter uint64
+	// epochEnds are the last IDs of the epochs before gone's, oldest first. A reset goes back to one of them.
+	epochEnds []chain.ID
 }
 
 // tip is the last record that has been stored.
@@ -158,8 +160,26 @@ func (c *channel) moveHead(to apply.Mark) {
 func (c *channel) unstage() { c.staged, c.stagedAfter = apply.Mark{}, 0 }
 
 func (c *channel) raiseGone(to apply.Mark) {
-	if to.ID.Seq() > c.gone.ID.Seq() {
+	last := c.gone.ID
+	if last.Seq() > 0 && to.ID.Seq() == last.Seq()+1 && to.ID.Epoch() != last.Epoch() {
+		c.noteEpochEnd(last)
+	}
+	if to.ID.Seq() > last.Seq() {
 		c.gone = to
+	}
+}
+
+// takeGone gives up what another seat has swept.
+func (c *channel) takeGone(other channel) {
+	for _, end := range other.epochEnds {
+		c.noteEpochEnd(end)
+	}
+	c.raiseGone(other.gone)
+}
+
+func (c *channel) noteEpochEnd(end chain.ID) {
+	if n := len(c.epochEnds); n == 0 || c.epochEnds[n-1].Seq() < end.Seq() {
+		c.epochEnds = append(slices.Clip(c.epochEnds), end)
 	}
 }
 
@@ -177,7 +197,14 @@ func decodeMark(data []byte) (apply.Mark, error) {
 }
 
 func (c channel) encode() []byte {
-	return slices.Concat(encodeMark(c.head), encodeMark(c.gone), c.encodeStaged())
+	return slices.Concat(encodeMark(c.head), encodeMark(c.gone), c.encodeStaged(), c.encodeEpochEnds())
+}
+
+func (c channel) encodeEpochEnds() (data []byte) {
+	for _, end := range c.epochEnds {
+		data = append(data, end[:]...)
+	}
+	return data
 }
 
 func (c channel) encodeStaged() []byte {
@@ -192,15 +219,20 @@ func decodeChannel(data []byte) (c channel, err error) {
 	if data == nil {
 		return c, nil
 	}
-	if len(data) == 3*markBytes+8 && !chain.ID(data[2*markBytes:]).IsZero() {
-		c.staged, _ = decodeMark(data[2*markBytes : 3*markBytes])
-		c.stagedAfter, data = binary.BigEndian.Uint64(data[3*markBytes:]), data[:2*markBytes]
+	// Only the staged mark's seq is not a multiple of an ID's size.
+	ends := data[min(2*markBytes, len(data)):]
+	if len(ends) > markBytes && len(ends)%idBytes == 8 && !chain.ID(ends).IsZero() {
+		c.staged, _ = decodeMark(ends[:markBytes])
+		c.stagedAfter, ends = binary.BigEndian.Uint64(ends[markBytes:]), ends[markBytes+8:]
 	}
-	if len(data) != 2*markBytes {
+	if len(data) < 2*markBytes || len(ends)%idBytes != 0 {
 		return c, damaged("a channel's state has %d bytes", len(data))
 	}
 	c.head, _ = decodeMark(data[:markBytes])
-	c.gone, _ = decodeMark(data[markBytes:])
+	c.gone, _ = decodeMark(data[markBytes : 2*markBytes])
+	for end := range slices.Chunk(ends, idBytes) {
+		c.epochEnds = append(c.epochEnds, chain.ID(end))
+	}
 	return c, nil
 }
 

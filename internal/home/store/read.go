@@ -115,12 +115,11 @@ type finder struct {
 // keptSpan leaves out what lies before the logged cutoff, swept or not: its send keys are free, and nothing can delete it.
 // The channel's oldest records are read only for a range that reaches them.
 func (f *finder) keptSpan(query *wire.Query) *wire.Span {
-	span, cutoff := f.span(query), chain.Stamp(f.view.Progress.Cutoff)
+	span, cutoff := f.span(query, f.gone.ID), chain.Stamp(f.view.Progress.Cutoff)
 	if cutoff == 0 || span.After.Seq >= span.Through || f.idAt(span.After.Seq+1).Stamp() >= cutoff {
 		return span
 	}
-	f.gone.ID = f.lastBefore(cutoff)
-	return f.span(query)
+	return f.span(query, f.lastBefore(cutoff))
 }
 
 // lastBefore returns the last message that is gone, or stamped before the cutoff.
@@ -128,9 +127,9 @@ func (f *finder) lastBefore(cutoff chain.Stamp) chain.ID {
 	return f.idAt(max(f.count(func(id chain.ID) bool { return id.Stamp() < cutoff }), f.gone.ID.Seq()))
 }
 
-func (f *finder) span(query *wire.Query) *wire.Span {
+func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	span := new(wire.Span)
-	after, through, gone := uint64(0), f.head.ID.Seq(), f.gone.ID.Seq()
+	after, through, gone := uint64(0), f.head.ID.Seq(), lastGone.Seq()
 	if through > 0 {
 		span.HeadId = f.head.ID[:]
 	}
@@ -156,7 +155,7 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 			bound = chain.NewID(surelyCommitted(f.gaps, bound.Stamp()), 0, 0, 0)
 		}
 		// Where removed messages may have come before the bound, the range keeps them, to say so.
-		through, endsAmongRemoved = min(through, max(f.upTo(bound, false), gone)), bound.Compare(f.gone.ID) <= 0
+		through, endsAmongRemoved = min(through, max(f.upTo(bound, false), gone)), bound.Compare(lastGone) <= 0
 	}
 	if query.BeforeSeq > 0 {
 		through = min(through, query.BeforeSeq-1)
@@ -178,7 +177,7 @@ func (f *finder) span(query *wire.Query) *wire.Span {
 	if after >= gone {
 		span.After = chain.CursorAt(f.idAt(after))
 	} else if after > 0 {
-		span.After.Epoch = f.gone.ID.Epoch()
+		span.After.Epoch = lastGone.Epoch()
 	}
 	return span
 }
@@ -208,19 +207,24 @@ func (f *finder) upTo(bound chain.ID, inclusive bool) uint64 {
 }
 
 // count returns the last seq at which holds is true, as it is for some first part of the chain.
-// It returns 0 if that lies among removed messages.
+// If that lies among removed messages, it returns the last epoch's end before it, or 0.
 func (f *finder) count(holds func(chain.ID) bool) uint64 {
 	gone, head := f.gone.ID.Seq(), f.head.ID.Seq()
 	switch {
 	case head == 0 || holds(f.head.ID):
 		return head
 	case gone > 0 && !holds(f.gone.ID):
+		for _, end := range slices.Backward(f.epochEnds) {
+			if holds(end) {
+				return end.Seq()
+			}
+		}
 		return 0
 	}
 	return gone + uint64(sort.Search(int(head-gone), func(i int) bool { return !holds(f.idAt(gone + uint64(i) + 1)) }))
 }
 
-// idAt needs 0, or a seq from gone to the head.
+// idAt needs 0, an epoch's end, or a seq from gone to the head.
 func (f *finder) idAt(seq uint64) chain.ID {
 	switch {
 	case seq == 0 || f.err != nil:
@@ -229,6 +233,9 @@ func (f *finder) idAt(seq uint64) chain.ID {
 		return f.head.ID
 	case seq == f.gone.ID.Seq():
 		return f.gone.ID
+	}
+	if i := slices.IndexFunc(f.epochEnds, func(end chain.ID) bool { return end.Seq() == seq }); i >= 0 {
+		return f.epochEnds[i]
 	}
 	if len(f.stretches) == 0 || f.stretches[0].first > seq {
 		if f.stretches, f.err = f.view.shard.stretchesFrom(f.view.moment, f.name, seq); f.err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// upgrade takes format 2 to format 3. Format 2 had no batons, so it may have lost writes unnoticed, and a snapshot
+// upgrade takes format 2 to the current one. Format 2 had no batons, so it may have lost writes unnoticed, and a snapshot
 // could undo a deletion. So all of it is audited, and its heads count only once the other seats have agreed with them.
 // The repairs are valid in format 2, and one batch then makes the change.
 func (s *Store) upgrade(m *netmap.Map) error {
