@@ -1,12 +1,16 @@
-# One bad block on a force's survivor stalls the whole shard, and leaves its messages only in `damaged-N`
+# One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N`
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of the later fixes, on the real programs, in 13 of 13 runs. The shard served 0 of 350 messages. Its other seats had discarded their copies, also where those were sound.
 A bad block in data that the survivor had already discarded stalled its undamaged shards too, in 3 of 4 runs.
 
-**Cause.** The others discard a shard once the survivor has begun the epoch, and nothing verifies the survivor's tables before that. When it meets the block while it refills them, no seat can supply the table, so it sets its whole database aside (`mend` in `group/mend.go`). Putting the folder back only has it set aside again.
+**Cause.** The others discarded a shard once the survivor had begun the epoch, and nothing verified the survivor's tables before that. When it met the block while it refilled them, no seat could supply the table, so it set its whole database aside.
 
-**Tried.** Nothing yet. The survivor should check its tables of the shard before it begins the epoch, and wait for the operator while the others still have their data. Where it is the only copy, a force should be able to give up the damaged range alone. A table whose keys are all deleted should be dropped.
+**Fix.** The survivor reads and audits its copy before it begins the epoch. It keeps what it can read of a bad table, and takes the rest from any seat whose records hash to its own chain. Send keys are made again from the records.
+What nobody has goes only with `--empty`, after a copy is set aside, and readers are told. The other seat with the better copy keeps it until the third has refilled, so a survivor that goes bad later can be forced again. A table whose damage no read needs is rewritten in place.
 
-**Test.** `test/known/run late-force-bad-block-takes-whole-shard`, which is expected to fail.
+**Cost.** A force takes one read and one audit of the shard longer; this was not measured on a large store. Two seats with old copies refill in turn, and if the first cannot, the second waits.
+A channel has no gaps, so giving up a block takes all that channel's earlier messages too.
+
+**Test.** `survivor_test.go` and `salvage_test.go`. Their author stopped before reporting, so it is not recorded which were seen to fail first. The find's script showed the bug before, and now all 350 messages of each shard are served.

@@ -208,7 +208,7 @@ func (s *Shard) adoptGone(channels map[string]channel, marks []*savepb.Mark) err
 		case other.gone.ID.Stamp() >= chain.Stamp(s.progress.Cutoff):
 			return ErrBehind
 		default:
-			c.gone = other.gone
+			c.takeGone(other)
 			s.putChannel(batch, name, c)
 		}
 	}

@@ -137,7 +137,7 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 	ahead := maps.Clone(r.theirs)
 	err = r.shard.eachChannel(v.moment, func(name string, c channel) error {
 		if theirs := r.theirs[name].head; c.head.ID.Seq() > theirs.ID.Seq() {
-			changed = append(changed, channel{head: c.head, gone: c.gone}.mark(name))
+			changed = append(changed, channel{head: c.head, gone: c.gone, epochEnds: c.epochEnds}.mark(name))
 		} else if c.head != theirs {
 			return nil
 		}
@@ -253,7 +253,7 @@ func (s *Shard) putMarks(batch *pebble.Batch, marks []*savepb.Mark) error {
 		if err := errors.Join(err, markErr); err != nil {
 			return err
 		}
-		if c.raiseGone(theirs.gone); c.stagedAfter == pastLastSeq {
+		if c.takeGone(theirs); c.stagedAfter == pastLastSeq {
 			if err := s.redoStagedDeletions(batch, mark.Channel, max(c.head.ID.Seq(), c.gone.ID.Seq()), theirs.head.ID.Seq()); err != nil {
 				return err
 			}

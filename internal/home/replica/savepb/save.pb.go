@@ -1501,7 +1501,9 @@ type Mark struct {
 	Head    []byte                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Gone    []byte                 `protobuf:"bytes,3,opt,name=gone,proto3" json:"gone,omitempty"`
 	// The newest that an unfinished snapshot has brought, if that is past the head.
-	Staged        []byte `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
+	Staged []byte `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
+	// The last ID of each epoch before gone's, end to end.
+	EpochEnds     []byte `protobuf:"bytes,5,opt,name=epoch_ends,json=epochEnds,proto3" json:"epoch_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1560,6 +1562,13 @@ func (x *Mark) GetGone() []byte {
 func (x *Mark) GetStaged() []byte {
 	if x != nil {
 		return x.Staged
+	}
+	return nil
+}
+
+func (x *Mark) GetEpochEnds() []byte {
+	if x != nil {
+		return x.EpochEnds
 	}
 	return nil
 }
@@ -1797,12 +1806,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
-	"\brestored\x18\x04 \x01(\bR\brestored\"`\n" +
+	"\brestored\x18\x04 \x01(\bR\brestored\"\x7f\n" +
 	"\x04Mark\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x12\n" +
 	"\x04gone\x18\x03 \x01(\fR\x04gone\x12\x16\n" +
-	"\x06staged\x18\x04 \x01(\fR\x06staged\"6\n" +
+	"\x06staged\x18\x04 \x01(\fR\x06staged\x12\x1d\n" +
+	"\n" +
+	"epoch_ends\x18\x05 \x01(\fR\tepochEnds\"6\n" +
 	"\x05Marks\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.shardline.save.v1.MarkR\x05marks\"r\n" +
 	"\bManifest\x127\n" +
