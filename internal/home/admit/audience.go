@@ -24,12 +24,16 @@ const (
 // Audience returns about how many peers get a channel's messages, unless that would take a wait.
 type Audience func(channel string) (peers int, known bool)
 
+func (r *rates) countAudience(name string, c *channel) {
+	if peers, known := r.audience(name); known {
+		c.audience = peers
+	}
+}
+
 // admitAudience holds a channel to what its own audience can take and, while the network is under
 // pressure, near its habit. It charges the send, or refuses it and charges nothing.
 func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *channel, share float64) *wire.Problem {
-	if peers, known := r.audience(send.Channel); known {
-		c.audience = peers
-	}
+	r.countAudience(send.Channel, c)
 	bytes, spare := float64(send.HeldBytes()), float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1))
 	rate, burst := c.habit.Allowance(&r.weather, spare)
 	// This is counted in seconds, so that a crowd's arrival does not turn the last posts into a debt.
@@ -49,7 +53,7 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	}
 
 	wait, over := alone.wait(now), alone.over
-	u.asked.add(now, max(send.HeldBytes(), ordinaryPost))
+	u.ask(now, send.HeldBytes())
 	// A flood that is spread over many shards is slow to show in each. Until then it is known by asking twice running,
 	// unless the channel has a flooder already.
 	if c.lastAsker == u && !c.repeater.floods(now) {
@@ -76,7 +80,8 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 		together.cost = min(together.cost, surge.PacketBytes+ordinaryPost)
 		counted.burst, counted.cost = 2*burst, together.cost
 	}
-	if surgeWait := counted.wait(now); r.weather.Pressure == 0 {
+	post, talks := r.talk.charge(now, &r.weather, c.audience, send.HeldBytes()), u.occasional(now)
+	if surgeWait := counted.wait(now); r.weather.Pressure == 0 || talks && post.spent+post.cost <= post.burst {
 		counted.promised = 0
 	} else if surgeWait > wait {
 		wait, over = surgeWait, together.over
@@ -92,6 +97,9 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	}
 	if excused {
 		excuse.spent += excuse.cost
+	}
+	if talks {
+		r.talk.add(now, &r.weather, post)
 	}
 	c.habit.Add(now, &r.weather, all.cost)
 	return nil

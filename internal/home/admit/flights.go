@@ -205,8 +205,9 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 			record := saved.Run.Record(seq)
 			user := string(record.User())
 			bytes := (&wire.Send{Payload: record.Payload()}).HeldBytes()
-			d.queue.charge(d.now, d.users.open(user), bytes)
-			d.rates.learnPost(d.now, user, saved.Channel, bytes, c, !record.Deletes().IsZero())
+			u := d.users.open(user)
+			d.queue.charge(d.now, u, bytes)
+			d.rates.learnPost(d.now, user, saved.Channel, bytes, u, c, !record.Deletes().IsZero())
 		}
 	}
 }

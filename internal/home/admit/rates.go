@@ -56,6 +56,7 @@ type rates struct {
 	own      netmap.OwnLimits
 	audience Audience
 	weather  surge.Weather
+	talk     talk
 	// maps counts the maps, so that a channel's account can keep its own limits until the next.
 	maps int
 	// posters has when each user may post again in a channel that is in slow mode.
@@ -146,7 +147,11 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 }
 
 // learnPost keeps a follower's note of a saved post, so that an election ends no habit, and no slow mode's waits.
-func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, c *channel, deletes bool) {
+func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u *user, c *channel, deletes bool) {
+	if u.ask(now, bytes); u.occasional(now) {
+		r.countAudience(channel, c)
+		r.talk.add(now, &r.weather, r.talk.charge(now, &r.weather, c.audience, bytes))
+	}
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
 	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && !deletes {
 		*r.poster(user, channel) = now + time.Duration(slow)*time.Second

@@ -50,6 +50,8 @@ type user struct {
 	asked fading
 }
 
+func (u *user) ask(now time.Duration, bytes int) { u.asked.add(now, max(bytes, ordinaryPost)) }
+
 func (u *user) floods(now time.Duration) bool { return u != nil && u.asked.value(now) > ordinaryUse }
 
 type channel struct {

@@ -18,6 +18,9 @@ const (
 	messageBytes = 12 << 10
 )
 
+// MessageCost is what some messages cost each member of a channel, by the price that takes no account of packets.
+func MessageCost(messages, bytes int) float64 { return float64(bytes + messages*messageBytes) }
+
 // Prices are two costs to the mean peer, in bytes a second.
 type Prices struct {
 	// ByPacket is what a load takes of the peers' processors. A flood, whose posts share packets, comes to little
@@ -58,7 +61,7 @@ func (l *Load) Add(now time.Duration, channel *Load, saved Saved, limits netmap.
 	}
 	added := Prices{
 		rise(Cost(saved.Bytes, now-channel.at, limits.Tick()), before.ByPacket),
-		rise(float64(saved.Bytes+saved.Messages*messageBytes), before.ByMessage),
+		rise(MessageCost(saved.Messages, saved.Bytes), before.ByMessage),
 	}
 	*l, *channel = Load{l.At(now).Plus(added), now}, Load{before.Plus(added), now}
 }

@@ -31,7 +31,9 @@ type network struct {
 	// due has the posts by their step.
 	due     map[time.Duration][]trace.Event
 	seconds []oneSecond
-	refused map[string]int
+	// refused counts by channel, and refusedOf by peer.
+	refused   map[string]int
+	refusedOf map[int]int
 }
 
 type oneSecond struct {
@@ -81,12 +83,11 @@ func (h *quickHome) save(now time.Duration) {
 	}
 }
 
-// playSurge lets change drop a post, or move it in time.
-func playSurge(t *testing.T, scenario string, change func(n *network, post *trace.Event) (keep bool)) *network {
-	played := must(trace.Generate(trace.Spec{Scenario: scenario, Peers: *surgePeers, Duration: 45 * second, Seed: 1, NoChurn: true}))
+func newNetwork(shards, peers int) *network {
 	n := &network{
-		netmap: &netmap.Map{Limits: netmap.DefaultLimits().Filled(), Shards: make([]netmap.Shard, played.Network.Shards)}, peers: *surgePeers,
+		netmap: &netmap.Map{Limits: netmap.DefaultLimits().Filled(), Shards: make([]netmap.Shard, shards)}, peers: peers,
 		audience: map[string]int{}, loads: map[string]*surge.Load{}, due: map[time.Duration][]trace.Event{}, refused: map[string]int{},
+		refusedOf: map[int]int{},
 	}
 	for range n.netmap.Shards {
 		h := new(quickHome)
@@ -94,6 +95,19 @@ func playSurge(t *testing.T, scenario string, change func(n *network, post *trac
 		h.SetMap([netmap.Seats]string{}, n.netmap.Limits)
 		n.homes = append(n.homes, h)
 	}
+	return n
+}
+
+func (n *network) play() {
+	for n.seconds = make([]oneSecond, 45); n.now < 45*second; n.now += step {
+		n.step()
+	}
+}
+
+// playSurge lets change drop a post, or move it in time.
+func playSurge(t *testing.T, scenario string, change func(n *network, post *trace.Event) (keep bool)) *network {
+	played := must(trace.Generate(trace.Spec{Scenario: scenario, Peers: *surgePeers, Duration: 45 * second, Seed: 1, NoChurn: true}))
+	n := newNetwork(played.Network.Shards, *surgePeers)
 	for _, peer := range played.Peers {
 		for _, channel := range peer.Channels {
 			n.audience[channel]++
@@ -105,9 +119,7 @@ func playSurge(t *testing.T, scenario string, change func(n *network, post *trac
 			n.postAt(time.Duration(post.AtMS)*ms, post)
 		}
 	}
-	for n.seconds = make([]oneSecond, 45); n.now < 45*second; n.now += step {
-		n.step()
-	}
+	n.play()
 	t.Log("by the second, the deliveries a peer, refusals, load and pressure:", n)
 	return n
 }
@@ -143,6 +155,7 @@ func (n *network) step() {
 				return
 			}
 			count.refusals++
+			n.refusedOf[post.Peer]++
 			if n.refused[post.Channel]++; !post.NoRetry {
 				n.postAt(n.now+ack.Problem.Retry(), post)
 			}
