@@ -137,7 +137,7 @@ func (h *home) launch(now time.Duration, l *lane, links []wire.LinkID) {
 	} else {
 		inDoubt := len(send.open) > 0
 		for _, link := range links {
-			if send.flying = h.stillTrusted(now, l, link, len(links)); send.flying == nil {
+			if send.flying = h.stillTrusted(now, l, link); send.flying == nil {
 				send.flying = h.attempt(now, l, link, inDoubt)
 			}
 			l.trustsFrom = min(l.trustsFrom, send.flying.number)

@@ -22,6 +22,8 @@ const (
 	// Between these lies the silence that counts as loss.
 	leastPatience   = 300 * time.Millisecond
 	longestPatience = 1500 * time.Millisecond
+	// queuePatience takes the longest's place once a word has outlasted that, and so shown a silence that was a queue.
+	queuePatience = 3 * time.Second
 	// paceMemory is how long a window or a slow word counts.
 	paceMemory = 5 * time.Second
 )
@@ -36,7 +38,7 @@ type pace struct {
 	lateSince, lateUntil time.Duration
 	// limitedUntil is set once that has lasted. After a stall they come all at once.
 	limitedUntil time.Duration
-	// widenedAt is when limit last grew.
+	// widenedAt is when limit last grew briskly.
 	widenedAt time.Duration
 	// quickest is the least that a first word has taken, and slowest the most lately.
 	quickest, slowest, slowestUntil time.Duration
@@ -70,17 +72,24 @@ func (p *pace) note(now time.Duration, made *attempt, ack *wire.Ack, waited time
 	}
 	fitting := int(int64(made.ahead) * prompt.Milliseconds() / max(waited, prompt/growth).Milliseconds())
 	if waited > prompt {
-		p.narrow(now, fitting)
+		p.narrow(now, fitting, waited)
 	} else if wider := min(fitting, wire.MaxWindow); wider > p.limit {
-		p.limit, p.widenedAt = wider, now
+		// A flight that only creeps wider is no reason for a line to go on waiting.
+		if p.limit = wider; 2*fitting >= 3*made.ahead {
+			p.widenedAt = now
+		}
 	}
 }
 
-func (p *pace) narrow(now time.Duration, bytes int) {
+func (p *pace) narrow(now time.Duration, bytes int, waited time.Duration) {
+	// In a queue that outlasts all patience, a crowd's least flights would keep it that long for ever.
+	if bytes = max(bytes, leastFlightBytes); waited > queuePatience {
+		bytes = 1
+	}
 	if now >= p.lateUntil {
 		p.lateSince = now
 	}
-	if p.limit, p.lateUntil = max(min(p.limit, bytes), leastFlightBytes), now+paceMemory; now-p.lateSince >= promptTime {
+	if p.limit, p.lateUntil = min(p.limit, bytes), now+paceMemory; now-p.lateSince >= promptTime {
 		p.limitedUntil = p.lateUntil
 	}
 }
@@ -101,6 +110,9 @@ func (p *pace) window(now time.Duration) int {
 func (p *pace) patience(now time.Duration) time.Duration {
 	if now >= p.slowestUntil {
 		return leastPatience
+	}
+	if p.slowest > longestPatience {
+		return queuePatience
 	}
 	return min(max(2*p.slowest, leastPatience), longestPatience)
 }

@@ -87,15 +87,24 @@ func (h *home) changeLink(now time.Duration) {
 	}
 }
 
-// stillTrusted returns the next send's unanswered attempt on one of two links, while a repeat there would gain little.
-// It would queue behind the rest of a burst, and a bridge reports what it has lost with a leader, a round trip later.
-func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID, links int) *attempt {
-	burst := l.sent+1 < len(l.queue) && len(l.queue[l.sent+1].open) > 0
-	if !burst || links < 2 || now-h.stall.since >= longestSilence-trustPerRoundTrip*h.uplink.RTT() {
+// stillTrusted returns the next send's unanswered attempt on a link, while a repeat there would gain little. A bridge
+// reports what it has lost with a leader, a round trip later. And if the silence is a queue, a crowd's repeats keep it full.
+func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID) *attempt {
+	if h.stall == nil || now-h.stall.since >= quickTime {
 		return nil
 	}
+	trust := longestSilence - trustPerRoundTrip*h.uplink.RTT()
+	if link != h.link {
+		// One link's repeats are enough to find the stall's end.
+		trust *= 2
+	}
+	var from time.Duration
+	if l.sent+1 < len(l.queue) && len(l.queue[l.sent+1].open) > 0 {
+		// A repeat would queue behind the rest of the burst, however old that is.
+		from = h.stall.since
+	}
 	for _, made := range slices.Backward(l.queue[l.sent].open) {
-		if !made.answered && made.link == link && made.epoch == h.Epoch {
+		if !made.answered && made.link == link && made.epoch == h.Epoch && now-max(made.at, from) < trust {
 			return made
 		}
 	}

@@ -226,14 +226,17 @@ export class Home<T extends Draft, L> {
   }
 
   /**
-   * A post's unanswered attempt on one of two links, while a repeat there would gain little. It would
-   * queue behind the rest of a burst, and a bridge reports what it has lost with a leader, a round trip later.
+   * A post's unanswered attempt on a link, while a repeat there would gain little. A bridge reports what it
+   * has lost with a leader, a round trip later. And if the silence is a queue, a crowd's repeats keep it full.
    */
-  private stillTrusted(slot: Slot<T>, link: L, moment: Moment<L>): Attempt<T> | undefined {
-    const trustMs = LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * moment.rttMs;
-    if (!this.stall || this.routes(moment).length < 2 || moment.now - this.stall.since >= trustMs) return undefined;
-    if (!slot.lane.slots[slot.lane.sent + 1]?.open.length) return undefined;
-    return slot.open.filter((made) => made.link === link).at(-1);
+  private stillTrusted(slot: Slot<T>, link: L, { now, rttMs }: Moment<L>): Attempt<T> | undefined {
+    const since = this.stall?.since ?? -Infinity;
+    if (now - since >= QUICK_MS) return undefined;
+    // One link's repeats are enough to find the stall's end.
+    const trustMs = (LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * rttMs) * (link === this.link ? 1 : 2);
+    // A repeat would queue behind the rest of a burst, however old that is.
+    const from = slot.lane.slots[slot.lane.sent + 1]?.open.length ? since : -Infinity;
+    return slot.open.filter((made) => made.link === link && now - Math.max(made.at, from) < trustMs).at(-1);
   }
 
   private attempt(slot: Slot<T>, link: L, doubted: boolean, { now, networkMs, crossingMs }: Moment<L>): Attempt<T> {

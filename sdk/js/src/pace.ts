@@ -17,6 +17,8 @@ const PROMPT_MS = 400;
 /** Between these lies the silence that counts as loss. */
 const LEAST_PATIENCE_MS = 300;
 const LONGEST_PATIENCE_MS = 1500;
+/** Takes the longest's place once a word has outlasted that, and so shown a silence that was a queue. */
+const QUEUE_PATIENCE_MS = 3000;
 /** How long a window or a slow word counts. */
 const MEMORY_MS = 5000;
 
@@ -66,7 +68,8 @@ export class Pace {
     const promptMs = this.quickestMs + PROMPT_MS;
     const fitting = Math.floor((ahead * promptMs) / Math.max(waitedMs, promptMs / (held ? 3 : 2)));
     if (waitedMs <= promptMs) this.limit = Math.min(Math.max(this.limit, fitting), MAX_WINDOW_BYTES);
-    else this.limit = Math.max(Math.min(this.limit, fitting), LEAST_FLIGHT_BYTES);
+    // In a queue that outlasts all patience, a crowd's least flights would keep it that long for ever.
+    else this.limit = Math.min(this.limit, waitedMs > QUEUE_PATIENCE_MS ? 1 : Math.max(fitting, LEAST_FLIGHT_BYTES));
   }
 
   /** The bytes in flight at which no further attempt is made. */
@@ -75,6 +78,8 @@ export class Pace {
   }
 
   patienceMs(now: number): number {
-    return Math.min(Math.max(now < this.slowestUntil ? 2 * this.slowestMs : 0, LEAST_PATIENCE_MS), LONGEST_PATIENCE_MS);
+    const slowestMs = now < this.slowestUntil ? this.slowestMs : 0;
+    if (slowestMs > LONGEST_PATIENCE_MS) return QUEUE_PATIENCE_MS;
+    return Math.min(Math.max(2 * slowestMs, LEAST_PATIENCE_MS), LONGEST_PATIENCE_MS);
   }
 }

@@ -14,9 +14,8 @@ func expectLate(t *testing.T, bug string, took, limit time.Duration) {
 	t.Skipf("expected to fail: %s took %v, which is over %v", bug, took, limit)
 }
 
-func TestKnownAFloodThatFillsABridgesProcessorIsRefusedOrOnTime(t *testing.T) {
+// At 21 times, the senders' first flights alone outlast their attempts. Only the lateness is excused.
+func TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime(t *testing.T) {
 	t.Parallel()
-	starved := crowd.with(func(s *scene) { s.diskRate, s.gateCost = 50*mib, 2*time.Millisecond })
-	polite, rest := play(starved, 1, func(*world) {}).check(t)
-	expectLate(t, "K26", max(polite.slowest, rest.slowest), 5*second)
+	expectLate(t, "K26", starve(t, 3*ms), 5*second)
 }

@@ -1,0 +1,26 @@
+package sendsim
+
+import (
+	"testing"
+	"time"
+)
+
+// starve floods a bridge whose processor takes so long for each attempt, and returns the slowest post that is saved.
+func starve(t *testing.T, cost time.Duration) time.Duration {
+	t.Helper()
+	polite, rest := play(crowd.with(func(s *scene) { s.diskRate, s.gateCost = 50*mib, cost }), 1, func(*world) {}).check(t)
+	if polite.unknown+rest.unknown > 0 || polite.saved < polite.refused {
+		t.Fatalf("the bridge was kept busy in vain: polite users had %v, and the floods %v", polite, rest)
+	}
+	return max(polite.slowest, rest.slowest)
+}
+
+// The floods are 7 and 14 times what the bridge can take.
+func TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime(t *testing.T) {
+	t.Parallel()
+	for _, cost := range []time.Duration{ms, 2 * ms} {
+		if took := starve(t, cost); took > 5*second {
+			t.Errorf("at %v for each attempt, a post took %v", cost, took)
+		}
+	}
+}
