@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -22,13 +24,21 @@ type boots struct {
 type runs struct {
 	// last has the two that began last. One of them is another than the attempt's.
 	last [2]boot
-	// awaited is the boot that was turned away at fromMs, and whose repeat is due by untilMs.
-	awaited         uint64
+	// awaited has every boot whose repeat is due. If they had to take turns, the farthest would always miss its own.
+	awaited []repeat
+}
+
+// repeat is due by untilMs from a boot that was turned away at fromMs.
+type repeat struct {
+	boot            uint64
 	fromMs, untilMs int64
 }
 
-// repeatMs is what a sender may rest before it attempts again.
-const repeatMs = 1000
+const (
+	// repeatMs is what a sender may rest before it attempts again.
+	repeatMs   = 1000
+	maxAwaited = 32
+)
 
 type boot struct {
 	id      uint64
@@ -80,6 +90,7 @@ func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
 			sinceMs = max(sinceMs, other.beganMs)
 		}
 	}
+	known.forget(func(due repeat) bool { return nowMs >= due.untilMs })
 	detail := "the attempt may be older than the user's latest sends"
 	switch {
 	case send.MadeMs < sinceMs:
@@ -87,9 +98,7 @@ func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
 	case known.wouldOvertake(send, now):
 		detail = "another of the user's devices goes first"
 	default:
-		if known.awaited == send.Boot {
-			known.untilMs = 0
-		}
+		known.forget(func(due repeat) bool { return due.boot == send.Boot })
 		return apply.Outcome{}
 	}
 	return apply.Outcome{Problem: wire.Problemf(wire.Code_CODE_EXPIRED, "%s", detail), TimeMs: max(nowMs, sinceMs)}
@@ -98,13 +107,15 @@ func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
 // await gives a boot that may live the time for one repeat. Without it, a steady stream of short runs would
 // overtake every attempt of a far or slow device.
 func (r *runs) await(send *wire.Send, nowMs, toldMs int64) {
-	if nowMs >= r.untilMs {
+	if len(r.awaited) < maxAwaited && !slices.ContainsFunc(r.awaited, func(due repeat) bool { return due.boot == send.Boot }) {
 		roundTripMs := min(2*max(nowMs-send.MadeMs, 0), apply.MaxLifetime.Milliseconds(), send.ExpiresMs-send.MadeMs)
-		r.awaited, r.fromMs, r.untilMs = send.Boot, toldMs, nowMs+roundTripMs+repeatMs
+		r.awaited = append(r.awaited, repeat{send.Boot, toldMs, nowMs + roundTripMs + repeatMs})
 	}
 }
 
+func (r *runs) forget(over func(repeat) bool) { r.awaited = slices.DeleteFunc(r.awaited, over) }
+
 func (r *runs) wouldOvertake(send *wire.Send, now chain.Stamp) bool {
 	seen, young := apply.BootOf(send, now)
-	return young && send.Boot != r.awaited && now.UnixMilli() < r.untilMs && seen.BeganMs > r.fromMs
+	return young && slices.ContainsFunc(r.awaited, func(due repeat) bool { return due.boot != send.Boot && seen.BeganMs > due.fromMs })
 }

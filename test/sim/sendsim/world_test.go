@@ -101,6 +101,8 @@ type sender struct {
 	*world
 	*outbox.Outbox
 	user string
+	// roundTrip is to its own bridge.
+	roundTrip time.Duration
 	// uplinkRate is in bytes a second, or 0 for no limit.
 	uplinkRate int
 	uploadedAt time.Duration
@@ -109,7 +111,7 @@ type sender struct {
 }
 
 func (w *world) newSender(user string) *sender {
-	s := &sender{world: w, user: user}
+	s := &sender{world: w, user: user, roundTrip: w.roundTrip}
 	s.Outbox = outbox.New(s, s)
 	s.CheckLinks(0)
 	w.senders = append(w.senders, s)
