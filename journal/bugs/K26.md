@@ -1,14 +1,37 @@
 # Overload is accepted and delivered late, where it should be refused
 
-**State:** open
+**State:** partly fixed
 
-Load runs showed three cases ([surges](../surges.md)): the first second of thirty times the posts (25 s), a flood that fills a small network's processors (up to 19 s), and ten times what a shard can save on half a core (5.9 s).
+**Found** in load runs ([surges](../surges.md)): the first second of thirty times the posts (25 s), a flood that fills a small network's processors (up to 19 s), and ten times what a shard can save on half a core (5.9 s).
 
-Admission looks at a home's log and at the network's budget of deliveries. It does not see a queue in front of the home, or at the peers, and a home hears of the others' load only after the flood has begun.
-Feedback from the peers' lag was built earlier, and was too slow.
+**Cause.** Admission sees a home's log and the network's budget. A queue in front of the home is seen only by the senders, and they made it worse:
 
-Test, expected to fail: `TestKnownAFloodThatFillsABridgesProcessorIsRefusedOrOnTime` in `test/sim/sendsim`. With 2 ms of the front bridge's time for each attempt, saved posts take 12.1 s. With 1 ms they take 4.4 s.
-It shows the second case. The other two have no test.
+1. They took it for loss, and repeated their oldest send on both links three times a second. The repeats alone were more than the bridge could take.
+2. Their patience ended at 1.5 s, so with a longer queue every flight stalled.
+3. Each kept four posts in flight, however late the answers. Once the queue outlasted an attempt's 3 s, nothing was saved again.
+4. A flight that grew by a few percent counted as widening, which put off the refusal of all that waited behind it. With only the first cause mended, such posts took 10 s.
 
-**Tried, and taken back** (6d5c2a7). Senders' repeats keep a starved bridge's queue full. With an unanswered attempt trusted for 1.5 s on its own link, patience of up to 3 s, and one post in flight after a later word, that test took 4.8 s with no send unknown, and K22's seeds failed 5 times of 40 where they had failed 10.
-But a lost attempt after slow answers was then repeated too late, which `waiting.test.ts` forbids. A form that keeps that repeat within 1.6 s is left to try.
+**Fix.** A near sender trusts an unanswered attempt until it is 1.5 s old on its own link, or 3 s on the other. Patience is 3 s once a word has really taken over 1.5 s. After a word that took over 3 s, one post is in flight.
+Only brisk widening puts a refusal off. The TypeScript sender has the first three, and refuses nothing.
+
+In `sendsim`, 200 floods offer 7,000 posts a second beside 100 polite users, on seed 1:
+
+| the bridge's time for an attempt | before: slowest; unknown; polite posts saved | after |
+| --- | --- | --- |
+| 1 ms | 4.4 s; 0; 2,545 | 3.2 s; 0; 2,545 |
+| 2 ms | 12.1 s; 1,199; 414 | 4.8 s; 0; 2,474 |
+| 3 ms | 3.0 s; 12,370; 217 | **8.0 s**; 0; 1,502 |
+
+**Cost.** An attempt that is lost without a word from its bridge is repeated on its own link after 1.6 s, where it was after 0.3 s. The first hedge is as early as before.
+In the simulator, five kinds of single fault took as long as before, on 16 seeds each.
+
+**Test.** `TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime` in `test/sim/sendsim`, and the transcripts `stall` and `crowded-bridge`.
+
+**Still open.**
+
+- The senders' first flights, which go before any has heard of the queue. `TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime` is expected to fail.
+- Receivers whose processors are full. The audit's `phones-flooded` on four cores, where it needs six, took 7.0 s at 0.4.0 and 9.8 s just before this fix.
+- The first second of thirty times the posts, and a shard on half a core, were not run again.
+
+**Tried, and not kept.** The first form (6d5c2a7) was reverted. It doubled any slow word into its patience, and counted trust from the stall's start, so after answers of 1.4 s a lost attempt waited too long, which `waiting.test.ts` forbids.
+Trust for only 1.5 s on both links gave 5.1 s at 2 ms. One post in flight as soon as words take 1.5 s refused three times as many polite posts at 2 ms. Trust for 3 s on both links gave 4.6 s, but left a stall's end unnoticed for as long.

@@ -1,6 +1,6 @@
 # One user who floods many channels gets light users refused (K24)
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester of the clients' records, on the real programs.
 
@@ -10,8 +10,13 @@
 
 The find's refusals, of about 400 light posts a run: 23 at first; 3 with the second allowance; 4, 1 and 11 with the steeper pressure, which I had wrongly expected to be enough; 0 to 7 with the repeater, all in the first 3 s where I looked; 1 in six runs with the second burst. Giving that burst to every post beside a refused repeater let a crowd's flood pass the budget by too much.
 
-What is left: a light user can still be refused in a flood's first seconds, while the pressure overshoots.
+That still left one or two refusals in 4 runs of 12. I had put them down to the flood's first seconds, but a model showed the pressure between 0.5 and 1 for as long as the flood lasts.
+Light users were then held to their channel's habit, and in a quiet channel a few posts that meet by chance are over that.
 
-**Cost.** A channel can take one more burst in a flood.
+So a home now also keeps one habit for all its occasional users together, those with up to eight recent posts. While they keep to it, the pressure is not their doing, and none of them is refused for it. A crowd's flood uses that allowance up with its first posts.
+The script then held in 18 runs of 18. In the model, seeds with a light user refused fell from 70, 79 and 89 of 200 (1, 4 and 16 shards) to none. Without room for the flooder's first posts, or without a quicker refill in calm, only one shard was cured.
 
-**Test.** `TestALightPostThatFollowsAnotherPaysNoFloodsDebt`, `TestAPressureThatHoldsAFlooderToTheHabitLeavesOthersRoom` and `TestAFloodThatIsSpreadTooThinToShowShutsNoNeighbourOut`, which failed first. `test/known/run record-K24-flooder-gets-others-refused` shows the rest, in about one run of six.
+**Cost.** A channel can take one more burst in a flood, and a home about sixteen more posts. In the model of 50,000 peers, ten times the load runs 1.62 s ahead of the budget where it ran 1.57, and thirty times 2.87 s as before.
+A user with more recent posts than that is still held to the channel's habit.
+
+**Test.** `TestALightPostThatFollowsAnotherPaysNoFloodsDebt`, `TestAPressureThatHoldsAFlooderToTheHabitLeavesOthersRoom`, `TestAFloodThatIsSpreadTooThinToShowShutsNoNeighbourOut`, and `TestOneUsersFloodOfManyChannelsGetsNobodyElseRefused` in `test/sim/sendsim`. All failed first.
