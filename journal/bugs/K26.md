@@ -11,7 +11,7 @@
 3. Each kept four posts in flight, however late the answers. Once the queue outlasted an attempt's 3 s, nothing was saved again.
 4. A flight that grew by a few percent counted as widening, which put off the refusal of all that waited behind it. With only the first cause mended, such posts took 10 s.
 
-**Fix.** A near sender trusts an unanswered attempt until it is 1.5 s old on its own link, or 3 s on the other. Patience is 3 s once a word has really taken over 1.5 s. After a word that took over 3 s, one post is in flight.
+**Fix.** A near sender trusts an unanswered attempt until it is 1.5 s old, on either link. Patience is 3 s once a word has really taken over 1.5 s. After a word that took over 3 s, one post is in flight.
 Only brisk widening puts a refusal off. The TypeScript sender has the first three, and refuses nothing.
 
 In `sendsim`, 200 floods offer 7,000 posts a second beside 100 polite users, on seed 1:
@@ -19,8 +19,9 @@ In `sendsim`, 200 floods offer 7,000 posts a second beside 100 polite users, on 
 | the bridge's time for an attempt | before: slowest; unknown; polite posts saved | after |
 | --- | --- | --- |
 | 1 ms | 4.4 s; 0; 2,545 | 3.2 s; 0; 2,545 |
-| 2 ms | 12.1 s; 1,199; 414 | 4.8 s; 0; 2,474 |
-| 3 ms | 3.0 s; 12,370; 217 | **8.0 s**; 0; 1,502 |
+| 1.5 ms | 6.0 s; 0; 2,515 | 4.5 s; 0; 2,543 |
+| 2 ms | 12.1 s; 1,199; 414 | **5.0 s**; 0; 2,470 |
+| 3 ms | 3.0 s; 12,370; 217 | **8.8 s**; 0; 1,505 |
 
 **Cost.** An attempt that is lost without a word from its bridge is repeated on its own link after 1.6 s, where it was after 0.3 s. The first hedge is as early as before.
 In the simulator, five kinds of single fault took as long as before, on 16 seeds each.
@@ -34,4 +35,5 @@ In the simulator, five kinds of single fault took as long as before, on 16 seeds
 - The first second of thirty times the posts, and a shard on half a core, were not run again.
 
 **Tried, and not kept.** The first form (6d5c2a7) was reverted. It doubled any slow word into its patience, and counted trust from the stall's start, so after answers of 1.4 s a lost attempt waited too long, which `waiting.test.ts` forbids.
-Trust for only 1.5 s on both links gave 5.1 s at 2 ms. One post in flight as soon as words take 1.5 s refused three times as many polite posts at 2 ms. Trust for 3 s on both links gave 4.6 s, but left a stall's end unnoticed for as long.
+Trust for 3 s on the other link gave 4.8 s at 2 ms, but `sender.test.ts` wants an attempt on each link every 2 s. Refusing the line after any word of over 1.5 s would refuse after an election too, and left the polite posts as late.
+One post in flight as soon as words take 1.5 s refused three times as many polite posts at 2 ms.

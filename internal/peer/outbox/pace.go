@@ -22,7 +22,7 @@ const (
 	// Between these lies the silence that counts as loss.
 	leastPatience   = 300 * time.Millisecond
 	longestPatience = 1500 * time.Millisecond
-	// queuePatience takes the longest's place once a word has outlasted that, and so shown a silence that was a queue.
+	// queuePatience takes the longest's place in a queue that has outlasted it.
 	queuePatience = 3 * time.Second
 	// paceMemory is how long a window or a slow word counts.
 	paceMemory = 5 * time.Second
@@ -107,11 +107,16 @@ func (p *pace) window(now time.Duration) int {
 	return p.limit
 }
 
+// queued reports whether a recent word has outlasted the longest patience, and so shown a silence that was a queue.
+func (p *pace) queued(now time.Duration) bool {
+	return now < p.slowestUntil && p.slowest > longestPatience
+}
+
 func (p *pace) patience(now time.Duration) time.Duration {
 	if now >= p.slowestUntil {
 		return leastPatience
 	}
-	if p.slowest > longestPatience {
+	if p.queued(now) {
 		return queuePatience
 	}
 	return min(max(2*p.slowest, leastPatience), longestPatience)

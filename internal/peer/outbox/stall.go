@@ -94,10 +94,6 @@ func (h *home) stillTrusted(now time.Duration, l *lane, link wire.LinkID) *attem
 		return nil
 	}
 	trust := longestSilence - trustPerRoundTrip*h.uplink.RTT()
-	if link != h.link {
-		// One link's repeats are enough to find the stall's end.
-		trust *= 2
-	}
 	var from time.Duration
 	if l.sent+1 < len(l.queue) && len(l.queue[l.sent+1].open) > 0 {
 		// A repeat would queue behind the rest of the burst, however old that is.

@@ -232,8 +232,7 @@ export class Home<T extends Draft, L> {
   private stillTrusted(slot: Slot<T>, link: L, { now, rttMs }: Moment<L>): Attempt<T> | undefined {
     const since = this.stall?.since ?? -Infinity;
     if (now - since >= QUICK_MS) return undefined;
-    // One link's repeats are enough to find the stall's end.
-    const trustMs = (LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * rttMs) * (link === this.link ? 1 : 2);
+    const trustMs = LONGEST_SILENCE_MS - TRUST_PER_ROUND_TRIP * rttMs;
     // A repeat would queue behind the rest of a burst, however old that is.
     const from = slot.lane.slots[slot.lane.sent + 1]?.open.length ? since : -Infinity;
     return slot.open.filter((made) => made.link === link && now - Math.max(made.at, from) < trustMs).at(-1);

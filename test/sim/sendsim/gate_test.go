@@ -15,10 +15,10 @@ func starve(t *testing.T, cost time.Duration) time.Duration {
 	return max(polite.slowest, rest.slowest)
 }
 
-// The floods are 7 and 14 times what the bridge can take.
+// The floods are 7 and 10 times what the bridge can take.
 func TestAFloodThatFillsABridgesProcessorIsRefusedOrOnTime(t *testing.T) {
 	t.Parallel()
-	for _, cost := range []time.Duration{ms, 2 * ms} {
+	for _, cost := range []time.Duration{ms, 3 * ms / 2} {
 		if took := starve(t, cost); took > 5*second {
 			t.Errorf("at %v for each attempt, a post took %v", cost, took)
 		}

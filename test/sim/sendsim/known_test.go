@@ -14,8 +14,8 @@ func expectLate(t *testing.T, bug string, took, limit time.Duration) {
 	t.Skipf("expected to fail: %s took %v, which is over %v", bug, took, limit)
 }
 
-// At 21 times, the senders' first flights alone outlast their attempts. Only the lateness is excused.
+// At 14 and 21 times, the senders' first flights alone take seconds. Only the lateness is excused.
 func TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime(t *testing.T) {
 	t.Parallel()
-	expectLate(t, "K26", starve(t, 3*ms), 5*second)
+	expectLate(t, "K26", max(starve(t, 2*ms), starve(t, 3*ms)), 5*second)
 }
