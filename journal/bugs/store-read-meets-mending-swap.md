@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Found** while the mending was tested under load.
+**Found** during the work on [the damaged survivor](late-force-bad-block-takes-whole-shard.md).
 
 **Cause.** Pebble shows that a range is cut out a moment before it shows the table that replaces it. A page, a send key or an erasure's search that began in between saw nothing there.
 
