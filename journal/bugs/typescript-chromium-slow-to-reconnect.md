@@ -20,4 +20,4 @@ If such a dial is refused only after a second, the browser is scattering them, a
 | Refuses dials; with one seat still dead | 118; 268 | 0; 2 |
 | Loses them; with one seat still dead | 131; 272 | 0; 0 |
 
-The find's script, with 40 real pages and an outage of a minute, held. The slowest page took 2.3 s.
+The find's script, with 40 real pages and an outage of a minute, held. The slowest page took 2.3 s, and 1.0 s in a run whose firewall dropped the dials.
