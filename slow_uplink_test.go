@@ -94,3 +94,17 @@ func TestAnAlbumToOneShardDoesNotJamASlowUplink(t *testing.T) {
 		sends.Wait()
 	})
 }
+
+func TestALonePictureCrossesASlowUplinkOnce(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ kbit, bytes int }{{256, 128_000}, {128, 128_000}, {64, 60_000}} {
+		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+			peer := n.Peer(t, narrowUplink(float64(c.kbit)))
+			time.Sleep(5 * time.Second)
+			began, least := time.Now(), time.Duration(c.bytes*8/c.kbit)*time.Millisecond
+			if _, err := peer.Send(t.Context(), "club", make([]byte, c.bytes)); err != nil || time.Since(began) > least+time.Second {
+				t.Errorf("%+v: after %v, where the link needs %v: %v", c, time.Since(began), least, err)
+			}
+		})
+	}
+}

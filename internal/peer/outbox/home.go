@@ -12,6 +12,8 @@ import (
 const (
 	// lifetime is how long an attempt can be saved. Later sends may wait this long behind an unknown one.
 	lifetime = 3 * time.Second
+	// slowestLink, in bytes a second, is the least uplink over which a first attempt arrives alive.
+	slowestLink = 6000
 	// reviewEvery is how often the sends that wait are looked at.
 	reviewEvery = 100 * time.Millisecond
 )
@@ -152,6 +154,8 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 		h.beganAt = now
 	}
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
+	// Nothing tells of a slow link before the first large frame has crossed it. Within the send's own time, that delays no other.
+	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))
 	if send.Frame.Salt == nil && h.Salts != nil {
 		send.Frame.Salt = h.Salts.For(send.Frame, h.uplink.NetworkMs(now))
 	}
