@@ -8,10 +8,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | entry | what goes wrong |
 | --- | --- |
 | [K21](K21.md) | A send can go unanswered for over 13 s on a starved peer |
-| [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
-| [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
 | [K25](K25.md) | Sends are refused at target load |
-| [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K27](K27.md) | A crowd that returns at once makes deliveries late |
 | [K28](K28.md) | Peers on a host that is short of packets or processor time fall far behind |
 | [K29](K29.md) | Two events at once can delay a delivery past 5 s |
@@ -19,22 +16,15 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
-| [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of 128 shards is up to 7 s late over 280 ms round trips |
-| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalls the whole shard, and leaves its messages only in `damaged-N` |
-| [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink are sent two or three times, and hold texts up for a minute |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
+| [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message can appear before a `complete_until`, and a reader by time misses it |
+| [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore serves expired messages again, for as long as the backup was old |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
-| [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delays the client's return past the 3 s |
 
 ## Partly fixed
 
 | entry | what goes wrong |
 | --- | --- |
-| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
-| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
-| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
-| [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
-| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [K10](K10.md) | A browser loses unsent posts without a word |
 | [K12](K12.md) | A force or restore from an older copy brings back deleted text, and can save a send that had failed for its key |
 | [K13](K13.md) | Deleted text outlasts its 5 minutes in data that a bridge has set aside, and on a seat that is away |
@@ -43,27 +33,33 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K16](K16.md) | A relay served a dropped issuer's user for ten minutes, and likewise a user whose revocation it had not heard |
 | [K17](K17.md) | A banned user's post could end unknown or refused instead of denied |
 | [K18](K18.md) | Nothing withstood a flood of connections, and over `ws://` a receipt can be forged |
+| [K22](K22.md) | A kill while the bridges are short of packets collapses the shard |
+| [K23](K23.md) | A TypeScript post waits without bound while the network is over its budget |
+| [K26](K26.md) | Overload is accepted and delivered late, where it should be refused |
 | [K35](K35.md) | Several tests had been loosened, or could not fail for what they name |
+| [K5](K5.md) | Saved messages are lost, and their numbers used again, when every record of them goes back |
+| [K6](K6.md) | After a rollback, a reader that resumed after another shard's ID got no `reset` |
+| [K7](K7.md) | After a rollback, a relay handed a peer a lost message from just before that peer joined |
+| [K8](K8.md) | After a second force, resets went back to the start, and all that had survived came again |
+| [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
+| [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
-| [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [operator-fork-trusts-retired-key](operator-fork-trusts-retired-key.md) | Bridges that knew of a fork went on trusting a key that the other side had retired |
-| [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
 | [operator-pending-force-goes-out-with-minority](operator-pending-force-goes-out-with-minority.md) | A force that had reached no bridge went out with `add`, `publish` or another force while most bridges were down |
-| [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
-| [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that 0.3.0 had added |
+| [recovery-fork-drops-added-issuer](recovery-fork-drops-added-issuer.md) | A fork of the map locks out the users of an issuer that an older release had added |
 | [typescript-K6-history-after-other-homes-id](typescript-K6-history-after-other-homes-id.md) | After a rollback, a TypeScript `history` call after one ID reset only the channels of that ID's home |
 
 ## Fixed
 
-| entry | what goes wrong |
+| entry | what went wrong |
 | --- | --- |
-| [K2](K2.md) | FileStorage's lock did not reach across machines |
-| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
-| [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [K11](K11.md) | After a cut, the TypeScript client said `connected` to a bridge that had died during it |
+| [K2](K2.md) | FileStorage's lock did not reach across machines |
 | [K20](K20.md) | A lab test once hung after two of three bridges were killed and restarted |
+| [K3](K3.md) | A channel that was stalled at subscription missed a post that was logged long before and committed afterwards |
 | [K30](K30.md) | The repeat of a send that ended unknown just as its cut healed is late |
+| [K4](K4.md) | A sender's posts were saved out of order across its restart |
 | [access-bad-query-cuts-bridge-links](access-bad-query-cuts-bridge-links.md) | One malformed 2 KB read ended the links between bridges, and other users' history with them |
 | [access-dropped-issuer-stays](access-dropped-issuer-stays.md) | A grant that was being checked while its issuer was dropped stayed valid until its own end |
 | [access-guest-link-outlives-revocation](access-guest-link-outlives-revocation.md) | A revoked operator, or one whose issuer was dropped, could erase users for up to 30 s |
@@ -84,13 +80,21 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
+| [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
+| [ci-post-crosses-goodbye](ci-post-crosses-goodbye.md) | A post that crossed a bridge's goodbye ended unknown, not denied |
 | [clients-browser-cancelled-post-published](clients-browser-cancelled-post-published.md) | A browser that lost a cancel's write published the cancelled post, and reported nothing |
 | [clients-cancel-after-restart-no-wait](clients-cancel-after-restart-no-wait.md) | A TypeScript post that was cancelled after a restart could be saved behind later ones |
 | [clients-cleared-site-data-strands-later-posts](clients-cleared-site-data-strands-later-posts.md) | After a site's data was cleared under an open tab, later posts were stored and never sent |
 | [clients-denied-event-zero-cursor](clients-denied-event-zero-cursor.md) | `EventDenied` gave the channel's start as the cursor to store, so a reader got everything again |
+| [clients-grant-before-first-frame-denies](clients-grant-before-first-frame-denies.md) | A Go peer that woke at its grant's end denied tails, reads and posts, with a good grant in hand |
+| [clients-history-command-gives-up-on-busy-link](clients-history-command-gives-up-on-busy-link.md) | `shardline history` called a healthy peer silent when downloads shared its link |
+| [clients-lone-picture-expires-on-slow-uplink](clients-lone-picture-expires-on-slow-uplink.md) | A Go peer's lone picture on a slow uplink was sent up to six times, and `shardline send` failed |
+| [clients-old-goodbye-makes-outage-403](clients-old-goodbye-makes-outage-403.md) | In an outage, a Go peer with a good grant answered reads with "the grant has expired" |
 | [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
 | [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
+| [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
+| [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
 | [clocks-new-leader-expires-early](clocks-new-leader-expires-early.md) | A new leader could expire messages early while the clocks were behind |
 | [clocks-sleep-is-not-counted](clocks-sleep-is-not-counted.md) | After their hosts had slept, bridges admitted ended grants and stamped posts with the time before the sleep |
 | [clocks-woken-peer-counts-its-sleep-twice](clocks-woken-peer-counts-its-sleep-twice.md) | A peer that had slept dated its attempts ahead by the length of the sleep |
@@ -132,7 +136,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-erased-text-served-during-slow-repeat](format3-erased-text-served-during-slow-repeat.md) | After a restore, erased text was served for as long as one pass for each erased user took |
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
+| [late-force-bad-block-takes-whole-shard](late-force-bad-block-takes-whole-shard.md) | One bad block on a force's survivor stalled the whole shard, and left its messages only in `damaged-N` |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |
+| [late-ts-album-blocks-texts](late-ts-album-blocks-texts.md) | In TypeScript, pictures to one shard over a slow uplink were sent two or three times, and held texts up for a minute |
 | [lead-closed-subscription-forgets-places](lead-closed-subscription-forgets-places.md) | After `Close`, a Go subscription's `Positions` and `Cursors` were empty |
 | [lead-ready-without-a-start](lead-ready-without-a-start.md) | In TypeScript, `ready` resolved with no start fixed, for a subscription made in the handler of a stalled one |
 | [leads-K1-post-under-other-users-name](leads-K1-post-under-other-users-name.md) | After the upgrade from 0.1.0, one user's queued post was published under another's name |
@@ -144,17 +150,23 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [leads-force-brings-back-deleted-text](leads-force-brings-back-deleted-text.md) | A force brought deleted messages back, although the survivor's log had their deletions |
 | [leads-old-backup-escapes-empty-guard](leads-old-backup-escapes-empty-guard.md) | On a new host, a backup from before another bridge held the seat needed no `--empty` |
 | [leads-one-user-fills-catch-up-places](leads-one-user-fills-catch-up-places.md) | One reader could hold all of a bridge's catch-up places, and lock out everyone's long reads |
+| [leads-removed-channel-lingers](leads-removed-channel-lingers.md) | A channel that was removed from a Go subscription could linger |
 | [leads-revoked-grants-use-up-places](leads-revoked-grants-use-up-places.md) | Revoked added grants kept their places among the 60, so a later grant was refused |
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
+| [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [ledger-second-restore-no-reset](ledger-second-restore-no-reset.md) | After a second restore from a later backup, a reader kept lost messages and never got saved ones |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
+| [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
+| [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
 | [operator-reconcile-acts-without-yes](operator-reconcile-acts-without-yes.md) | `network reconcile` overwrote the folder's map without `--yes` |
+| [operator-reconcile-drops-force-that-ran](operator-reconcile-drops-force-that-ran.md) | `reconcile --yes` dropped a force that had run, on the word of one unseated bridge |
 | [operator-reconcile-misses-retired-bridges-fork](operator-reconcile-misses-retired-bridges-fork.md) | `reconcile` said "the map has not forked" while a retired bridge ran with a rival map |
+| [operator-refills-of-many-seats-never-end](operator-refills-of-many-seats-never-end.md) | A bridge with many seats on a narrow link never refilled |
 | [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
 | [operator-restore-takes-older-backup](operator-restore-takes-older-backup.md) | A restore from two backups began from the older, and erased the newer |
 | [operator-restore-undoes-revocations](operator-restore-undoes-revocations.md) | A restore let revoked users back in, without a word |
@@ -189,8 +201,12 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [readers-tails-evict-each-other](readers-tails-evict-each-other.md) | Eight tails that catch up through one bridge get a twentieth of what four get |
 | [readers-wide-stream-id-too-long](readers-wide-stream-id-too-long.md) | A wide stream begins behind the documented nginx recipe, but cannot resume there |
 | [reads-queued-read-fails-at-first-fault](reads-queued-read-fails-at-first-fault.md) | A Go read that has queued for 12 s fails at its first setback |
+| [record-K24-flooder-gets-others-refused](record-K24-flooder-gets-others-refused.md) | One user who floods many channels gets light users refused (K24) |
 | [record-K4-order-across-restart](record-K4-order-across-restart.md) | A Go peer's post was saved behind one of its next run |
+| [record-erase-across-force-keeps-text](record-erase-across-force-keeps-text.md) | An `erase` that a force overtook succeeded, and left the user's text for good |
 | [record-far-bridge-cut-late](record-far-bridge-cut-late.md) | Over 280 ms round trips, a bridge that was cut off from the others made delivery take 5 to 8 s |
+| [record-retention-hides-reset](record-retention-hides-reset.md) | Under retention, a reader of a message that a force had lost got no `reset` |
+| [record-retention-resets-to-start](record-retention-resets-to-start.md) | Under retention, one force reset an absent reader to the channel's start |
 | [record-ts-cancelled-post-overtaken](record-ts-cancelled-post-overtaken.md) | A repeated key lifted a cancelled post's barrier, so a TypeScript client's posts were saved out of order |
 | [record-ts-denied-delete-holds-posts](record-ts-denied-delete-holds-posts.md) | A deletion that was denied during a bridge's fault held up or gave up the channel's posts |
 | [record-ts-repeats-stall-posts](record-ts-repeats-stall-posts.md) | Every repeated key in a TypeScript outbox stopped the posts behind it for a round |
@@ -198,6 +214,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [recovery-stale-force-goes-out-unasked](recovery-stale-force-goes-out-unasked.md) | A force that had reached no bridge went out later, unnamed, and lost messages that were saved since |
 | [senders-delete-key-collides](senders-delete-key-collides.md) | A post under the key `delete ID` kept its user from deleting that message |
 | [senders-failed-owner-write-strands-posts](senders-failed-owner-write-strands-posts.md) | One failed write at a device's first start stranded its later posts, and left the storage to any user |
+| [senders-many-runs-take-turns](senders-many-runs-take-turns.md) | A dozen short-lived clients of one user made a send take over 5 s |
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
 | [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
@@ -207,6 +224,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [store-former-seats-table-never-mended](store-former-seats-table-never-mended.md) | A damaged table of a seat that a bridge had lost was never mended |
 | [store-logs-outgrow-memory](store-logs-outgrow-memory.md) | A bridge with many seats exceeds `--memory` |
 | [store-manifest-damage-goes-unnoticed](store-manifest-damage-goes-unnoticed.md) | One flipped bit in one manifest lost saved messages, in the end on all three seats |
+| [store-read-meets-mending-swap](store-read-meets-mending-swap.md) | A read could find a range empty while it was being mended |
 | [store-refill-and-mend-deadlock](store-refill-and-mend-deadlock.md) | A snapshot and a mending waited for each other |
 | [store-slow-reading-leader](store-slow-reading-leader.md) | A leader whose disk reads slowly keeps the lead, and its shard acknowledges nothing |
 | [store-text-stays-after-mend](store-text-stays-after-mend.md) | After a mending, a deleted message's text could stay on the disk for good |
@@ -234,6 +252,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [typescript-K3-stalled-start-moves](typescript-K3-stalled-start-moves.md) | A TypeScript subscription from "now" that was told `stalled` missed what was saved before its next read |
 | [typescript-background-cuts-progress](typescript-background-cuts-progress.md) | In the background, the TypeScript client drops its links after 15 s of progress |
 | [typescript-catch-ups-lock-out-subscribe](typescript-catch-ups-lock-out-subscribe.md) | In TypeScript, 15 catch-ups lock every other subscription out |
+| [typescript-chromium-slow-to-reconnect](typescript-chromium-slow-to-reconnect.md) | After an outage of a minute, Chromium delayed the client's return past the 3 s |
 | [typescript-clock-step-cancel-blocks-channel](typescript-clock-step-cancel-blocks-channel.md) | After a forward step of the device's clock, one cancel blocked the channel for the length of the step |
 | [typescript-deleted-text-stays](typescript-deleted-text-stays.md) | Deleted text stayed in the storage of the very client that deleted it |
 | [typescript-false-locked](typescript-false-locked.md) | `IndexedDbStorage.open` said "open in another tab" when the page was only busy for 2 s |
