@@ -13,4 +13,8 @@ What nobody has goes only with `--empty`, after a copy is set aside, and readers
 **Cost.** A force takes one read and one audit of the shard longer; this was not measured on a large store. Two seats with old copies refill in turn, and if the first cannot, the second waits.
 A channel has no gaps, so giving up a block takes all that channel's earlier messages too.
 
-**Test.** `survivor_test.go` and `salvage_test.go`. Their author stopped before reporting, so it is not recorded which were seen to fail first. The find's script showed the bug before, and now all 350 messages of each shard are served.
+**What is left,** by reading. Damage in a table of logs or heads, or in the manifest, still sets the whole database aside. The check now meets it while the other seats have their copies, but an only copy is then lost whole.
+A gap inside a channel would need a new format and a new event in every client, and was not tried.
+
+**Test.** `survivor_test.go` and `salvage_test.go`. Three failed first: `TestASurvivorsBadBlockCostsNothingThatAnotherSeatHas`, `TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold` and `TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled`. The rest were written or tightened after the fix.
+In the find's script, all 350 messages of each shard are now served. With the other two disks lost, the damaged shard waits for the operator, and serves 346 after `--empty`.
