@@ -19,6 +19,7 @@ const (
 	// A link that TCP would retry for minutes is given up after deadTime, so that a healed
 	// partition is noticed soon.
 	pingInterval = time.Second
+	pingGrace    = pingInterval / 2
 	deadTime     = 4 * time.Second
 	dialTime     = 3 * time.Second
 	maxRedial    = 500 * time.Millisecond
@@ -186,11 +187,11 @@ func (h *Host) Announce(news wire.Message) {
 
 // readPacket returns the next group frame. It answers pings, and skips the rest.
 func readPacket(l *link.Link, limit time.Duration) (*savepb.Packet, error) {
-	return readBehind(l, limit, nil)
+	return readBehind(l, limit, nil, func() {})
 }
 
 // readBehind is readPacket for a link that brings news ahead of its packets.
-func readBehind(l *link.Link, limit time.Duration, ahead Ahead) (*savepb.Packet, error) {
+func readBehind(l *link.Link, limit time.Duration, ahead Ahead, pinged func()) (*savepb.Packet, error) {
 	for {
 		frame, err := l.ReadWithin(limit)
 		if err != nil {
@@ -199,6 +200,7 @@ func readBehind(l *link.Link, limit time.Duration, ahead Ahead) (*savepb.Packet,
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Ping:
 			l.Send(&wire.Beat{})
+			pinged()
 		case *wire.Frame_Goodbye:
 			return nil, errors.New(kind.Goodbye.GetDetail())
 		case *wire.Frame_Group:
@@ -223,7 +225,8 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	}
 	defer context.AfterFunc(p.ctx, l.Close)()
 	signal(p.redial)
-	packet, err := readBehind(l, 2*deadTime, h.config.Ahead)
+	read := h.watchInbound(l)
+	packet, err := read()
 	if offer := packet.GetOffer(); err == nil && offer != nil {
 		if s := h.seat(packet.Shard); s != nil {
 			s.receiveSnapshot(l, offer)
@@ -242,13 +245,37 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	if older := p.in.Swap(l); older != nil {
 		older.Close()
 	}
-	for ; err == nil; packet, err = readBehind(l, 2*deadTime, h.config.Ahead) {
+	for ; err == nil; packet, err = read() {
 		h.deliver(p.key, packet)
 	}
 	if p.in.CompareAndSwap(l, nil) {
 		for _, s := range *h.seats.Load() {
 			s.from(p.key, s.core.Disconnected)
 		}
+	}
+}
+
+// watchInbound returns the reader of a link that another bridge has dialled. On a narrow link, pings and heartbeats
+// can wait many seconds behind entries. While those arrive, neither end nor any seat may take that for silence.
+func (h *Host) watchInbound(l *link.Link) (read func() (*savepb.Packet, error)) {
+	dueAt := time.Now().Add(pingInterval + pingGrace)
+	arriving := func() {
+		if now := time.Now(); now.After(dueAt) {
+			dueAt = now.Add(pingGrace)
+			l.Send(&wire.Beat{})
+			for _, s := range *h.seats.Load() {
+				s.from(l.Remote, s.core.HeldUp)
+			}
+		}
+	}
+	pinged := func() { dueAt = time.Now().Add(pingInterval + pingGrace) }
+	l.WatchSlowFrames(arriving)
+	return func() (*savepb.Packet, error) {
+		packet, err := readBehind(l, 2*deadTime, h.config.Ahead, pinged)
+		if err == nil {
+			arriving()
+		}
+		return packet, err
 	}
 }
 

@@ -50,6 +50,8 @@ type rollCall struct {
 	laterTerm bool
 	reached   bool
 	cleared   bool
+	// heldUpAt is the last tick at which a leader's words may have been waiting in a queue.
+	heldUpAt int
 }
 
 func (r *Replica) beginRollCall() {
@@ -76,7 +78,7 @@ func (r *Replica) thenInThisBoot(then func()) {
 }
 
 func (r *Replica) tickRollCall() {
-	if r.node != nil && !r.roll.reached && r.ticks-r.vote.leaderAt > recallTicks {
+	if r.node != nil && !r.roll.reached && r.ticks-max(r.vote.leaderAt, r.roll.heldUpAt) > recallTicks {
 		r.beginRollCall()
 		return
 	}
@@ -84,6 +86,9 @@ func (r *Replica) tickRollCall() {
 		r.call(seat)
 	}
 }
+
+// HeldUp reports that a seat's link is bringing data, with more queued behind it. A new roll call would void all that.
+func (r *Replica) HeldUp(int) { r.roll.heldUpAt = r.ticks }
 
 func (r *Replica) call(seat int) {
 	if r.roll.calling && r.roll.answers[seat] == nil {

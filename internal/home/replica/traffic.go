@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -27,6 +28,16 @@ func (r *Replica) send(to int, boot uint64, e *savepb.Envelope) {
 	r.out.Messages = append(r.out.Messages, r.address(to, boot, e))
 }
 
+// largeProbeBytes is where a probe's repeats cost more than the round trip that they may save.
+const largeProbeBytes = 64 << 10
+
+func (r *Replica) probes(to int) (probes bool) {
+	r.eachFollower(func(seat int, progress tracker.Progress) {
+		probes = probes || seat == to && progress.State == tracker.StateProbe
+	})
+	return probes
+}
+
 // appended is where the last entries sent to a seat began, and when.
 type appended struct {
 	term, after uint64
@@ -41,6 +52,10 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		this := appended{m.GetTerm(), m.GetIndex(), r.ticks}
 		if this == p.appended {
 			return
+		}
+		if this.term == p.appended.term && this.after == p.appended.after && proto.Size(m) > largeProbeBytes && r.probes(to) {
+			// The first may still be crossing a narrow link. If it was lost, the answer to this brings the entries again.
+			m = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
 		}
 		p.appended = this
 	}

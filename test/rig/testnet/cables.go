@@ -78,7 +78,19 @@ type listener struct {
 func (c *Cables) Listen(host string) net.Listener {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(len(c.listeners)+1))
+	return c.listenAt(host, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(len(c.listeners)+1)))
+}
+
+// Replug starts a closed bridge again on Cables, behind a changed listener.
+func (n *Network) Replug(t T, i int, change func(net.Listener) net.Listener) {
+	t.Helper()
+	n.Cables.mu.Lock()
+	n.configs[i].Listener = change(n.Cables.listenAt(n.Map.Bridges[i].Name, netip.MustParseAddrPort(n.Map.Bridges[i].Address)))
+	n.Cables.mu.Unlock()
+	n.start(t, i)
+}
+
+func (c *Cables) listenAt(host string, address netip.AddrPort) net.Listener {
 	l := &listener{host: host, address: net.TCPAddrFromAddrPort(address), arrived: make(chan net.Conn)}
 	l.ctx, l.close = context.WithCancel(context.Background())
 	c.listeners[address.String()] = l
