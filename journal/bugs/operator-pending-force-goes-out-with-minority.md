@@ -8,8 +8,12 @@
 
 **Fix.** For a force that nobody has seen begin, one such bridge is enough. The commands refuse until `reconcile` drops the force, which now works with a minority too, or the shard is forced again.
 
-**Cost.** If the force had reached only bridges that are now down, the operator must start one of them or force again. Dropping it then forks the map.
+While no bridge at all answers, the tool can see nothing, and a map that is copied by hand still carries the force. That lost a saved post on real processes. So the force now marks, in `unseen`, the seats whose copies it could not compare with the survivor's.
+If one of those has a later copy, the epoch does not begin, as with backups, until the operator has seen that and forced again. Comparing the messages' times with the force's was the first idea, and would rest on the operator's clock.
 
-**What remains.** While no bridge at all answers, `add` and `force` sign on top of the folder's map, and a host that is given a copy by hand spreads the force. That is also how hosts that were rolled back are forced before they start, and nothing tells the two apart.
+**Cost.** If the force had reached only bridges that are now down, the operator must start one of them or force again. A force that is signed while its seats are down may have to be repeated, even if the later entries were never acknowledged.
 
-**Test.** `TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown`.
+**What remains.** The force still begins if the later messages are only on bridges that it unseats. Its seats cannot learn of them, and must not wait for bridges that were given up for dead. Those keep their data.
+Nor is a force held back that saw all its seats and was interrupted before any had it, if it is then copied by hand.
+
+**Test.** `TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown`, and `TestAForceThatIsCopiedByHandWaitsForALaterCopyThatItNeverSaw`, which failed first. `TestAForceThatIsCopiedByHandLosesNothingOfTheBridgesThatItUnseats` is expected to fail.

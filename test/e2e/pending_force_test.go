@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"net/url"
 	"testing"
 
 	"github.com/shardline/shardline/test/e2e/cluster"
@@ -46,4 +48,47 @@ func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
 	c.AwaitHealthy()
 	c.Peers[0].Start()
 	ledger.Check(c.Peers...)
+}
+
+// saveBehindAPendingForce signs a force from bridge-0 while all bridges are down. The other two then save a post,
+// and a copy of the folder's map is given to every host.
+func saveBehindAPendingForce(t *testing.T, c *cluster.Cluster, flags ...string) {
+	c.AwaitHealthy()
+	ledger := cluster.NewLedger(t)
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	c.Operate(append([]string{"network", "force", "0", "--survivor", "bridge-0", "--yes"}, flags...)...)
+	eachNode(c.Bridges[:3], (*cluster.Node).Launch)
+	eachNode(c.Bridges[:3], (*cluster.Node).AwaitReady)
+	c.Bridges[0].Kill()
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(c.Bridges[1:3], (*cluster.Node).Kill)
+	startWithTheMap(c)
+}
+
+func TestAForceThatIsCopiedByHandWaitsForALaterCopyThatItNeverSaw(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	saveBehindAPendingForce(t, c)
+	awaitStall(t, c, "holds a later copy than the survivor")
+	c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--yes")
+	c.AwaitHealthy()
+	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}}); len(history) != 2 {
+		t.Errorf("the shard goes on with %d of 2 saved messages", len(history))
+	}
+}
+
+func TestAForceThatIsCopiedByHandLosesNothingOfTheBridgesThatItUnseats(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.AddBridge("one")
+	c.AddBridge("other")
+	saveBehindAPendingForce(t, c, "--replace", "bridge-1=one,bridge-2=other")
+	c.AwaitHealthy()
+	cluster.Eventually(t, func() error { _, err := c.Peers[0].Client.Heads(patient(t), "talk"); return err })
+	var bug error
+	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}}); len(history) < 2 {
+		bug = fmt.Errorf("the shard goes on with %d of 2 saved messages", len(history))
+	}
+	expectedToFail(t, "operator-pending-force-goes-out-with-minority.md", bug)
 }

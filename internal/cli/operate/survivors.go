@@ -31,7 +31,7 @@ func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
 	return names
 }
 
-// ForceFromBest is Force, from the seated survivor that is seen to hold the most.
+// ForceFromBest is Force, from the seated survivor that is seen to hold the most. It notes the seats that it could not compare.
 func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 	return func(m *netmap.Map) error {
 		if err := Force(shards, survivors)(m); err != nil {
@@ -43,6 +43,10 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 				if m.HasSeat(name, number) && slices.Contains(s.LaterCopies(number, shard.Survivor), name) {
 					shard.Survivor = name
 				}
+			}
+			_, compared := s.copyAt(shard.Survivor, number)
+			for seat, name := range shard.Seats {
+				shard.Unseen[seat] = !compared || s.Of(name).Status == nil
 			}
 		}
 		return nil

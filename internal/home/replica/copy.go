@@ -44,7 +44,7 @@ func (r *Replica) betterSeat() int {
 	own := CopyOf(r.hard, r.tail)
 	seat, best := Nobody, own
 	for _, other := range r.others() {
-		if theirs := decodeCopy(r.roll.answers[other].Copy); theirs.Outranks(own) && theirs.Later(best) {
+		if theirs := decodeCopy(r.roll.answers[other].Copy); (theirs.Outranks(own) || r.layout.Unseen[other]) && theirs.Later(best) {
 			seat, best = other, theirs
 		}
 	}

@@ -18,12 +18,13 @@ type Layout struct {
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
 	Names   [netmap.Seats]string
-	// Since, Before, Forced, Begun and Empty are as in netmap.Shard.
+	// Since, Before, Forced, Begun, Empty and Unseen are as in netmap.Shard.
 	Since  [netmap.Seats]uint64
 	Before [netmap.Seats]uint64
 	Forced uint64
 	Begun  bool
 	Empty  bool
+	Unseen [netmap.Seats]bool
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
@@ -40,6 +41,7 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		Forced:    m.Shards[shard].Forced,
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
+		Unseen:    m.Shards[shard].Unseen,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}

@@ -71,6 +71,8 @@ type Shard struct {
 	Forced uint64 `json:"forced,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
 	Empty bool `json:"empty,omitempty"`
+	// Unseen marks the seats whose copies the operator could not compare with the survivor's, and so has not given up.
+	Unseen [Seats]bool `json:"unseen,omitzero"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`
