@@ -6,6 +6,6 @@
 
 **Cause.** Each deletion counted as one of the channel's posts, so the limit that an operator sets against a flood held up its removal.
 
-**Fix.** A moderator's deletions, which those of `erase` are, do not count towards a channel's messages a second. The user's limits, the channel's bytes and its audience still bound them.
+**Fix.** A moderator's deletions, which those of `erase` are, do not count towards a channel's messages a second, [nor its bytes](operator-erase-held-to-user-limit.md). Its audience still bounds them.
 
 **Test.** `TestAModeratorsDeletionsAreNotCountedAsAChannelsPosts`.

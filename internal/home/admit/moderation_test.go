@@ -25,3 +25,33 @@ func TestAModeratorsDeletionsAreNotCountedAsAChannelsPosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAModeratorsDeletionsPassAFloodThatHasSpentAChannelsBytes(t *testing.T) {
+	r, moderator, c := newRig(nil), new(user), new(channel)
+	r.SetOwnLimits(netmap.OwnLimits{{Name: "bots", ByteRate: 100, ByteBurst: 1000}})
+	for range 100 {
+		r.rates.admit(0, &wire.Send{Channel: "bots", Payload: zeros[:100]}, new(user), c, 1)
+	}
+	spent := c.bytes.spent
+	for i := range 1000 {
+		if refusal := r.rates.admit(0, &wire.Send{Channel: "bots", Payload: zeros[:len(chain.ID{})], Deletes: true, Moderates: true}, moderator, c, 1); refusal != nil {
+			t.Fatalf("deletion %d got %v", i, refusal)
+		}
+	}
+	if spent == 0 || c.bytes.spent != spent {
+		t.Errorf("the flood had spent %v bytes, and with the deletions it is %v", spent, c.bytes.spent)
+	}
+}
+
+func TestATightLimitOnUsersPostsHoldsUpNeitherAModeratorsDeletionsNorThenItsPosts(t *testing.T) {
+	r, u, c, admitted := newRig(nil), new(user), new(channel), 0
+	r.rates.UserMessageRate, r.rates.UserMessageBurst, r.rates.UserByteRate, r.rates.UserByteBurst = 2, 10, 100, 1000
+	for range 5000 {
+		if r.rates.admit(0, &wire.Send{Channel: "club", Payload: zeros[:len(chain.ID{})], Deletes: true, Moderates: true}, u, c, 1) == nil {
+			admitted++
+		}
+	}
+	if refusal := r.rates.admit(0, &wire.Send{Channel: "club"}, u, c, 1); admitted != netmap.DefaultLimits().UserMessageBurst || refusal != nil {
+		t.Errorf("%d deletions were admitted, and the next post got %v", admitted, refusal)
+	}
+}

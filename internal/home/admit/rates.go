@@ -125,6 +125,12 @@ func (r *rates) favourIn(now time.Duration, send *wire.Send, c *channel) float64
 
 // charges lists what a send costs, for a user who may have a share of its channel's bursts.
 func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]charge {
+	if send.Moderates {
+		// A limit that is set against a flood must not hold up its removal, nor that anyone's posts.
+		usual, free := netmap.DefaultLimits(), charge{bucket: new(bucket)}
+		burst, rate := max(r.UserMessageBurst, usual.UserMessageBurst), max(r.UserMessageRate, usual.UserMessageRate)
+		return [...]charge{{&u.deletions, 1, float64(burst), float64(rate), "the moderator is over the limit of deletions a second"}, free, free, free}
+	}
 	size, bursts, own := float64(len(send.Payload)), 1.0, c.limits
 	if send.InDoubt {
 		// It may borrow from the user's next posts.
@@ -133,15 +139,10 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 	either := func(own, network int) float64 { return float64(cmp.Or(own, network)) }
 	// A half is rounded down, so that even a burst of two has a reserve.
 	messageBurst := math.Ceil(share*either(own.MessageBurst, r.ChannelMessageBurst) - 0.5)
-	posts := &c.messages
-	if send.Moderates {
-		// A limit that is set against a flood must not hold up its removal, nor that the channel's posts.
-		posts = new(bucket)
-	}
 	return [...]charge{
 		{&u.messages, 1, bursts * float64(r.UserMessageBurst), float64(r.UserMessageRate), "the user is over the limit of messages a second"},
 		{&u.bytes, size, bursts * float64(r.UserByteBurst), float64(r.UserByteRate), "the user is over the limit of bytes a second"},
-		{posts, 1, messageBurst, either(own.MessageRate, r.ChannelMessageRate), "the channel is over its limit of messages a second"},
+		{&c.messages, 1, messageBurst, either(own.MessageRate, r.ChannelMessageRate), "the channel is over its limit of messages a second"},
 		{&c.bytes, size, share * either(own.ByteBurst, r.ChannelByteBurst), either(own.ByteRate, r.ChannelByteRate), "the channel is over its limit of bytes a second"},
 	}
 }

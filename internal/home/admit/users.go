@@ -46,6 +46,8 @@ type user struct {
 	account
 	line
 	excuses bucket
+	// deletions are those that it makes as a moderator.
+	deletions bucket
 	// asked has the bytes of refused posts too, since under pressure a flood gets no more saved than its neighbours.
 	asked fading
 }
