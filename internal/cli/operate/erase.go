@@ -109,7 +109,16 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 		})
 	}
 	shards.Wait()
-	return e.deleted.Load(), errors.Join(append(failures, n.noteErasures(slices.Concat(done...)))...)
+	return e.deleted.Load(), joinFailures(append(failures, n.noteErasures(slices.Concat(done...))))
+}
+
+// joinFailures is ErrOlderLeader only if all of them are, since that one is excused.
+func joinFailures(failures []error) error {
+	all := errors.Join(failures...)
+	if errors.Is(all, ErrOlderLeader) && slices.ContainsFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, ErrOlderLeader) }) {
+		return errors.New(all.Error())
+	}
+	return all
 }
 
 // eraseIn stays with a seat for as long as that makes progress.

@@ -1,10 +1,12 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 // ledBy returns a network of one shard in epoch 2, whose leader gives one order an answer and is then gone.
@@ -101,5 +104,21 @@ func TestAnErasureBeginsAgainWhenAForceOvertakesIt(t *testing.T) {
 			t.Errorf("the pages were last erased in epochs %v: %v", erasedIn, err)
 		}
 		mu.Unlock()
+	}
+}
+
+func TestAnOlderLeaderExcusesNoOtherShardsFailure(t *testing.T) {
+	n := ledBy(t, &wire.Erased{})
+	silent := testnet.Listen(t)
+	defer silent.Close()
+	n.Map.Bridges[1].Address, n.Map.Bridges[2].Address = silent.Addr().String(), silent.Addr().String()
+	n.Map.Shards = append(n.Map.Shards, netmap.Shard{Seats: [netmap.Seats]string{"b1", "b2", "b1"}, Epoch: 2})
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}, {"ada", 1, 1, 5}}); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := n.RepeatErasures(ctx, nil); err == nil || errors.Is(err, ErrOlderLeader) || !strings.Contains(err.Error(), "shard 1") {
+		t.Error(err)
 	}
 }

@@ -17,7 +17,11 @@ const purgeTime = 5 * time.Minute
 func (n *Network) ReplaceBridge(ctx context.Context, old, successor string, say func(string)) error {
 	if n.Map.Named(old) == nil {
 		// Change knows the reason better: the folder may be behind, or ahead.
-		return n.Change(ctx, Replace(old, successor), say)
+		err := n.Change(ctx, Replace(old, successor), say)
+		if err != nil && n.Map.Named(old) == nil && len(n.Map.ShardsOf(successor)) > 0 {
+			err = fmt.Errorf("%w\nif an earlier replace has retired it, its seats go on moving: `shardline network check --wait 5m` says when they have", err)
+		}
+		return err
 	}
 	reports, err := n.visitAll(ctx, []netmap.Bridge{*n.Map.Named(old)}, visit{})
 	if err != nil {

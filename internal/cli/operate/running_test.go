@@ -187,3 +187,18 @@ func TestABackendsLeadOutlastsARestartOfEveryBridge(t *testing.T) {
 	kept, err := stored.Read()
 	check(t, errors.Join(err, banfile.Beside(filepath.Join(n.Dir, MapFile)).Add(kept), n.RepeatRevocations(t.Context(), running.Map.Bridges[0])))
 }
+
+func TestRepeatingTheReplacementOfARetiredBridgeSaysHowToGoOn(t *testing.T) {
+	t.Parallel()
+	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 4}), func(string) {}
+	spare := seatless(running.Map)
+	dead := (spare + 1) % len(running.Bridges)
+	check(t, running.Bridges[dead].Close())
+	old, successor := running.Map.Bridges[dead].Name, running.Map.Bridges[spare].Name
+	n := folderOf(t, running, Replace(old, successor))
+	_, err := n.handOut(t.Context())
+	check(t, err)
+	if err := n.ReplaceBridge(t.Context(), old, successor, say); err == nil || !strings.Contains(err.Error(), "network check --wait") {
+		t.Error(err)
+	}
+}

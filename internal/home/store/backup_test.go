@@ -108,3 +108,12 @@ func TestABackupHasNoDatabaseUntilAllElseIsThere(t *testing.T) {
 		t.Errorf("the backup has %q", names)
 	}
 }
+
+// Such a folder's revocations count as complete, which a backup's are not.
+func TestABackupThatHasBeenOpenedIsNotTakenForAnOlderReleasesFolder(t *testing.T) {
+	files := vfs.NewMem()
+	ok(open(t, files, "/data").store.Backup("/backup"))
+	if open(t, files, "/backup"); PredatesEpochs(files, "/backup") {
+		t.Error("it is")
+	}
+}
