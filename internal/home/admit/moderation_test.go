@@ -30,7 +30,7 @@ func TestAModeratorsDeletionsPassAFloodThatHasSpentAChannelsBytes(t *testing.T) 
 	r, moderator, c := newRig(nil), new(user), new(channel)
 	r.SetOwnLimits(netmap.OwnLimits{{Name: "bots", ByteRate: 100, ByteBurst: 1000}})
 	for range 100 {
-		r.rates.admit(0, &wire.Send{Channel: "bots", Payload: zeros[:100]}, new(user), c, 1)
+		_ = r.rates.admit(0, &wire.Send{Channel: "bots", Payload: zeros[:100]}, new(user), c, 1)
 	}
 	spent := c.bytes.spent
 	for i := range 1000 {
