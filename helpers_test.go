@@ -21,17 +21,19 @@ func must[T any](value T, err error) func(*testing.T) T {
 func payload(channel string, n int) []byte { return fmt.Appendf(nil, "%s #%d", channel, n) }
 
 // post pipelines the messages numbered from first to last, and expects those numbers as their seqs.
+// It runs only so far ahead of the acks, because a send that waits for room for a second is refused.
 func post(t *testing.T, peer *shardline.Peer, channel string, first, last int) []shardline.Ack {
 	t.Helper()
+	const ahead = 200
 	var pending []*shardline.Pending
-	for n := first; n <= last; n++ {
-		pending = append(pending, peer.SendAsync(channel, payload(channel, n)))
-	}
 	var acks []shardline.Ack
-	for i, send := range pending {
-		ack := must(send.Wait(t.Context()))(t)
-		if ack.Seq != uint64(first+i) || len(ack.SavedBy) < 2 {
-			t.Fatalf("send %d was acknowledged as %+v", first+i, ack)
+	for n, unsent := first, first; n <= last; n++ {
+		for ; unsent <= last && unsent < n+ahead; unsent++ {
+			pending = append(pending, peer.SendAsync(channel, payload(channel, unsent)))
+		}
+		ack := must(pending[n-first].Wait(t.Context()))(t)
+		if ack.Seq != uint64(n) || len(ack.SavedBy) < 2 {
+			t.Fatalf("send %d was acknowledged as %+v", n, ack)
 		}
 		acks = append(acks, ack)
 	}

@@ -79,11 +79,12 @@ const crowdReads = 2 * crowd.Places
 func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, logger *slog.Logger) *shardline.Peer) *retries {
 	const readsEach, messages = 16, crowd.SmallRead + 200
 	log := &retries{Handler: slog.DiscardHandler}
-	var last *shardline.Pending
-	for n := range messages {
-		last = sender.SendAsync("square", []byte(strconv.Itoa(n+1)))
+	for n := 1; n <= messages; n++ {
+		// A send that waits for room for a second is refused, so few run ahead of their acks.
+		if send := sender.SendAsync("square", []byte(strconv.Itoa(n))); n%200 == 0 || n == messages {
+			cluster.Must(send.Wait(patient(t)))
+		}
 	}
-	cluster.Must(last.Wait(patient(t)))
 	var subscriptions []*shardline.Subscription
 	for i := range crowdReads / readsEach {
 		peer := open(fmt.Sprint("reader-", i), slog.New(log))
