@@ -15,8 +15,8 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/cli/apiclient"
-	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/test/rig/testnet"
@@ -130,7 +130,7 @@ func TestTailSaysOnceWhyItHasNotBegun(t *testing.T) {
 func TestAPeersFolderNamesItsAPIBeforeThatAnswers(t *testing.T) {
 	t.Parallel()
 	peer := newPeer(t, "a")
-	address, release, err := localnet.Reserve("")
+	address, release, err := ports.Reserve("")
 	check(err)
 	defer release.Close()
 	token, client := filepath.Join(peer.config, "token"), apiclient.Client{API: "http://" + address, Token: "secret"}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/keyfile"
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -98,7 +99,7 @@ func (p *plan) config(name, extension string) string { return p.path("config", n
 func (p *plan) note(err error) { p.err = cmp.Or(p.err, err) }
 
 func (p *plan) reserve(name, purpose string) string {
-	address, release, err := Reserve(p.Addresses[name+" "+purpose])
+	address, release, err := ports.Reserve(p.Addresses[name+" "+purpose])
 	if p.note(err); err == nil {
 		p.Addresses[name+" "+purpose], p.reserved = address, append(p.reserved, release)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/testnet"
 )
 
 func TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn(t *testing.T) {
@@ -25,12 +26,8 @@ func TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn(t *testing.T) {
 	key, err := keyfile.ReadOrCreate(flags.key)
 	check(err)
 	// The older map's port stays taken, and the newer one's is only found free.
-	var ports [2]net.Listener
-	for i := range ports {
-		ports[i], err = net.Listen("tcp", "127.0.0.1:0")
-		check(err)
-		defer ports[i].Close()
-	}
+	ports := [2]net.Listener{testnet.Listen(t), testnet.Listen(t)}
+	defer ports[0].Close()
 	draft := netmap.Map{Version: 1, Issuers: []identity.Key{identity.Of(network)}, Limits: netmap.DefaultLimits()}
 	draft.Shards = []netmap.Shard{{Seats: [netmap.Seats]string{"b0", "b1", "b2"}}}
 	draft.Bridges = []netmap.Bridge{{Name: "b0", Key: identity.Of(key), Address: ports[0].Addr().String()}}

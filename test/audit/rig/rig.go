@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -173,7 +174,7 @@ func (r *rig) equip(n *node) *node {
 }
 
 func (r *rig) reserve(preferred string) string {
-	address, release, err := localnet.Reserve(preferred)
+	address, release, err := ports.Reserve(preferred)
 	must(err)
 	r.closers = append(r.closers, release)
 	return address

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -175,7 +176,7 @@ func (c *Cluster) Leader(shard uint32) (leader *Node) {
 // FreeAddress returns a loopback address that stays free for the test.
 func FreeAddress(t testing.TB) string {
 	t.Helper()
-	address, release, err := localnet.Reserve("")
+	address, release, err := ports.Reserve("")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/base/memory"
+	"github.com/shardline/shardline/internal/base/ports"
 	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
@@ -73,11 +74,23 @@ func check(t T, err error) {
 	}
 }
 
-// Listen opens a loopback port.
+// Listen opens a loopback port. Until the test ends, no other test gets that port and the dials for a node that is down.
 func Listen(t T) net.Listener {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := ports.Reserve("")
 	check(t, err)
+	t.Cleanup(func() { _ = release.Close() })
+	return listenAt(t, address)
+}
+
+// listenAt waits, because a process that is being started holds a copy of every socket, even of one since closed.
+func listenAt(t T, address string) (listener net.Listener) {
+	t.Helper()
+	Eventually(t, "the port is free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
 	return listener
 }
 
@@ -145,11 +158,7 @@ func (n *Network) start(t T, i int) {
 func (n *Network) Restart(t T, i int, changes ...func(*bridge.Config)) {
 	t.Helper()
 	check(t, n.Bridges[i].Close())
-	Eventually(t, "the bridge's port is free", func() bool {
-		listener, err := net.Listen("tcp", n.Map.Bridges[i].Address)
-		n.configs[i].Listener = listener
-		return err == nil
-	})
+	n.configs[i].Listener = listenAt(t, n.Map.Bridges[i].Address)
 	for _, change := range changes {
 		change(&n.configs[i])
 	}

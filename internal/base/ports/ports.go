@@ -1,4 +1,5 @@
-package localnet
+// Package ports keeps loopback ports for nodes that stop and start.
+package ports
 
 import (
 	"errors"
