@@ -261,7 +261,12 @@ func TestAMendingThatCanNeverBeFlushedDoesNotHangTheStart(t *testing.T) {
 	options.Experimental.DisableIngestAsFlushable = nil
 	db, key := must(pebble.Open("/data/db", options)), p.keyOf("bees", p.ids["bees/1"])
 	ok(db.Set(key, nil, pebble.Sync))
-	ok(db.Excise(t.Context(), pebble.KeyRange{Start: key, End: append(slices.Clone(key), 0)}))
+	// The flush dies with Pebble's lock, which the excise may still be waiting for.
+	if err := events.unlessDead(func() error {
+		return db.Excise(t.Context(), pebble.KeyRange{Start: key, End: append(slices.Clone(key), 0)})
+	}); !errors.Is(err, errWedged) {
+		ok(err)
+	}
 	<-events.dead
 
 	files = files.CrashClone(vfs.CrashCloneCfg{})
