@@ -18,8 +18,6 @@ const (
 	// startTime is how long "the oldest that is kept" may wait for an answer. What expires after that is a gap.
 	startTime     = 5 * time.Second
 	liveTailBytes = 64 << 10
-	// leastShare of the room keeps the requests within what a link takes at once.
-	leastShare = 72 << 10
 	// An answer of over queuedBytes that takes queuedTime, besides round trips, has queued on the link.
 	queuedBytes = 16 << 10
 	queuedTime  = time.Second
@@ -40,8 +38,7 @@ func (p *Peer) Shards() int {
 func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, take func(*wire.Tailed, error)) error {
 	var wait uplink.ReadWait
 	began, atStart := time.Now(), after != nil && after.Stamp == 0 && !after.Begun
-	// A shard that has caught up keeps to its share of the room, so that many can be asked at once.
-	share, caughtUp := uint32(max(tailRoomBytes/max(p.Shards(), 1), leastShare)), after == nil
+	shards, caughtUp := max(p.Shards(), 1), after == nil
 	// cuts counts the answers in a row that left several messages. One is a burst, and more are a catch-up, which asks for ever more.
 	for cuts, tries := 0, (uplink.ReadTries{}); ; {
 		size := min(uint32(liveTailBytes)<<min(max(cuts-1, 0), 8), wire.MaxTailBytes)
@@ -50,7 +47,7 @@ func (p *Peer) Tail(ctx context.Context, shard uint32, after *wire.TailPlace, ta
 		}
 		request := &wire.Tail{Shard: shard, After: after, Bytes: size}
 		if caughtUp {
-			request.Bytes, request.Room = min(size, share/2), share
+			keepToShare(request, shards)
 		}
 		answer, err := p.askTail(ctx, request, &wait, tries.Standby)
 		problem, _ := errors.AsType[*wire.Problem](err)
@@ -92,10 +89,7 @@ func (p *Peer) askTail(ctx context.Context, request *wire.Tail, wait *uplink.Rea
 		return nil, denial
 	}
 	// Quiet shards' answers say nothing of the link's rate, so the requests that catch up have a room within the room.
-	bytes, rooms := int64(request.Bytes)+chain.MaxPayloadBytes, []*tailRoom{p.tailRoom}
-	if request.Room > 0 {
-		bytes = min(bytes, int64(request.Room))
-	}
+	bytes, rooms := heldBy(request), []*tailRoom{p.tailRoom}
 	if request.Bytes > liveTailBytes {
 		rooms = []*tailRoom{p.catchUpRoom, p.tailRoom}
 	}

@@ -15,7 +15,26 @@ const (
 	tailRoomBytes = 4 << 20
 	// mostWithheld leaves room for the largest answer.
 	mostWithheld = tailRoomBytes - wire.MaxTailBytes - chain.MaxPayloadBytes
+	// leastShare of the room keeps the requests within what a link takes at once.
+	leastShare = 72 << 10
+	// heldPerByte is what an ordinary request holds of the room for each byte that it is likely to bring. Live messages wait behind those.
+	heldPerByte = (liveTailBytes + chain.MaxPayloadBytes) / liveTailBytes
 )
+
+// keepToShare limits the request for a shard that has caught up, so that many can be asked at once.
+func keepToShare(request *wire.Tail, shards int) {
+	request.Room = uint32(max(tailRoomBytes/shards, leastShare)) / heldPerByte
+	request.Bytes = min(request.Bytes, request.Room/2)
+}
+
+// heldBy returns what a request takes of the room.
+func heldBy(request *wire.Tail) int64 {
+	most := int64(request.Bytes) + chain.MaxPayloadBytes
+	if request.Room == 0 {
+		return most
+	}
+	return min(most, int64(request.Room)*heldPerByte)
+}
 
 // tailRoom bounds the answers that all of a peer's tails wait for. Live messages wait behind those, so it
 // starts small, and is larger only while they come promptly.

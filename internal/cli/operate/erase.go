@@ -50,16 +50,28 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	for shard := range orders {
 		orders[shard] = []*wire.Erase{{User: user, Shard: uint32(shard)}}
 	}
-	return n.carryOut(ctx, orders)
+	if deleted, err = n.carryOut(ctx, orders); err != nil {
+		return deleted, err
+	}
+	// A force that came meanwhile found no note of this order. Any later one does.
+	if _, err := n.Survey(ctx, ""); err != nil {
+		return deleted, err
+	}
+	again, err := n.repeat(ctx, func(e erasure) bool { return e.User == user })
+	return deleted + again, err
 }
 
 // RepeatErasures deletes again what a force has brought back of the users who were erased from this folder.
 // Given a survey, it leaves out the shards that have no leader.
 func (n *Network) RepeatErasures(ctx context.Context, survey Survey) (deleted uint64, err error) {
+	return n.repeat(ctx, func(e erasure) bool { return survey == nil || survey.Leader(n.Map, e.Shard) != "" })
+}
+
+func (n *Network) repeat(ctx context.Context, chosen func(erasure) bool) (deleted uint64, err error) {
 	erasures, err := n.readErasures()
 	due := map[uint32][]*wire.Erasure{}
 	for _, e := range erasures {
-		if int(e.Shard) < len(n.Map.Shards) && e.Epoch < n.Map.Shards[e.Shard].Epoch && (survey == nil || survey.Leader(n.Map, e.Shard) != "") {
+		if e.due(n.Map) && chosen(e) {
 			due[e.Shard] = append(due[e.Shard], &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs})
 		}
 	}
@@ -103,7 +115,7 @@ func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted
 					users = []*wire.Erasure{last}
 				}
 				for _, one := range users {
-					done[shard] = append(done[shard], erasure{one.User, order.Shard, last.Epoch, one.ThroughMs})
+					done[shard] = append(done[shard], erasure{User: one.User, Shard: order.Shard, Epoch: last.Epoch, ThroughMs: one.ThroughMs})
 				}
 			}
 		})

@@ -56,11 +56,11 @@ func ledFor(t *testing.T, orders int, answer func(*wire.Erase) *wire.Erased) *Ne
 
 func TestAllErasuresAreRepeatedInOneOrder(t *testing.T) {
 	n := ledBy(t, &wire.Erased{Done: &wire.Erasure{Epoch: 2}})
-	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}, {"bob", 0, 0, 7}}); err != nil {
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5, false}, {"bob", 0, 0, 7, false}}); err != nil {
 		t.Fatal(err)
 	}
 	_, failed := n.RepeatErasures(t.Context(), nil)
-	if all, err := n.readErasures(); failed != nil || err != nil || !slices.Equal(all, []erasure{{"ada", 0, 2, 5}, {"bob", 0, 2, 7}}) {
+	if all, err := n.readErasures(); failed != nil || err != nil || !slices.Equal(all, []erasure{{"ada", 0, 2, 5, false}, {"bob", 0, 2, 7, false}}) {
 		t.Errorf("the folder has %+v: %v, %v", all, failed, err)
 	}
 }
@@ -77,7 +77,7 @@ func TestAnErasureIsNotedThoughItsLeaderDoesNotSayWhatItHasDone(t *testing.T) {
 
 func TestARepeatNamesAnOlderLeaderAtOnce(t *testing.T) {
 	n := ledBy(t, &wire.Erased{})
-	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}}); err != nil {
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5, false}}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := n.RepeatErasures(t.Context(), nil); !errors.Is(err, ErrOlderLeader) {
@@ -113,7 +113,7 @@ func TestAnOlderLeaderExcusesNoOtherShardsFailure(t *testing.T) {
 	defer silent.Close()
 	n.Map.Bridges[1].Address, n.Map.Bridges[2].Address = silent.Addr().String(), silent.Addr().String()
 	n.Map.Shards = append(n.Map.Shards, netmap.Shard{Seats: [netmap.Seats]string{"b1", "b2", "b1"}, Epoch: 2})
-	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5}, {"ada", 1, 1, 5}}); err != nil {
+	if err := n.noteErasures([]erasure{{"ada", 0, 1, 5, false}, {"ada", 1, 1, 5, false}}); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

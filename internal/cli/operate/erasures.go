@@ -13,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // erasuresFile keeps the orders to erase outside the shards, whose copies from before an order know nothing of it.
@@ -24,6 +25,26 @@ type erasure struct {
 	Shard     uint32 `json:"shard"`
 	Epoch     uint32 `json:"epoch"`
 	ThroughMs int64  `json:"through_ms"`
+	// Undone is set once the folder has given that epoch up, whose number may then be used again.
+	Undone bool `json:"undone,omitempty"`
+}
+
+// due reports whether the shard may have the messages back.
+func (e erasure) due(m *netmap.Map) bool {
+	return int(e.Shard) < len(m.Shards) && (e.Undone || e.Epoch < m.Shards[e.Shard].Epoch)
+}
+
+// undoErasures comes before the folder goes back to a map that lacks some of its forces.
+func (n *Network) undoErasures(m *netmap.Map) error {
+	all, err := n.readErasures()
+	var undone []erasure
+	for _, e := range all {
+		if shard := int(e.Shard); shard < min(len(m.Shards), len(n.Map.Shards)) && m.Shards[shard].Forced != n.Map.Shards[shard].Forced {
+			e.Undone = true
+			undone = append(undone, e)
+		}
+	}
+	return cmp.Or(err, n.noteErasures(undone))
 }
 
 func (n *Network) readErasures() (all []erasure, err error) {
@@ -52,9 +73,9 @@ func (n *Network) noteErasures(done []erasure) error {
 	if err != nil {
 		return err
 	}
-	all = append(all, done...)
-	slices.SortFunc(all, func(a, b erasure) int {
-		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.ThroughMs, a.ThroughMs), cmp.Compare(b.Epoch, a.Epoch))
+	all = slices.Concat(done, all)
+	slices.SortStableFunc(all, func(a, b erasure) int {
+		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Shard, b.Shard), cmp.Compare(b.ThroughMs, a.ThroughMs))
 	})
 	text, err := json.Marshal(slices.CompactFunc(all, func(a, b erasure) bool { return a.User == b.User && a.Shard == b.Shard }))
 	return cmp.Or(err, durable.WriteFile(filepath.Join(n.Dir, erasuresFile), text, 0o600))

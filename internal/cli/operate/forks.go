@@ -200,6 +200,9 @@ func (n *Network) rejoin(survey Survey, theirs side, confirmed bool, say func(st
 	if err := WriteMap(filepath.Join(n.Dir, droppedMapFile), n.Map); err != nil {
 		return err
 	}
+	if err := n.undoErasures(theirs.Map); err != nil {
+		return err
+	}
 	if err := n.store(theirs.Map); err != nil {
 		return err
 	}
