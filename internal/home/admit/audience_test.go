@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
 )
 
 // surgeRig has a channel whose habit is ten posts a second, in a network under full pressure.
@@ -192,5 +195,30 @@ func TestAFloodersSendsInDoubtFeelNoMorePressureThanOthers(t *testing.T) {
 		if r.clock += 100 * time.Millisecond; !r.post("mallory", "square", 15_000, true).saved() {
 			t.Fatalf("send %d was put off", i)
 		}
+	}
+}
+
+func TestASeatThatStartsInASurgeTakesWhatIsSavedForUsual(t *testing.T) {
+	r := newRig(nil)
+	r.follows, r.audience = true, 5000
+	const gap = 100 * time.Millisecond
+	for r.SetPressure(r.clock, 1); r.clock < 15*time.Second; r.clock += gap {
+		fields := chain.Fields{ID: chain.NewID(0, 0, 0, 1), User: fmt.Sprint("user", int(r.clock/gap)%5), Key: "k", Payload: zeros[:1024]}
+		run, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(nil, fields))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Applied(r.clock, &apply.Changes{Runs: []apply.ChannelRun{{Channel: "square", Run: run}}})
+	}
+	r.follows = false
+	for i := range 100 {
+		if r.clock += gap; !r.post(fmt.Sprint("user", i%5), "square", 1024, false).saved() {
+			t.Fatalf("post %d was refused at the rate that the last leader saved", i)
+		}
+	}
+	anyone := func() string { return fmt.Sprint(r.keys % 100) }
+	r.flood(time.Minute, anyone, false)
+	if saved := r.flood(5*time.Second, anyone, false); saved > 60 {
+		t.Errorf("a flood had %v posts a second saved", saved)
 	}
 }

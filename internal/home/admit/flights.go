@@ -199,6 +199,7 @@ func (d *Desk) Applied(now time.Duration, changes *apply.Changes) {
 
 // learnUse keeps a follower's accounts, so that it knows the floods if it comes to lead.
 func (d *Desk) learnUse(runs []apply.ChannelRun) {
+	d.rates.weather.Learn(d.now)
 	for _, saved := range runs {
 		c := d.channels.open(saved.Channel)
 		for seq := saved.Run.After() + 1; seq <= saved.Run.Through(); seq++ {

@@ -33,6 +33,12 @@ func (w *Weather) Set(now time.Duration, pressure float64) {
 	*w = Weather{pressure, w.calmAt(now), now}
 }
 
+// Learn is for a seat that sees what another has let in. Its first seconds count as calm, or one that starts in
+// a surge would know no habits, and as leader refuse nearly all.
+func (w *Weather) Learn(now time.Duration) {
+	w.calm, w.at = max(w.calmAt(now), min(now, leastSpan)), now
+}
+
 func (w *Weather) calmAt(now time.Duration) time.Duration {
 	if w.Pressure > 0 {
 		return w.calm
