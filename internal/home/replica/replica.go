@@ -99,10 +99,10 @@ type peer struct {
 	heardAt int
 	last    *savepb.Envelope
 	// steady counts the ticks for which it has been in touch and willing to lead.
-	steady             int
-	snapshotting       bool
-	appended, answered appended
-	chase              chase
+	steady                     int
+	snapshotting               bool
+	appended, probed, answered appended
+	chase                      chase
 }
 
 // Replica is one seat. Its methods are for one goroutine.

@@ -55,9 +55,14 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		}
 		if this.term == p.appended.term && this.after == p.appended.after && proto.Size(m) > largeProbeBytes && r.probes(to) {
 			// The first may still be crossing a narrow link. If it was lost, the answer to this brings the entries again.
+			if this == p.probed {
+				return
+			}
+			p.probed = this
 			m = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
+		} else {
+			p.appended = this
 		}
-		p.appended = this
 	}
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 		// An append that only tells of a commit gets the same answer as the last, which tells the leader nothing.
