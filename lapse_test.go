@@ -432,10 +432,16 @@ func TestAReadInAnOutageIsNotDeniedForAGrantThatHasBeenReplaced(t *testing.T) {
 
 func TestATailAndAPostAreDeniedWithin5sOfTheirGrantsEnd(t *testing.T) {
 	t.Parallel()
-	for _, backend := range []grantFunc{failing, hanging} {
+	for _, c := range []struct {
+		backend grantFunc
+		cut     time.Duration
+	}{{failing, time.Minute}, {hanging, time.Minute}, {failing, 0}} {
 		withPhone(t, func(t *testing.T, p *phone) {
-			p.setBackend(backend)
-			end := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time
+			p.setBackend(c.backend)
+			end, primary := must(access.Peek(*p.first.Load()))(t).ExpiresAt.Time, p.Status().Bridge
+			defer time.AfterFunc(time.Until(end)+c.cut, func() {
+				p.network.Cables.Cut(func(from, to string) bool { return from == primary || to == primary })
+			}).Stop()
 			must(0, p.AddGrant(must(access.Issue(p.network.Issuer, "ada", access.Grant{Identity: p.Status().Identity, Tail: true}, time.Now(), time.Until(end)))(t)))(t)
 			tail := must(p.Tail(t.Context(), shardline.TailNow))(t)
 			defer tail.Close()

@@ -16,10 +16,14 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K32](K32.md) | A force over long round trips delays delivery past 5 s |
 | [K33](K33.md) | Deliveries are late when four bridges split two and two |
 | [K34](K34.md) | A catch-up can take far longer than seconds |
+| [maps-midrefill-force-drops-deletion](maps-midrefill-force-drops-deletion.md) | After a force from a seat in mid-refill, a deletion can never be delivered |
+| [maps-thawed-leader-outlives-erasure](maps-thawed-leader-outlives-erasure.md) | A force from a thawed leader saves posts that a user made after being revoked and erased |
+| [peers-ts-pause-triples-picture](peers-ts-pause-triples-picture.md) | On a slow uplink with a large buffer, TypeScript sends an album's first picture three times |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
 | [record-force-breaks-complete-until](record-force-breaks-complete-until.md) | After a force, a message can appear before a `complete_until`, and a reader by time misses it |
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore serves expired messages again, for as long as the backup was old |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
+| [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
 
 ## Partly fixed
 
@@ -79,6 +83,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [bans-deletions-starve-reads](bans-deletions-starve-reads.md) | A few deletions a second in a channel stopped all its history reads and catch-ups |
 | [bans-failed-revoke-spares-fast-backend](bans-failed-revoke-spares-fast-backend.md) | While one shard was silent, `shardline revoke` spared a fast backend's grants in every shard |
 | [bans-file-never-trimmed](bans-file-never-trimmed.md) | The files of revocations only grew |
+| [bans-opened-backup-counts-as-whole](bans-opened-backup-counts-as-whole.md) | A restored bridge that was started twice vouched for its backup's revocations |
 | [bans-rejecting-firewall-excuses-shard](bans-rejecting-firewall-excuses-shard.md) | `revoke` succeeded while a running shard behind a rejecting firewall went on serving the user |
 | [bans-shared-file-loses-lines](bans-shared-file-loses-lines.md) | A bridge and `shardline revoke` that shared a file of revocations lost each other's lines |
 | [bans-wide-catch-up-crawls](bans-wide-catch-up-crawls.md) | After its first 2 s, a catch-up of many small channels brought one channel per quorum round |
@@ -155,19 +160,25 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [ledger-force-after-election-no-reset](ledger-force-after-election-no-reset.md) | After a force whose survivor had died just after an election, a reader after another shard's ID got no `reset` |
 | [ledger-second-lapse-denies-renewed-peer](ledger-second-lapse-denies-renewed-peer.md) | A Go peer whose grant lapsed twice within 30 s lost its subscriptions |
 | [ledger-second-restore-no-reset](ledger-second-restore-no-reset.md) | After a second restore from a later backup, a reader kept lost messages and never got saved ones |
+| [maps-erase-misses-force-of-finished-shard](maps-erase-misses-force-of-finished-shard.md) | `erase` succeeded though a shard that it had finished was forced meanwhile |
+| [maps-reused-epoch-skips-erasure](maps-reused-epoch-skips-erasure.md) | A force that was given up took its erasures with it |
 | [operator-backup-success-but-empty](operator-backup-success-but-empty.md) | `backup` printed success for a folder that the bridge then emptied |
 | [operator-check-passes-full-newcomer](operator-check-passes-full-newcomer.md) | `network check` passed with an added bridge's disk full, and `replace` retired a sound bridge for it |
 | [operator-check-passes-shards-cut](operator-check-passes-shards-cut.md) | `network check` passed while no message could cross between two shards |
 | [operator-empty-seat-keeps-damaged-data](operator-empty-seat-keeps-damaged-data.md) | A bridge that had started afresh with a map from before a force never deleted damaged data |
 | [operator-erase-crawls-in-limited-channel](operator-erase-crawls-in-limited-channel.md) | `erase` went at the pace of a channel's own limit, and used it up |
+| [operator-erase-held-to-user-limit](operator-erase-held-to-user-limit.md) | `erase` was held to one user's limit of posts, and to a flooded channel's bytes |
 | [operator-interrupted-change-stays-pending](operator-interrupted-change-stays-pending.md) | An interrupted change of the map stayed pending unseen, and `rebalance` then reported success |
 | [operator-move-beside-full-disk-stalls](operator-move-beside-full-disk-stalls.md) | With one bridge's disk full, `rebalance` moved a sound seat and stalled the shard |
 | [operator-old-tool-hides-dropped-issuer](operator-old-tool-hides-dropped-issuer.md) | A fork trusted a dropped issuer again if 0.3.0's tool had signed one of the maps |
+| [operator-older-leader-excuses-failed-erasure](operator-older-leader-excuses-failed-erasure.md) | During an upgrade, `network check` passed though a repeat of an erasure had failed |
 | [operator-reconcile-acts-without-yes](operator-reconcile-acts-without-yes.md) | `network reconcile` overwrote the folder's map without `--yes` |
 | [operator-reconcile-drops-force-that-ran](operator-reconcile-drops-force-that-ran.md) | `reconcile --yes` dropped a force that had run, on the word of one unseated bridge |
 | [operator-reconcile-misses-retired-bridges-fork](operator-reconcile-misses-retired-bridges-fork.md) | `reconcile` said "the map has not forked" while a retired bridge ran with a rival map |
 | [operator-refills-of-many-seats-never-end](operator-refills-of-many-seats-never-end.md) | A bridge with many seats on a narrow link never refilled |
+| [operator-repeated-replace-misleads](operator-repeated-replace-misleads.md) | Repeating an interrupted `replace` of a dead bridge said only that the map has no such bridge |
 | [operator-replace-keeps-old-copy](operator-replace-keeps-old-copy.md) | A running bridge that was replaced never deleted its copy of the messages |
+| [operator-restart-on-narrow-link-never-catches-up](operator-restart-on-narrow-link-never-catches-up.md) | A bridge on a narrow link never caught up after a plain restart |
 | [operator-restore-takes-older-backup](operator-restore-takes-older-backup.md) | A restore from two backups began from the older, and erased the newer |
 | [operator-restore-undoes-revocations](operator-restore-undoes-revocations.md) | A restore let revoked users back in, without a word |
 | [operator-restore-wipes-sound-shards](operator-restore-wipes-sound-shards.md) | The documented restore of one shard rolled every other shard back too |
@@ -179,6 +190,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [ops-unmarked-files-lock-out-sound-shard](ops-unmarked-files-lock-out-sound-shard.md) | One bridge that was down at the first start after 0.4.0 locked every peer out |
 | [page-counts-and-blank-channel](page-counts-and-blank-channel.md) | The chat page took deletion records for messages |
 | [page-double-click-deletes-two](page-double-click-deletes-two.md) | On the chat page, a double click on Delete also deleted the message above |
+| [peers-frozen-bridge-delays-tail-denial](peers-frozen-bridge-delays-tail-denial.md) | With its primary frozen, a lapsed Go peer's tail was denied after 11 to 13 s |
+| [peers-pause-in-appeal-denies](peers-pause-in-appeal-denies.md) | A Go peer that was suspended for 5 to 10 s just after its grant's end was denied 3 s after it woke |
+| [peers-tail-burst-delays-live](peers-tail-burst-delays-live.md) | A burst in many shards made a tailing peer's live messages 9 to 12 s late at 2 Mbit/s |
 | [phones-K4-order-across-restart](phones-K4-order-across-restart.md) | A TypeScript client's post was saved behind one of its next run |
 | [phones-cancel-then-close](phones-cancel-then-close.md) | `cancel` followed at once by `close` was rejected as `closed`, yet removed the post |
 | [phones-chdir-loses-posts](phones-chdir-loses-posts.md) | A FileStorage opened by a relative path lost posts after `chdir`, and overwrote another storage |
@@ -239,6 +253,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [stress-steady-load-refused](stress-steady-load-refused.md) | With 2,000 peers that get 6 lone posts a second, a quarter of the sends are refused for good |
 | [stress-user-places-failover](stress-user-places-failover.md) | A failover took a connected device's place, and locked it out while one bridge was down |
 | [surges-neighbours-pay-for-doubts-and-large-posts](surges-neighbours-pay-for-doubts-and-large-posts.md) | Beside a flood, a light user's large post starves, and the flooder's sends in doubt get neighbours refused |
+| [surges-restarted-leader-knows-no-habits](surges-restarted-leader-knows-no-habits.md) | A bridge that restarts in a surge and then leads refuses light users |
 | [tools-check-passes-unready-newcomer](tools-check-passes-unready-newcomer.md) | `network check` passed with an added bridge cut off from the others, and `replace` retired a sound bridge for it |
 | [tools-erase-skips-unswept](tools-erase-skips-unswept.md) | `erase` exited 0 while history still returned the user's text |
 | [tools-fork-keeps-expiring](tools-fork-keeps-expiring.md) | During a fork, one bridge deleted everyone's messages under a retention that had been turned off |

@@ -58,7 +58,12 @@ func (c watchedConn) Read(p []byte) (int, error) {
 	}
 }
 
-func (c watchedConn) Write(p []byte) (int, error) { return c.watch(c.Conn.Write, p, maxSilence) }
+func (c watchedConn) Write(p []byte) (int, error) {
+	count, err := c.watch(c.Conn.Write, p, maxSilence)
+	// The read of the answer is waiting already.
+	_ = c.SetReadDeadline(time.Now().Add(maxSilence - askTime))
+	return count, err
+}
 
 func (c watchedConn) watch(transfer func([]byte) (int, error), p []byte, limit time.Duration) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(limit))

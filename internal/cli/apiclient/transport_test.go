@@ -38,8 +38,9 @@ func freezingPeer(t *testing.T, parts ...string) Client {
 
 func TestARequestToAFrozenPeerEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
 		_, err := freezingPeer(t).Send(t.Context(), "a", "key", nil)
-		if !MayHaveSaved(err) || !strings.Contains(err.Error(), "silent for 45s") {
+		if !MayHaveSaved(err) || time.Since(began) != maxSilence || !strings.Contains(err.Error(), "silent for 45s") {
 			t.Error(err)
 		}
 	})

@@ -173,9 +173,10 @@ func (r *Renewal) endCall(now time.Duration) {
 // Heard notes a frame from a bridge. It needs the wall clock, as the driver's stops while a device sleeps.
 func (r *Renewal) Heard(now time.Duration, wall time.Time) {
 	silence := max(now-r.heardAt, wall.Sub(r.heardWall))
+	betweenDials := r.appealing() && silence <= deniedAwayTime && r.peer.WokeAt() <= r.heardAt
 	r.heardAt, r.heardWall = now, wall
 	r.noteOnline(now)
-	if silence <= awayTime || r.appealing() && silence <= deniedAwayTime {
+	if silence <= awayTime || betweenDials {
 		return
 	}
 	clear(r.tries)

@@ -230,3 +230,16 @@ func TestADenialFromBeforeAnAbsenceDoesNotCountAgainstANewGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallInAnAppealIsAnAbsenceAfter5s(t *testing.T) {
+	d := newDevice(0)
+	d.stayInTouch(time.Hour)
+	d.denied = true
+	d.deny()
+	d.stayInTouch(time.Second)
+	d.now += 7 * time.Second
+	d.wokeAt = d.now
+	if d.stayInTouch(appealTime - 2*time.Second); d.ended != 0 {
+		t.Error("the appeal ended early")
+	}
+}

@@ -261,7 +261,7 @@ func (u *Uplink) welcomed(now time.Duration, c *conn, welcome *wire.Welcome) {
 }
 
 func (u *Uplink) refused(now time.Duration, c *conn, problem *wire.Problem) {
-	if !u.primary.welcomed || c == &u.primary {
+	if !u.primary.welcomed || c == &u.primary || u.doubting && problem.Code == wire.Code_CODE_DENIED {
 		u.Refusal = problem
 	}
 	c.end = refused
