@@ -160,10 +160,18 @@ func TestAReadThatMeetsDamageIsAnswered(t *testing.T) {
 	c.awaitCleared(rotten)
 	// On a starved machine the mending can outlast a read's wait for it, and the reader then asks again.
 	c.await("a page", func() bool {
-		began := time.Now()
-		_, problem := rotten.host.Load().Page("club", 0, 0, 2)
-		if took := time.Since(began); problem != nil && (took < mendWait || !strings.Contains(problem.Detail, store.ErrRotten.Error())) {
-			t.Fatalf("after %v: %v", took, problem)
+		host, began, mendedInTime := rotten.host.Load(), time.Now(), make(chan bool, 1)
+		look := time.AfterFunc(mendWait/2, func() {
+			_, err := host.seat(0).disk.Page("club", 0, 2)
+			mendedInTime <- err == nil && time.Since(began) < mendWait*2/3
+		})
+		run, problem := host.Page("club", 0, 0, 2)
+		took, missed := time.Since(began), !look.Stop() && <-mendedInTime
+		if problem != nil && (missed || took < mendWait || !strings.Contains(problem.Detail, store.ErrRotten.Error())) {
+			t.Fatalf("after %v, with the table mended in time (%v): %v", took, missed, problem)
+		}
+		if problem == nil && (run.Len() != 2 || run.Record(1).ID() != ids[0] || run.Record(2).ID() != ids[1]) {
+			t.Fatalf("the page has %d messages, or the wrong ones", run.Len())
 		}
 		return problem == nil
 	})
