@@ -54,3 +54,16 @@ Nobody but their author has checked these.
 - The audit's `surges` and its byte limit.
 - `stress-refill-on-narrow-links-late` and `record-far-bridge-cut-late` have left only tests of models, with no deadline for a delivery.
 - One user for a crowd's devices. The second reader did not check this.
+
+## Second readers of the later changes
+
+Model-run readers compared most tests that were changed from 2e0afbd to 5445fb9 with their old forms, by reading.
+
+| test | verdict |
+| --- | --- |
+| The three TypeScript tests above | Stricter. The sender's is still weaker than its first form, which had 2 s on each link for a minute |
+| `revoked.test.ts` | An expected failure became three real cases. Its wait grew from 3 s to the promised 13 s; the model's test holds it to 1 s |
+| A flood of 14 times what a bridge takes, in `sendsim` | It passed for a while, then took 5.03 s and was excused together with a worse case. Each is now expected to fail by itself, with an upper bound |
+| `TestAReadThatMeetsDamageIsAnswered` | The old form was wrong, and the new one [too loose](store-read-meets-mending-swap.md). Its third form has had no second reader |
+
+Nobody but their author has read the changes to `post` in `helpers_test.go`, the crowd's fill, the set-up of one test in `mend_test.go`, or the mock in `transport_test.go`. No assertion was weakened in them.

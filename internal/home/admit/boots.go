@@ -38,6 +38,8 @@ const (
 	// repeatMs is what a sender may rest before it attempts again.
 	repeatMs   = 1000
 	maxAwaited = 32
+	// maxRoundTripMs leaves those who wait for a repeat time for their own delivery.
+	maxRoundTripMs = 3000
 )
 
 type boot struct {
@@ -108,7 +110,7 @@ func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
 // overtake every attempt of a far or slow device.
 func (r *runs) await(send *wire.Send, nowMs, toldMs int64) {
 	if len(r.awaited) < maxAwaited && !slices.ContainsFunc(r.awaited, func(due repeat) bool { return due.boot == send.Boot }) {
-		roundTripMs := min(2*max(nowMs-send.MadeMs, 0), apply.MaxLifetime.Milliseconds(), send.ExpiresMs-send.MadeMs)
+		roundTripMs := min(2*max(nowMs-send.MadeMs, 0), maxRoundTripMs, send.ExpiresMs-send.MadeMs)
 		r.awaited = append(r.awaited, repeat{send.Boot, toldMs, nowMs + roundTripMs + repeatMs})
 	}
 }

@@ -58,3 +58,13 @@ func TestADeadRunsAttemptHoldsUpNoSuccessorAndLaterRunsOnlyForAWhile(t *testing.
 		t.Error("a later run still waits for a repeat that is overdue")
 	}
 }
+
+func TestASlowUploadHoldsUpNoLaterRunForLong(t *testing.T) {
+	b := &boots{latest: newAccounts[runs]()}
+	if !b.try(2, 500, 500, 500) || b.try(1, -60_000, 0, 8000) {
+		t.Fatal("want the picture overtaken")
+	}
+	if !b.try(3, 8100, 12_100, 12_100) {
+		t.Error("a new run has waited for over 4 s")
+	}
+}

@@ -17,5 +17,13 @@ func expectLate(t *testing.T, bug string, took, limit time.Duration) {
 // At 14 and 21 times, the senders' first flights alone take seconds. Only the lateness is excused.
 func TestKnownTheFirstFlightsOfAFloodAreRefusedOrOnTime(t *testing.T) {
 	t.Parallel()
-	expectLate(t, "K26", max(starve(t, 2*ms), starve(t, 3*ms)), 5*second)
+	for cost, known := range map[time.Duration]time.Duration{2 * ms: 5500 * ms, 3 * ms: 10 * second} {
+		t.Run(cost.String(), func(t *testing.T) {
+			took := starve(t, cost)
+			if took > known {
+				t.Fatalf("a post took %v, which is later than is known", took)
+			}
+			expectLate(t, "K26", took, 5*second)
+		})
+	}
 }

@@ -1,0 +1,1 @@
+../../rigs/record/cluster.py
