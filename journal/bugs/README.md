@@ -25,6 +25,8 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [record-restore-brings-back-expired](record-restore-brings-back-expired.md) | A restore serves expired messages again, for as long as the backup was old |
 | [senders-repeated-deletion-names-message](senders-repeated-deletion-names-message.md) | After a 0.3.0 client's deletion, the same user's repeat is acknowledged with the message's own ID |
 | [surges-flooders-doubts-are-late](surges-flooders-doubts-are-late.md) | A flooder's sends that a fault puts in doubt are late, or end unknown |
+| [survivor-export-fails-after-giving-up](survivor-export-fails-after-giving-up.md) | Once a force has given up a bad block, no `export` finishes |
+| [survivor-one-bad-seat-stalls-forced-shard](survivor-one-bad-seat-stalls-forced-shard.md) | After a force, one dead or slow bridge stalls the shard beside two sound ones |
 
 ## Partly fixed
 
