@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,6 +139,8 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 	shard, seats := order.Shard, e.Map.Seated(order.Shard)
 	// epoch is the one in which everything before order.From has been deleted.
 	var epoch uint32
+	// refusal is the leader's latest since the last progress. The other seats say only that they do not lead.
+	var refusal error
 	for seat, movedAt := 0, time.Now(); ; {
 		answer, err := e.ask(ctx, seats[seat], order)
 		e.deleted.Add(answer.GetDeleted())
@@ -149,7 +152,7 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 			err = errors.New("it is in an older epoch")
 		}
 		if err == nil || answer.GetDeleted() > 0 {
-			movedAt = time.Now()
+			movedAt, refusal = time.Now(), nil
 		}
 		if err == nil {
 			forced := len(order.From) > 0 && answer.Done.GetEpoch() != epoch
@@ -160,8 +163,12 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 			}
 			continue
 		}
+		err = fmt.Errorf("shard %d may still have some: %s: %w", shard, seats[seat].Name, err)
+		if problem := answer.GetProblem(); problem != nil && problem.Code != wire.Code_CODE_UNAVAILABLE {
+			refusal = err
+		}
 		if ctx.Err() != nil || time.Since(movedAt) > erasePatience {
-			return nil, fmt.Errorf("shard %d may still have some: %s: %w", shard, seats[seat].Name, err)
+			return nil, cmp.Or(refusal, err)
 		}
 		seat = (seat + 1) % netmap.Seats
 		select {

@@ -122,3 +122,26 @@ func TestAnOlderLeaderExcusesNoOtherShardsFailure(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFailedErasureGivesTheLeadersReason(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	problems := make(chan *wire.Problem, 2)
+	problems <- wire.Problemf(wire.Code_CODE_DISK_FULL, "short of disk")
+	problems <- wire.Problemf(wire.Code_CODE_UNAVAILABLE, "does not lead")
+	n := ledFor(t, 3, func(*wire.Erase) *wire.Erased {
+		select {
+		case problem := <-problems:
+			return &wire.Erased{Problem: problem}
+		default:
+			giveUp()
+			return &wire.Erased{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "does not lead")}
+		}
+	})
+	for i := range n.Map.Bridges {
+		n.Map.Bridges[i].Key, n.Map.Bridges[i].Address = n.Map.Bridges[0].Key, n.Map.Bridges[0].Address
+	}
+	if _, err := n.carryOut(ctx, [][]*wire.Erase{{{User: "ada"}}}); err == nil || !strings.Contains(err.Error(), "b0: short of disk") {
+		t.Error(err)
+	}
+}
