@@ -81,3 +81,31 @@ func TestAShardWithOneFullDiskConfirmsReadsAfterItsLeaderDies(t *testing.T) {
 		b.setSpace(savepb.Space_SPACE_AMPLE)
 	})
 }
+
+// This is expected to fail. Only the stall is excused, and it must end when there is room.
+func TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader(t *testing.T) {
+	stalled := false
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		b.setSpace(savepb.Space_SPACE_EXHAUSTED)
+		w.run(time.Second)
+		w.save()
+		w.confirm(c)
+		// A purge does this.
+		forgotten := false
+		c.process.Core.ForgetLog(c.process.Core.Progress().Index, func(dropped bool) { forgotten = dropped })
+		w.must(5*time.Second, "b2 to drop its log", func() bool { return forgotten })
+		a.kill()
+		confirmed := false
+		for range 100 {
+			c.read(func() { confirmed = true })
+			w.run(100 * ms)
+		}
+		stalled = stalled || !confirmed
+		b.setSpace(savepb.Space_SPACE_AMPLE)
+		w.confirm(c)
+	})
+	if !stalled {
+		t.Fatal("the bug of journal/bugs/store-full-disk-behind-log-stops-reads.md has not shown")
+	}
+	t.Skip("expected to fail, see journal/bugs/store-full-disk-behind-log-stops-reads.md: no read was confirmed in 10 s")
+}
