@@ -135,7 +135,7 @@ func (d *Desk) Offer(now time.Duration, request Request) {
 func (d *Desk) Serve(now time.Duration) (more bool, err error) {
 	d.now = now
 	switch status := d.follow(); {
-	case status.Open:
+	case status.Open && !status.Unbacked:
 		if !d.serving {
 			d.serving, d.budget = true, inherit(now, d.log.Budget())
 		}
@@ -146,7 +146,7 @@ func (d *Desk) Serve(now time.Duration) (more bool, err error) {
 		d.openAt = now
 		d.TurnAway(problem(wire.Code_CODE_UNAVAILABLE, "the shard waits for its bridges' clocks to agree"))
 	case d.log.Leads():
-		// It is settling in or handing over.
+		// It is settling in, handing over or waiting for a follower's word.
 		d.openAt = now
 	default:
 		d.openAt, d.aging = now, nil

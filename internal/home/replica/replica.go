@@ -86,6 +86,8 @@ type Status struct {
 	Untimed bool
 	// Open is set on a settled leader that knows the time and is not handing over. It takes proposals.
 	Open bool
+	// Unbacked is set on a leader that cannot tell whether it still has a follower. Sends must wait.
+	Unbacked bool
 }
 
 // peer is what a seat knows of another.
@@ -136,6 +138,8 @@ type Replica struct {
 	reads reads
 	clock clock
 	pace  pace
+
+	backing backing
 
 	ticks  int
 	space  savepb.Space
@@ -215,6 +219,7 @@ func (r *Replica) Status() Status {
 		status.Settled = status.Leader == r.config.Seat && r.progress.Term == status.Term
 		status.Untimed = status.Leader == r.config.Seat && r.clock.unsure()
 		status.Open = status.Settled && !status.Untimed && raftStatus.LeadTransferee == raft.None && r.doubt == ""
+		status.Unbacked = status.Leader == r.config.Seat && r.unbacked()
 	}
 	return status
 }

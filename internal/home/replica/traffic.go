@@ -145,6 +145,7 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 
 func (r *Replica) hear(from int, e *savepb.Envelope) {
 	r.peers[from].heardAt, r.peers[from].last = r.ticks, e
+	r.noteWord()
 	if r.clock.sample(from, e); r.clock.woken() {
 		// This envelope may confirm a read, whose answer must have the new time.
 		r.Now()
