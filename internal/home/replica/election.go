@@ -140,6 +140,7 @@ func (r *Replica) tickElection() {
 	if r.diskTakes(slow) {
 		r.vote.slowUntil = r.clock.elapsed + reluctantTime
 	}
+	r.tickLateness()
 	switch {
 	case r.Leads():
 		r.tickLeader()
@@ -157,7 +158,7 @@ func (r *Replica) tickLeader() {
 	for _, seat := range r.others() {
 		p := &r.peers[seat]
 		heardAt = max(heardAt, p.heardAt)
-		if p.steady++; !r.inTouch(seat) || p.last.Fitness != savepb.Fitness_FITNESS_WILLING {
+		if p.steady++; !r.inTouch(seat) || p.last.Fitness != savepb.Fitness_FITNESS_WILLING || r.wouldLeadLate(seat) {
 			p.steady = min(p.steady, 0)
 		}
 		handing = handing || p.steady < 0
@@ -191,7 +192,7 @@ func (r *Replica) handOver() {
 	r.eachFollower(func(seat int, progress tracker.Progress) {
 		p := &r.peers[seat]
 		if !r.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
-			progress.Match < r.vote.committed {
+			progress.Match < r.vote.committed || r.wouldLeadLate(seat) && r.fitness() != savepb.Fitness_FITNESS_UNFIT {
 			return
 		}
 		relieves := heir == Nobody && p.last.Recovered && r.diskTakes(stuckTicks)

@@ -105,6 +105,7 @@ type peer struct {
 	snapshotting               bool
 	appended, probed, answered appended
 	chase                      chase
+	lateness                   lateness
 }
 
 // Replica is one seat. Its methods are for one goroutine.
@@ -241,6 +242,9 @@ func (r *Replica) Leads() bool { return r.leader() == r.config.Seat }
 func (r *Replica) others() [netmap.Seats - 1]int {
 	return [...]int{(r.config.Seat + 1) % netmap.Seats, (r.config.Seat + 2) % netmap.Seats}
 }
+
+// third returns the seat that is neither this one nor another.
+func (r *Replica) third(other int) int { return r.others()[0] + r.others()[1] - other }
 
 func raftID(seat int) uint64 { return uint64(seat + 1) }
 func seatOf(id uint64) int   { return int(id) - 1 }

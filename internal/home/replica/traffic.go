@@ -95,8 +95,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 // needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
 // read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
 func (r *Replica) needsToCommit(seat int, after uint64) bool {
-	third := r.others()[0] + r.others()[1] - seat
-	return r.Full() && (after >= r.Committed() || r.ticks-r.peers[third].heardAt >= quorumTicks)
+	return r.Full() && (after >= r.Committed() || r.ticks-r.peers[r.third(seat)].heardAt >= quorumTicks)
 }
 
 // Receive takes an envelope from the holder of a seat.
@@ -176,7 +175,7 @@ func (r *Replica) step(from int, e *savepb.Envelope, m *raftpb.Message) {
 	// A seat that applies more slowly than it logs must not grow without end. The leader sends again.
 	swamped := len(m.Entries) > 0 && m.GetType() == raftpb.MsgApp && len(r.applying) > 0 &&
 		r.log.bytes > r.mostBytes
-	if swamped || !r.mayStep(from, m) {
+	if swamped || r.ignores(from, m.GetTerm()) || !r.mayStep(from, m) {
 		return
 	}
 	if after := r.stepRaft(m); seatOf(after.Lead) == from && m.GetTerm() == after.GetTerm() {

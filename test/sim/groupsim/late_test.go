@@ -1,0 +1,107 @@
+package groupsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// congest lets a queue of up to 8 s grow on each link for as long as it is overloaded, and drain afterwards. Nothing is lost.
+func (w *world) congest(overloaded func(from, to *bridge) bool) {
+	var queues [bridges][bridges]struct{ wait, at time.Duration }
+	w.intercept = func(from, to *bridge, e *savepb.Envelope) bool {
+		q := &queues[from.number][to.number]
+		if overloaded(from, to) {
+			q.wait = min(q.wait+min(w.now-q.at, replica.TickInterval)/2, 8*time.Second)
+		} else {
+			q.wait = max(q.wait-(w.now-q.at), 0)
+		}
+		if q.at = w.now; q.wait > 0 {
+			w.after(q.wait+w.delay, func() { to.receive(from, e) })
+		}
+		return q.wait > 0
+	}
+}
+
+func (w *world) highestTerm() (term uint64) {
+	for _, b := range w.seated() {
+		term = max(term, b.status().Term)
+	}
+	return term
+}
+
+func TestALeaderBehindAnOverloadedLinkIsReplaced(t *testing.T) {
+	for name, overloaded := range map[string]func(narrow, from, to *bridge) bool{
+		"inwards":   func(narrow, _, to *bridge) bool { return to == narrow },
+		"outwards":  func(narrow, from, _ *bridge) bool { return from == narrow },
+		"both ways": func(narrow, from, to *bridge) bool { return from == narrow || to == narrow },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, conditions := range []weather{fair, faraway} {
+				script(t, conditions, func(w *world, a, b, c *bridge) {
+					term := a.status().Term
+					w.congest(func(from, to *bridge) bool { return overloaded(a, from, to) })
+					w.must(10*time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+					if loss := (replica.Loss{Term: term, Reason: replica.Late}); !slices.Contains(b.losses, loss) || !slices.Contains(c.losses, loss) {
+						broken("the followers say %v and %v", b.losses, c.losses)
+					}
+					for range 30 {
+						w.saveWithin(500 * ms)
+						w.run(2 * time.Second)
+					}
+					if w.highestTerm() != term+1 {
+						broken("term %d was followed by term %d", term, w.highestTerm())
+					}
+					w.congest(func(_, _ *bridge) bool { return false })
+					w.must(20*time.Second, "b0 to lead again", func() bool { return w.leader() == a })
+				})
+			}
+		})
+	}
+}
+
+func TestALateLeaderStaysWhereNoSeatIsBetter(t *testing.T) {
+	for name, prepare := range map[string]func(w *world, a, b, c *bridge){
+		"every link is slow": func(w *world, _, _, _ *bridge) {
+			for step := range time.Duration(30) {
+				w.after(step*200*ms, func() { w.delay += 50 * ms })
+			}
+		},
+		"one follower is prompt": func(w *world, a, b, _ *bridge) {
+			w.congest(func(from, to *bridge) bool { return from == a && to == b })
+		},
+		"one follower is dead": func(w *world, a, _, c *bridge) {
+			c.kill()
+			w.congest(func(_, to *bridge) bool { return to == a })
+		},
+		"one follower's disk is full": func(w *world, a, _, c *bridge) {
+			c.setSpace(savepb.Space_SPACE_EXHAUSTED)
+			w.congest(func(_, to *bridge) bool { return to == a })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, fair, func(w *world, a, b, c *bridge) {
+				term := a.status().Term
+				prepare(w, a, b, c)
+				w.never(time.Minute, "a later term began", func() bool { return w.highestTerm() != term })
+				c.start()
+				c.setSpace(savepb.Space_SPACE_AMPLE)
+			})
+		})
+	}
+}
+
+// Only a try shows that the next leader does no better.
+func TestLinksThatEveryLeaderOverloadsCauseEverFewerElections(t *testing.T) {
+	script(t, fair, func(w *world, _, _, _ *bridge) {
+		w.congest(func(from, _ *bridge) bool { return from.process.Core.Leads() })
+		w.run(2 * time.Minute)
+		term := w.highestTerm()
+		if w.run(3 * time.Minute); term > 5 || w.highestTerm() > term+1 {
+			broken("it was term %d after 2 minutes, and %d after 5", term, w.highestTerm())
+		}
+	})
+}
