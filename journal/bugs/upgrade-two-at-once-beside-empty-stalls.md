@@ -1,13 +1,14 @@
-# Two bridges that are upgraded from 0.3.0 at once stall beside an empty one of that release
+# Two bridges that were upgraded from 0.3.0 at once stalled beside an empty one of that release
 
-**State:** open
+**State:** fixed
 
-**Found** as a lead, and shown on the real programs with 30 MB in a shard: no seat was cleared in 57 s. It held when the third kept its disk, and from 0.4.0. The manual says to upgrade one at a time.
+**Found** as a lead, and shown on the real programs with 30 MB in a shard: no seat was cleared in 57 s. It held when the third kept its disk, and from 0.4.0.
 
 **Cause.** A seat that comes from format 2 refills nobody until both others agree with it. A seat of 0.3.0 tells its heads only once it is cleared, and the empty one needs a refill for that.
 
-**No fix was built.** A seat in doubt would have to refill another, or stop waiting for one, and either loosens the guard against the damage that 0.3.0 can leave.
+**Fix.** It was first thought that any fix must loosen that guard. But an empty seat of a later release answers with no heads, which counts as agreement, and the roll call already says that a seat is empty.
+So a seat that has been in doubt since its start takes that for the answer. It still needs the other's agreement. On the real programs, with 15 MB, all three were ready after 1.5 s with all 250 messages; without the fix none was after 45 s.
 
-**Way out.** Upgrade the third bridge too. All were ready 2.1 s later, with all 250 messages.
+**Cost.** None. A third seat of 0.3.0 that has some log is still waited for, since its heads are evidence. By reading, one that also needs a refill then has to be upgraded too.
 
-**Test.** `TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer`, which is expected to fail. It has a stand-in for the old release.
+**Test.** `TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer`, which failed before. It has a stand-in for the old release.

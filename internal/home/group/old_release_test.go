@@ -4,9 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -39,7 +37,6 @@ func acceptAsOldRelease(h *Host, outer *link.Link) {
 	pass(outer, inner)
 }
 
-// This is expected to fail. Only the stall is excused, and the third bridge's upgrade must end it.
 func TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer(t *testing.T) {
 	t.Parallel()
 	c := startOnDisk(t, 3)
@@ -54,19 +51,5 @@ func TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer(t *testing.T) {
 	must(0, os.RemoveAll(empty.dir))
 	empty.old.Store(true)
 	c.start(c.nodes...)
-	c.await("the empty seat's roll call", func() bool {
-		status := empty.host.Load().Status()[0]
-		return status.Cleared || status.Waiting == replica.WaitingForLog
-	})
-	time.Sleep(3 * mendRest)
-	stalled := !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.Load().Status()[0].Cleared })
-
-	c.stop(empty)
-	empty.old.Store(false)
-	c.start(empty)
 	c.wantHistory("club", ids, c.nodes...)
-	if !stalled {
-		t.Fatal("the bug of journal/bugs/upgrade-two-at-once-beside-empty-stalls.md has not shown")
-	}
-	t.Skip("expected to fail, see journal/bugs/upgrade-two-at-once-beside-empty-stalls.md: no seat was cleared")
 }

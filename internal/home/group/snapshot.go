@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -173,11 +174,13 @@ func (t transfer) finish(epoch uint32, refill *store.Refill) error {
 	return t.endTurn(marks, view.Progress)
 }
 
-// ask runs a question about another seat in the loop, and waits for the answer.
-func (t transfer) ask(question func(from int) bool) bool {
+func (t transfer) ask(question func(from int) bool) bool { return t.askAbout(t.link.Remote, question) }
+
+// askAbout runs a question about another seat in the loop, and waits for the answer.
+func (s *seat) askAbout(key identity.Key, question func(from int) bool) bool {
 	answer := make(chan bool, 1)
-	return t.do(func() {
-		from := t.seatOf(t.link.Remote)
+	return s.do(func() {
+		from := s.seatOf(key)
 		answer <- from != replica.Nobody && question(from)
 	}) && <-answer
 }

@@ -77,6 +77,9 @@ func (r *Replica) Drain() {
 // seat logs and votes, but answers nothing, and leads only if no other can, without taking proposals.
 func (r *Replica) Doubt(waiting string) { r.doubt = waiting }
 
+// CameEmpty reports whether another seat had no log at the last roll call between the two.
+func (r *Replica) CameEmpty(seat int) bool { return r.peers[seat].cameEmpty }
+
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
 func (r *Replica) Disconnected(seat int) { r.endLease(seat, LinkClosed) }
 

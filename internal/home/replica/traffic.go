@@ -129,6 +129,9 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 	if e.Boot != r.peers[from].boot {
 		return
 	}
+	if e.GetCall() != nil && e.GetCall().LastIndex == 0 || e.GetAnswer() != nil && e.GetAnswer().LastIndex == 0 {
+		r.peers[from].cameEmpty = true
+	}
 	if term := e.GetPulse(); term != 0 {
 		r.takePulse(from, term)
 		return
