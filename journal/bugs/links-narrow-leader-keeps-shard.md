@@ -1,13 +1,21 @@
-# A leader behind an overloaded link keeps its shards, and their posts fail beside two sound bridges
+# A leader behind an overloaded link kept its shards, and their posts failed beside two sound bridges
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of [the catch-up's fix](operator-restart-on-narrow-link-never-catches-up.md), which made it worse. The link into one bridge narrows to 2 Mbit/s under 3.2 Mbit/s of posts.
-It keeps the lead for 20 s to over a minute, and small posts end unknown. Before that fix they took up to 6 s, and reads failed in both. With the link out of it narrowed, posts failed before too.
+It kept the lead for 20 s to over a minute, and small posts ended unknown. With the link out of it narrowed, posts failed before that fix too.
 
-**Cause.** The followers' answers come seconds late but steadily, and a leader resigns only on silence. An unanswered ping used to close the link.
+**Cause.** The followers' answers come seconds late but steadily, and only silence ended a lead. An unanswered ping used to close the link.
 
-**Tried.** I denied the late pings' grace to a bridge that leads any shard. The find still failed, and the catch-up's test did in 3 of 10 runs, so I took that back. A leader should go by the age of its followers' answers.
-The catch-up's fix stays: without it a restarted bridge never returned, even with no load.
+**Fix.** Envelopes already tell the round trip. A follower whose round trip to the leader has been over 2 s for a second sends the other follower bare envelopes. If that one does the same, their own round trip is under 0.75 s, and both could lead,
+they ignore the leader for 2 s and elect one of themselves. With the link in or out narrowed, the tester's scripts now have no failed post or read. The slowest post took 2.8 s.
 
-**Test.** `test/known/run links-narrow-leader-keeps-shard`, which is expected to fail.
+A bridge with a narrow way out looks sound once it no longer leads. So the two pass it over for 1 minute, and for 4 and then 16 after relapses. Nor do they depose another leader with its help meanwhile, which ends the elections where every leader overloads its links.
+
+**What failed.** Denying the late pings' grace to a bridge that leads: the find still failed, and the catch-up's test did in 3 of 10 runs.
+Letting the leader go by the age of its answers was dropped unbuilt. Raft's handover needs a round trip of under a second, and the leader cannot know whether the others would do better.
+
+**Cost.** Each such try of a first seat whose link is still narrow delays posts and reads again, by up to 2.5 s and 6 s in the script. A second bridge whose link narrows while the first is passed over keeps the lead until that ends.
+A leader whose round trips stay under 2 s is kept, although reads give up after 1 s. Both followers must have this release.
+
+**Test.** `TestALeaderBehindAnOverloadedLinkIsReplaced`, which failed first, `TestALateLeaderStaysWhereNoSeatIsBetter` and `TestLinksThatEveryLeaderOverloadsCauseEverFewerElections`.
