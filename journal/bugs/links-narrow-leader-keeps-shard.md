@@ -15,7 +15,7 @@ A bridge with a narrow way out looks sound once it no longer leads. So the two p
 **What failed.** Denying the late pings' grace to a bridge that leads: the find still failed, and the catch-up's test did in 3 of 10 runs.
 Letting the leader go by the age of its answers was dropped unbuilt. Raft's handover needs a round trip of under a second, and the leader cannot know whether the others would do better.
 
-**Cost.** Each such try of a first seat whose link is still narrow delays posts and reads again, by up to 2.5 s and 6 s in the script. A second bridge whose link narrows while the first is passed over keeps the lead until that ends.
+**Cost.** Each such try of a first seat whose link is still narrow delays posts and reads again. Until the first election the script had them wait up to 2.5 s and 6 s. A second bridge whose link narrows while the first is passed over keeps the lead until that ends.
 A leader whose round trips stay under 2 s is kept, although reads give up after 1 s. Both followers must have this release.
 
 **Test.** `TestALeaderBehindAnOverloadedLinkIsReplaced`, which failed first, `TestALateLeaderStaysWhereNoSeatIsBetter` and `TestLinksThatEveryLeaderOverloadsCauseEverFewerElections`.

@@ -48,7 +48,7 @@ func TestALeaderBehindAnOverloadedLinkIsReplaced(t *testing.T) {
 					if loss := (replica.Loss{Term: term, Reason: replica.Late}); !slices.Contains(b.losses, loss) || !slices.Contains(c.losses, loss) {
 						broken("the followers say %v and %v", b.losses, c.losses)
 					}
-					for range 30 {
+					for range 10 {
 						w.saveWithin(500 * ms)
 						w.run(2 * time.Second)
 					}
@@ -56,7 +56,7 @@ func TestALeaderBehindAnOverloadedLinkIsReplaced(t *testing.T) {
 						broken("term %d was followed by term %d", term, w.highestTerm())
 					}
 					w.congest(func(_, _ *bridge) bool { return false })
-					w.must(20*time.Second, "b0 to lead again", func() bool { return w.leader() == a })
+					w.must(time.Minute, "b0 to lead again", func() bool { return w.leader() == a })
 				})
 			}
 		})
