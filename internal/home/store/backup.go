@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -121,6 +123,39 @@ func (f *Folder) isBackup() (bool, error) {
 	}
 	return err == nil, err
 }
+
+// checkManifest finds a backup whose manifest has lost its last record. Pebble takes that for a crash, and would
+// delete the tables of the last flush. No crash has touched a backup, unless an earlier start has left its lock there.
+func (f *Folder) checkManifest(path string, names []string, events *events) error {
+	var newest uint64
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, ".sst"), 10, 64); err == nil {
+			newest = max(newest, number)
+		}
+	}
+	if newest == 0 || slices.Contains(names, "LOCK") {
+		return nil
+	}
+	options := tuned(lockless{f.fs}, events)
+	options.ReadOnly = true
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		return err
+	}
+	levels, err := db.SSTables()
+	if err := errors.Join(err, db.Close()); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return uint64(table.BackingSSTNum) == newest }) {
+		return fmt.Errorf("the backup's manifest does not name its newest table, %06d.sst", newest)
+	}
+	return nil
+}
+
+// lockless opens a database and leaves no lock file in it. The folder's lock covers it.
+type lockless struct{ vfs.FS }
+
+func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // checkNew keeps a restore that went wrong from passing for an empty folder, from which a forced
 // shard would begin without its messages.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,6 +26,59 @@ func TestABackupCopiedWithoutItsLogFilesKeepsItsMessages(t *testing.T) {
 	}
 	if head := must(open(t, files, "/backup").Head("club")); head.ID != id {
 		t.Errorf("the restored channel ends at seq %d", head.ID.Seq())
+	}
+}
+
+// Pebble takes a bad last record of a manifest for a crash's, and opens what the flush before had left.
+func TestABackupWithADamagedManifestIsWholeOrRefused(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	s := open(t, files, "/data")
+	s.save("club", "a", nil)
+	ok(s.store.Backup("/sunday"))
+	last := s.save("club", "b", nil)
+	ok(s.store.Backup("/monday"))
+	names := must(files.List("/monday/db"))
+	path := "/monday/db/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") })]
+	sound := must(io.ReadAll(must(files.Open(path))))
+	for at := 0; at < len(sound); at += 7 {
+		flipped := slices.Clone(sound)
+		flipped[at] ^= 1
+		for fault, manifest := range map[string][]byte{"flipped": flipped, "cut": sound[:at]} {
+			host := files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			must(must(host.Create(path, vfs.WriteCategoryUnspecified)).Write(slices.Clone(manifest)))
+			folder := must(Lock(host, "/monday"))
+			// The second start follows one that was killed before it had set the database aside.
+			for range 2 {
+				restored, err := folder.Open(network, quiet)
+				if errors.Is(err, ErrDamaged) {
+					continue
+				}
+				shard, _, err := must(restored, err).Load(7)
+				if head := must(must(shard, err).Head("club")); head.ID != last {
+					t.Fatalf("%s at %d of %d: the restored channel ends at seq %d", fault, at, len(sound), head.ID.Seq())
+				}
+				ok(restored.Close())
+			}
+		}
+	}
+}
+
+func TestTablesThatARestoreHasNoNeedOfAreNoDamage(t *testing.T) {
+	for cause, strays := range map[string][]string{
+		"an earlier backup in the same place": {"000001.sst"},
+		"a first start that was killed":       {"LOCK", "000999.sst"},
+		"a copy through macOS":                {"._000999.sst"},
+	} {
+		files := vfs.NewMem()
+		s := open(t, files, "/data")
+		id := s.save("club", "a", nil)
+		ok(s.store.Backup("/backup"))
+		for _, name := range strays {
+			ok(must(files.Create("/backup/db/"+name, vfs.WriteCategoryUnspecified)).Close())
+		}
+		if head := must(open(t, files, "/backup").Head("club")); head.ID != id {
+			t.Errorf("after %s, the restored channel ends at seq %d", cause, head.ID.Seq())
+		}
 	}
 }
 

@@ -77,7 +77,12 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	options.Experimental.CompactionScheduler = events.compactions
 	var db *pebble.DB
 	err = events.unlessDead(func() (err error) {
-		db, err = pebble.Open(path, options)
+		if restored {
+			err = f.checkManifest(path, names, events)
+		}
+		if err == nil {
+			db, err = pebble.Open(path, options)
+		}
 		return err
 	})
 	if errors.Is(err, errWedged) {
