@@ -23,7 +23,9 @@ type TailEvent struct {
 	Message Message
 	Shard   int
 	// Through is set with EventReset and EventExpired. The shard goes on with the messages whose IDs sort after it.
-	Through  ID
+	Through ID
+	// GivenUp is set with EventExpired if the messages were lost to damage in a force, so that no tail can have them.
+	GivenUp  bool
 	Progress Progress
 	// Err is the cause of EventStalled.
 	Err error
@@ -210,7 +212,7 @@ func (t *Tail) step() TailEvent {
 	case answer.Undone:
 		event.Kind, event.Through = EventReset, through
 	case answer.Expired:
-		event.Kind, event.Through = EventExpired, through
+		event.Kind, event.Through, event.GivenUp = EventExpired, through, answer.GivenUp
 	case len(answer.Messages) > 0:
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
 		event.Kind, event.Message, answer.Messages = EventMessage, messageOf(string(channel), record), rest

@@ -80,6 +80,10 @@ func (e *export) notice(event shardline.TailEvent) {
 	case shardline.EventReset:
 		e.fail(fmt.Errorf("shard %d was restored during the export; run it again", event.Shard))
 	case shardline.EventExpired:
+		if event.GivenUp {
+			e.note("shard %d lacks some messages up to %s, which a force gave up as damaged", event.Shard, event.Through.Time().Format(time.RFC3339))
+			return
+		}
 		e.fail(fmt.Errorf("the export is cut short, since retention has overtaken it in shard %d, up to %s; give it a faster output, or raise the retention",
 			event.Shard, event.Through.Time().Format(time.RFC3339)))
 	case shardline.EventStalled:

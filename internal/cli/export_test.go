@@ -15,3 +15,11 @@ func TestAnExportWithAGapFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportGoesOnPastWhatAForceHasGivenUp(t *testing.T) {
+	ctx, fail := context.WithCancelCause(t.Context())
+	defer fail(nil)
+	if (&export{fail: fail}).notice(shardline.TailEvent{Kind: shardline.EventExpired, GivenUp: true}); ctx.Err() != nil {
+		t.Error(context.Cause(ctx))
+	}
+}

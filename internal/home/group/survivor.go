@@ -48,10 +48,10 @@ func (s *seat) followForce() {
 	}
 }
 
-// queueCheck comes after the entries that the core has handed out.
+// queueCheck comes after the entries that the core has handed out, and after a snapshot, whose staged records it would drop.
 func (s *seat) queueCheck() {
 	s.followForce()
-	if c := s.check.Load(); c != nil && !c.queued {
+	if c := s.check.Load(); c != nil && !c.queued && !s.core.Rebuilding() {
 		c.queued = true
 		s.jobs.put(stateJob{check: c})
 	}

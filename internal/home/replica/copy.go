@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
@@ -77,3 +78,8 @@ func (r *Replica) DueEpoch() uint32 {
 // Withhold says why no epoch can start from this seat's copy, or "" if one can. A survivor waits for that
 // before it begins one, and shows it afterwards until another seat has refilled.
 func (r *Replica) Withhold(reason string) { r.withheld = reason }
+
+// Rebuilding reports whether a Write with a Rebuild has yet to be done.
+func (r *Replica) Rebuilding() bool {
+	return slices.ContainsFunc(r.writing, func(w *Write) bool { return w.Rebuild != nil })
+}

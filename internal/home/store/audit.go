@@ -23,6 +23,8 @@ type audit struct {
 	// inherited is set for what an earlier release may have stored, where all three seats may have saved a key twice.
 	inherited bool
 	owed      []owedKey
+	// erased, unless it is nil, collects the erased messages whose deletions have yet to come.
+	erased map[Post]bool
 }
 
 // owedKey is an ID that the index of send keys must have.
@@ -77,6 +79,9 @@ func (a *audit) follow(l leg) error {
 		for after = run.After(); after < run.Through(); after++ {
 			record := run.Record(after + 1)
 			a.owed = append(a.owed, owedKey{hashName(nameOf(l.name, record)), record.ID(), l.name})
+			if delete(a.erased, Post{l.name, record.Deletes()}); a.erased != nil && record.Erased() {
+				a.erased[Post{l.name, record.ID()}] = true
+			}
 		}
 		if len(a.owed) >= maxOwed {
 			if err := a.findKeys(); err != nil && !errors.Is(err, ErrRotten) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,5 +84,36 @@ func TestAForceKeepsTheDeletionsInTheRestOfTheLog(t *testing.T) {
 	}
 	if run := must(survivor.Page("club", 0, 4)); run.Record(3).Deletes() != run.Record(2).ID() || run.Record(4).Deletes() != applied {
 		t.Errorf("the deletions name %v", run.Deleted())
+	}
+}
+
+func TestAForceSavesTheDeletionOfEachMessageThatIsErasedWithoutOne(t *testing.T) {
+	leader, survivor := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	var ids []chain.ID
+	for index := uint64(1); index <= 4; index++ {
+		leader.commit(slowEntry(index, "club", 0))
+		ids = append(ids, survivor.commit(slowEntry(index, "club", 0)).ID)
+	}
+	applied, logged := deletion(5, "ada", false, ids[0]), deletion(6, "ada", false, ids[1])
+	survivor.commit(applied)
+	for _, entry := range []*raftpb.Entry{applied, logged, deletion(7, "ada", false, ids[2])} {
+		leader.commit(entry)
+	}
+	for seq := uint64(6); seq <= 7; seq++ {
+		ok(survivor.Stage(0, "club", must(leader.Page("club", seq-1, seq))))
+	}
+	must(survivor.CheckTables(t.Context()))
+	ok(survivor.Prove(t.Context()))
+	// The refill has yet to hear of the force.
+	leader.commit(deletion(8, "ada", false, ids[3]))
+	if survivor.Stage(0, "club", must(leader.Page("club", 5, 8))) == nil {
+		t.Error("a deletion was staged after the check")
+	}
+	must(survivor.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 7}, Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{logged}},
+	}))
+	run := must(survivor.Page("club", 0, must(survivor.Head("club")).ID.Seq()))
+	if !slices.Equal(run.Deleted(), ids[:3]) || !survivor.erased(3) || survivor.erased(4) {
+		t.Errorf("the channel deletes %v, and not %v", run.Deleted(), ids[:3])
 	}
 }

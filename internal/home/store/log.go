@@ -38,6 +38,10 @@ type Shard struct {
 	// revised are the channels in which the batch under way erases.
 	revised   []string
 	revisions *revisions
+	// chosen is set from the check of a force's survivor to the next Rebuild. Nothing is staged meanwhile.
+	chosen bool
+	// unannounced are the erased messages for which that check found no deletion.
+	unannounced map[Post]bool
 }
 
 func (s *Store) shard(number uint32) *Shard {

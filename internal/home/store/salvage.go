@@ -25,6 +25,7 @@ type Hole struct{ leg }
 func (s *Shard) CheckTables(ctx context.Context) ([]Rot, error) {
 	// Staged records are no part of the next epoch, and a salvage does not keep them.
 	s.changing.Lock()
+	s.chosen = true
 	err := s.dropStaged()
 	s.changing.Unlock()
 	if err = errors.Join(err, s.store.events.unlessDead(s.store.db.Flush)); err != nil {
@@ -261,7 +262,12 @@ func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
 
 // Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.
 func (s *Shard) Prove(ctx context.Context) error {
-	return (&audit{Shard: s, wait: untilDone(ctx), inherited: true}).run(s.bounds(kindRecord))
+	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]bool{}}
+	err := a.run(s.bounds(kindRecord))
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.unannounced = a.erased
+	return err
 }
 
 // Renew replaces a Rot by this seat's own content, if no read of that meets the damage: as when all the table's keys are deleted.

@@ -90,7 +90,7 @@ func TestReadersAreToldOfWhatIsGivenUpAndMissNothingElse(t *testing.T) {
 		ids[4].Stamp(): {ids: []chain.ID{ids[5], ids[6], ids[8]}, expired: 1},
 		ids[7].Stamp(): {ids: ids[8:]},
 	} {
-		if got := tailFrom(after).catchUp(s); !slices.Equal(got.ids, want.ids) || got.expired != want.expired {
+		if got := tailFrom(after).catchUp(s); !slices.Equal(got.ids, want.ids) || got.expired != want.expired || got.givenUp != want.expired {
 			t.Errorf("a tail after %d has %d messages, and was told of %d gaps", after, len(got.ids), got.expired)
 		}
 	}

@@ -158,7 +158,7 @@ func (r *Refill) Finish(v *View) (changed []*savepb.Mark, err error) {
 func (s *Shard) Stage(epoch uint32, name string, run chain.Run) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	if epoch != s.epoch {
+	if epoch != s.epoch || s.chosen {
 		return errEpochChanged
 	}
 	c, err := s.channel(s.store.db, name)

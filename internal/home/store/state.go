@@ -179,7 +179,11 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 		if err := s.dropStaged(); err != nil {
 			return nil, err
 		}
-		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: w.Rebuild.Tail}, apply.Replay)
+		tail, err := s.withLostDeletions(w.Hard.Epoch, w.Rebuild.Tail)
+		if err != nil {
+			return nil, err
+		}
+		changes, err := s.putEntries(batch, replica.Apply{Epoch: w.Hard.Epoch, Entries: tail}, apply.Replay)
 		if err != nil {
 			return nil, err
 		}
@@ -200,6 +204,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	s.clear(batch, kindLog)
 	s.noteResidue(batch, periodOf(chain.Stamp(progress.Stamp)))
 	s.base, s.last, s.epoch = w.Hard.BaseIndex, w.Hard.BaseIndex, w.Hard.Epoch
+	s.chosen, s.unannounced = false, nil
 	s.putWrite(batch, w)
 	defer s.tails.restart(s.epoch, chain.Stamp(progress.Stamp))
 	return progress, s.commitState(batch, pebble.Sync)

@@ -184,7 +184,7 @@ func (v tailView) tail(request *wire.Tail, w *walk, resumed bool) (*wire.Tailed,
 
 // answer takes some of a walk, and parks the rest. An old walk ends short of what has been saved since it began.
 func (v tailView) answer(w *walk, size int, old bool) (*wire.Tailed, error) {
-	answer := &wire.Tailed{Expired: w.atForfeit()}
+	answer := &wire.Tailed{Expired: w.atForfeit(), GivenUp: w.atForfeit()}
 	for w.atForfeit() {
 		w.at, w.forfeits = w.forfeits[0], w.forfeits[1:]
 	}

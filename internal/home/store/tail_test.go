@@ -21,6 +21,7 @@ type tailer struct {
 	ids             []chain.ID
 	erased          int
 	undone, expired int
+	givenUp         int
 }
 
 func (c *tailer) ask(s *seat, bytes int) (more bool) {
@@ -37,6 +38,9 @@ func (c *tailer) ask(s *seat, bytes int) (more bool) {
 	}
 	if answer.Expired {
 		c.expired++
+	}
+	if answer.GivenUp {
+		c.givenUp++
 	}
 	c.place = answer.Next
 	return answer.More

@@ -4111,7 +4111,9 @@ type Tailed struct {
 	// Retention has removed some of what came between the request's place and next. There are no messages.
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The shard's committed group time, which is past all that was acknowledged before the request.
-	Committed     uint64 `protobuf:"fixed64,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"fixed64,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Set with expired if it was a force that gave those messages up, for damage.
+	GivenUp       bool `protobuf:"varint,9,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4200,6 +4202,13 @@ func (x *Tailed) GetCommitted() uint64 {
 		return x.Committed
 	}
 	return 0
+}
+
+func (x *Tailed) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
 }
 
 type Follow struct {
@@ -5771,7 +5780,7 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x05after\x18\x03 \x01(\v2\x17.shardline.v1.TailPlaceR\x05after\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12\x12\n" +
-	"\x04room\x18\x05 \x01(\rR\x04room\"\xd9\x01\n" +
+	"\x04room\x18\x05 \x01(\rR\x04room\"\xf4\x01\n" +
 	"\x06Tailed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bmessages\x18\x02 \x01(\fR\bmessages\x12+\n" +
@@ -5780,7 +5789,8 @@ const file_proto_wire_wire_proto_rawDesc = "" +
 	"\x04left\x18\x05 \x01(\x04R\x04left\x12\x16\n" +
 	"\x06undone\x18\x06 \x01(\bR\x06undone\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
-	"\tcommitted\x18\b \x01(\x06R\tcommitted\"^\n" +
+	"\tcommitted\x18\b \x01(\x06R\tcommitted\x12\x19\n" +
+	"\bgiven_up\x18\t \x01(\bR\agivenUp\"^\n" +
 	"\x06Follow\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12(\n" +
