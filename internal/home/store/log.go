@@ -42,6 +42,8 @@ type Shard struct {
 	chosen bool
 	// unannounced are the erased messages for which that check found no deletion.
 	unannounced map[Post]bool
+	// forfeited are the erased messages that it gave up, each under its ID and under its send key.
+	forfeited map[apply.Name]chain.Record
 }
 
 func (s *Store) shard(number uint32) *Shard {

@@ -185,11 +185,13 @@ func (s *Shard) fill(batch *pebble.Batch, h *Hole, theirs map[string][]byte) err
 type Forfeit struct {
 	Messages uint64
 	Through  map[string]apply.Mark
+
+	holes []Hole
 }
 
 // ForfeitOf takes holes in their order.
 func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
-	f := Forfeit{Through: map[string]apply.Mark{}}
+	f := Forfeit{Through: map[string]apply.Mark{}, holes: holes}
 	for _, h := range slices.Backward(holes) {
 		if _, later := f.Through[h.name]; later {
 			continue
@@ -225,6 +227,9 @@ func (s *Shard) GiveUp(f Forfeit) error {
 			end, kept := c.head.ID.Seq(), mark.ID.Seq()+1
 			for _, st := range slices.Backward(stretches) {
 				if st.first < kept {
+					if err := s.noteForfeited(leg{name, st.period, max(st.first, c.gone.ID.Seq()+1), min(end, kept-1)}, f.holes); err != nil {
+						return err
+					}
 					_ = batch.DeleteRange(s.recordKey(st.period, name, 0), s.recordKey(st.period, name, kept), nil)
 					s.noteResidue(batch, st.period)
 				}

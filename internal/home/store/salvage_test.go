@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
@@ -121,6 +122,33 @@ func TestADamagedTableWhoseKeysAreAllDeletedNeedsNoOtherSeat(t *testing.T) {
 		must(p.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 1}, Rebuild: &replica.Rebuild{}}))
 		if ok(p.Renew(t.Context(), rot)); len(must(p.Rots())) > 0 {
 			t.Error("the table is still there")
+		}
+	}
+}
+
+func TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat(t *testing.T) {
+	t.Parallel()
+	s, other := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	secret := s.save("club", "secret", []byte("text"))
+	for _, key := range []string{"lost", "damaged", "next"} {
+		s.save("club", key, []byte("text"))
+	}
+	s.commit(deletion(5, "ada", false, secret))
+	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(secret.Stamp()), 3, 3}}}))))
+	ok(s.Prove(t.Context()))
+	retry := s.entry(1, 6, "club", "secret", []byte("text"))
+	must(s.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 7}, Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{retry}},
+	}))
+	other.refillFrom(s, 100)
+	for _, s := range []*seat{s, other} {
+		if run := must(s.Page("club", 4, must(s.Head("club")).ID.Seq())); !slices.Equal(run.Deleted(), []chain.ID{secret, secret}) || run.Len() != 2 {
+			t.Errorf("%d records are left, which delete %v", run.Len(), run.Deleted())
+		}
+		for key, used := range map[string]bool{"secret": true, "lost": false} {
+			if record := must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})); (record != nil) != used {
+				t.Errorf("the key %q names %v", key, record)
+			}
 		}
 	}
 }

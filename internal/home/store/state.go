@@ -124,6 +124,15 @@ func (l notingLedger) Head(name string) (apply.Mark, error) {
 	return c.head, err
 }
 
+// Find also knows the erased messages that a force is giving up, until its epoch has begun.
+func (l notingLedger) Find(name apply.Name) (chain.Record, error) {
+	record, err := l.Shard.Find(name)
+	if record == nil {
+		record = l.forfeited[name]
+	}
+	return record, err
+}
+
 // checkRun finds a run of another history than a mark's.
 func (s *Shard) checkRun(name string, mark apply.Mark, run chain.Run) error {
 	if seq := mark.ID.Seq(); seq > 0 && seq >= run.After() && seq <= run.Through() && run.HashAt(seq) != mark.Hash {
@@ -204,7 +213,7 @@ func (s *Shard) Rebuild(w *replica.Write) (*savepb.Progress, error) {
 	s.clear(batch, kindLog)
 	s.noteResidue(batch, periodOf(chain.Stamp(progress.Stamp)))
 	s.base, s.last, s.epoch = w.Hard.BaseIndex, w.Hard.BaseIndex, w.Hard.Epoch
-	s.chosen, s.unannounced = false, nil
+	s.chosen, s.unannounced, s.forfeited = false, nil, nil
 	s.putWrite(batch, w)
 	defer s.tails.restart(s.epoch, chain.Stamp(progress.Stamp))
 	return progress, s.commitState(batch, pebble.Sync)

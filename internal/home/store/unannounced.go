@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 
@@ -14,18 +15,44 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// A refill or a mending can erase a message before the seat has its deletion, which a force then loses. Readers
-// that have the text need one, and no other can be saved for an erased message. So the force saves it anew.
+// A force saves two kinds of deletion anew.
+//
+// A refill or a mending can erase a message before the seat has its deletion, which the force then loses. Readers
+// that have the text need one, and no other can be saved for an erased message.
+//
+// And an erased message that is given up would free its send key, so that a retry brought the text back. Only a record
+// takes a key to the other seats, so a deletion under that key holds it from then on.
 
-// forcingUser signs those deletions, as it does those of the erase command.
+// forcingUser signs the first kind, as it does the deletions of the erase command.
 const forcingUser = "operator"
 
-// withLostDeletions adds an entry to the rest of a survivor's log, for what neither its channels nor that rest delete.
+// noteForfeited notes what can be read of the erased messages in a leg that is being given up.
+func (s *Shard) noteForfeited(l leg, holes []Hole) error {
+	holes = slices.DeleteFunc(slices.Clone(holes), func(h Hole) bool { return h.name != l.name })
+	if s.forfeited == nil {
+		s.forfeited = map[apply.Name]chain.Record{}
+	}
+	for seq := l.first; seq <= l.through; seq++ {
+		if slices.ContainsFunc(holes, func(h Hole) bool { return h.first <= seq && seq <= h.through }) {
+			continue
+		}
+		value, err := s.store.get(s.store.db, s.recordKey(l.period, l.name, seq))
+		if err != nil && !errors.Is(err, ErrRotten) {
+			return err
+		}
+		if record, _, err := decodeRecord(value); err == nil && record.Erased() {
+			s.forfeited[apply.Name{Channel: l.name, ID: record.ID()}], s.forfeited[nameOf(l.name, record)] = record, record
+		}
+	}
+	return nil
+}
+
+// withLostDeletions adds an entry with both kinds to the rest of a survivor's log.
 func (s *Shard) withLostDeletions(epoch uint32, tail []*raftpb.Entry) ([]*raftpb.Entry, error) {
-	if len(s.unannounced) == 0 {
+	if len(s.unannounced)+len(s.forfeited) == 0 {
 		return tail, nil
 	}
-	changes, err := apply.Replay(s, s.number, epoch, s.progress, tail)
+	changes, err := apply.Replay(notingLedger{s}, s.number, epoch, s.progress, tail)
 	if err != nil {
 		return nil, err
 	}
@@ -34,11 +61,18 @@ func (s *Shard) withLostDeletions(epoch uint32, tail []*raftpb.Entry) ([]*raftpb
 			delete(s.unannounced, Post{added.Channel, id})
 		}
 	}
-	end, batch := changes.Progress, new(savepb.Batch)
-	for _, post := range slices.SortedFunc(maps.Keys(s.unannounced), func(a, b Post) int { return a.ID.Compare(b.ID) }) {
+	names := map[chain.ID]apply.Name{}
+	for post := range s.unannounced {
+		names[post.ID] = apply.Name{Channel: post.Channel, User: forcingUser, Key: rand.Text()}
+	}
+	for name, record := range s.forfeited {
+		names[record.ID()] = nameOf(name.Channel, record)
+	}
+	end, batch := changes.Progress, &savepb.Batch{KeysUnused: true}
+	for _, id := range slices.SortedFunc(maps.Keys(names), chain.ID.Compare) {
 		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Send{
-			Channel: post.Channel, Payload: post.ID[:], Deletes: true, Moderates: true,
-			User: forcingUser, Key: rand.Text(), Sender: make([]byte, len(identity.Key{})), Salt: make([]byte, chain.SaltBytes),
+			Channel: names[id].Channel, User: names[id].User, Key: names[id].Key, Payload: id[:], Deletes: true, Moderates: true,
+			Sender: make([]byte, len(identity.Key{})), Salt: make([]byte, chain.SaltBytes),
 			ExpiresMs: chain.Stamp(end.Stamp).UnixMilli() + apply.MaxLifetime.Milliseconds(),
 		}))
 	}
