@@ -38,6 +38,22 @@ func TestASendKeyNamesOneMessage(t *testing.T) {
 	}
 }
 
+// On the real clock, a busy machine can keep the last of them waiting for long enough to be refused.
+func TestThousandsOfSendsAtOnceAreSavedInOrder(t *testing.T) {
+	t.Parallel()
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: time.Millisecond, Limits: unlimited}, func(t *testing.T, network *testnet.Network) {
+		peer, sends := network.Peer(t), make([]*shardline.Pending, 3000)
+		for i := range sends {
+			sends[i] = peer.SendAsync("club", payload("club", i+1))
+		}
+		for i, send := range sends {
+			if ack := must(send.Wait(t.Context()))(t); ack.Seq != uint64(i+1) || len(ack.SavedBy) < 2 {
+				t.Fatalf("send %d was acknowledged as %+v", i+1, ack)
+			}
+		}
+	})
+}
+
 func TestARefusalEndsTheSendsBehindIt(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, Limits: func(l *netmap.Limits) {

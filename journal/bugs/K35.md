@@ -64,6 +64,20 @@ Model-run readers compared most tests that were changed from 2e0afbd to 5445fb9 
 | The three TypeScript tests above | Stricter. The sender's is still weaker than its first form, which had 2 s on each link for a minute |
 | `revoked.test.ts` | An expected failure became three real cases. Its wait grew from 3 s to the promised 13 s; the model's test holds it to 1 s |
 | A flood of 14 times what a bridge takes, in `sendsim` | It passed for a while, then took 5.03 s and was excused together with a worse case. Each is now expected to fail by itself, with an upper bound |
-| `TestAReadThatMeetsDamageIsAnswered` | The old form was wrong, and the new one [too loose](store-read-meets-mending-swap.md). Its third form has had no second reader |
+| `TestAReadThatMeetsDamageIsAnswered` | The old form was wrong, and the new one [too loose](store-read-meets-mending-swap.md). Its third form is judged below |
 
-Nobody but their author has read the changes to `post` in `helpers_test.go`, the crowd's fill, the set-up of one test in `mend_test.go`, or the mock in `transport_test.go`. No assertion was weakened in them.
+A model-run reader who wrote none of them compared these at 73bdb78 and f514bc4.
+
+| test | verdict |
+| --- | --- |
+| `TestAReadThatMeetsDamageIsAnswered` | Looser: it passed with every mending held up for 4 s, so that no read which met damage was answered. It now also wants a first read answered, in one of up to eight new clusters, and fails with that delay |
+| `post` in `helpers_test.go` | Each ack is checked as before. But it keeps 200 sends open, where it had up to 3,000, and no other test had over 1,000. `TestThousandsOfSendsAtOnceAreSavedInOrder` has the 3,000 again, on virtual time |
+| The crowd's fill | As strict. It is set-up, and every reader checks every message |
+| The set-up in `mend_test.go` | As strict. It allows only the error that the test goes on to demand |
+| The mock in `transport_test.go` | Stricter. A frozen peer must not answer a second connection either, and the 45 s are now exact |
+
+**The crowd's bound was wrong on real sockets.** `TestACrowdThatOverfillsABridgeGetsEverything` allowed 2,048 retries at any speed. On two cores beside the simulator's tests it took 988, with 6 busy loops more 1,833, and with 14 it failed at 3,579.
+Those on a hint stayed near 1,000. The others, 6, 727 and 2,578, follow how long the starved bridge takes. It now allows 2,048 for each 10 s begun, which is a read's turn.
+So a crowd that is through in 10 s has the old bound, and `TestACrowdThatOverfillsABridgeComesBackInTurn` keeps that on virtual time, whatever the machine.
+
+Nobody but their author has read these three new forms.

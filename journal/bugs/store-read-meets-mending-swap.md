@@ -11,4 +11,4 @@
 **Cost.** Two atomic loads a read.
 
 **Test.** `TestNoReadSeesTheRangeOfAMendingEmpty`. `TestAReadThatMeetsDamageIsAnswered` failed once on a starved machine, where the mending outlasted a read's 3 s of waiting. It now lets such a read be asked again, and still fails on one that gives up sooner.
-A second reader found that looser than need be. So it also checks that page, and fails a read that misses a mending which ended in time.
+A second reader found that looser than need be. So it also checks that page, and fails a read that misses a mending which ended in time. [Another](K35.md#second-readers-of-the-later-changes) had it fail if mendings are always slow.

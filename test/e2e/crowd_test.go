@@ -24,6 +24,8 @@ type retries struct {
 	slog.Handler
 	mu    sync.Mutex
 	hints []time.Duration
+	// took is the time from the first read's start to the last one's end.
+	took time.Duration
 }
 
 func (*retries) Enabled(context.Context, slog.Level) bool { return true }
@@ -86,6 +88,7 @@ func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, l
 		}
 	}
 	var subscriptions []*shardline.Subscription
+	began := time.Now()
 	for i := range crowdReads / readsEach {
 		peer := open(fmt.Sprint("reader-", i), slog.New(log))
 		for range readsEach {
@@ -102,6 +105,7 @@ func readAsACrowd(t *testing.T, sender *shardline.Peer, open func(user string, l
 		})
 	}
 	readers.Wait()
+	log.took = time.Since(began)
 	return log
 }
 
@@ -114,8 +118,10 @@ func TestACrowdThatOverfillsABridgeGetsEverything(t *testing.T) {
 	})
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	if t.Logf("%d reads took %d retries", crowdReads, len(log.hints)); len(log.hints) > crowdReads {
-		t.Error("the reads were asked again more than once each")
+	// A read gives up its place after 10 s, and asks again if its bridge is silent, so a starved machine needs more turns.
+	turns := 1 + int(log.took/(10*time.Second))
+	if t.Logf("%d reads took %v and %d retries", crowdReads, log.took, len(log.hints)); len(log.hints) > turns*crowdReads {
+		t.Error("the reads were asked again more than once each in 10 s")
 	}
 }
 

@@ -151,15 +151,25 @@ func TestARefillKeepsItsProgressThroughAHandOver(t *testing.T) {
 	}
 }
 
+// A starved machine can make one mending outlast a read's wait for it. Only a slow product makes them all.
 func TestAReadThatMeetsDamageIsAnswered(t *testing.T) {
 	t.Parallel()
+	for range 8 {
+		if readsUntilMended(t) == 1 {
+			return
+		}
+	}
+	t.Error("no mending was quick enough for the read that had met the damage")
+}
+
+func readsUntilMended(t *testing.T) (reads int) {
 	c := startOnDisk(t, 3)
 	ids, rotten := []chain.ID{c.save("club", "a", []byte("hello")), c.save("club", "b", nil)}, c.nodes[1]
 	c.wantHistory("club", ids, rotten)
 	c.rot(rotten, ids[0][:])
 	c.awaitCleared(rotten)
-	// On a starved machine the mending can outlast a read's wait for it, and the reader then asks again.
 	c.await("a page", func() bool {
+		reads++
 		host, began, mendedInTime := rotten.host.Load(), time.Now(), make(chan bool, 1)
 		look := time.AfterFunc(mendWait/2, func() {
 			_, err := host.seat(0).disk.Page("club", 0, 2)
@@ -177,6 +187,7 @@ func TestAReadThatMeetsDamageIsAnswered(t *testing.T) {
 	})
 	c.wantHistory("club", ids, rotten)
 	c.wantNothingSetAside(rotten)
+	return reads
 }
 
 // The ID lies in the record's table and in the send key's. Nothing reads the first, and a repeat reads both.
