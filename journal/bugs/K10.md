@@ -26,4 +26,4 @@ That alarm would be false nearly every time, and the test "a witness that is cut
 If an older release settles posts in between, the next opening reports `damaged` once, with nothing lost.
 
 **Test.** `witness.test.ts`, "a loss is reported though the browser was killed as soon as the post had returned" and "a database that has lost posts says so once, however many writes have followed them". For the third form, the four cases of "a loss is reported once though the witness's note is gone". All failed first, and the find's script now holds in that form.
-Two older tests that hold the witness's file back now do so without waiting for the post. The open form is in `test/known`.
+Two older tests that hold the witness's file back now do so without waiting for the post. The open form is `test/known/run K10`, which is expected to fail.

@@ -16,5 +16,6 @@ Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three case
 Open:
 
 - A post that went to a frozen bridge ends unknown. The sender cannot know whether it was saved before the revocation, so no other answer would be true.
+  `TestARevokedUsersPostToAFrozenBridgeIsDenied` shows it on virtual time, and is expected to fail. It also checks that the post is not saved when the bridge thaws.
 
 No post that is made after the revocation is saved.

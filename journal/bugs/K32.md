@@ -7,4 +7,5 @@ Two quicker designs were [tried in the model](../two-events.md#a-force), and tog
 
 Test, expected to fail: `TestKnownLateness/K32` in `test/sim`.
 
-Four other known cases are filed with it, and have no test: a post of over 32 KB in a far election, a one-way cut with no room for standbys (7 s), a heal on Linux before 6.15, and a failure beside overloaded disks.
+Four other known cases are filed with it. A one-way cut with no room for standbys has `TestKnownFarPeersWithoutAStandbyOutliveADeafBridge` in `test/sim/seeds`, which is expected to fail.
+Three have no test of their own: a post of over 32 KB in a far election, a heal on Linux before 6.15, and a failure beside overloaded disks.
