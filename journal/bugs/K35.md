@@ -77,7 +77,7 @@ A model-run reader who wrote none of them compared these at 73bdb78 and f514bc4.
 | The mock in `transport_test.go` | Stricter. A frozen peer must not answer a second connection either, and the 45 s are now exact |
 
 **The crowd's bound was wrong on real sockets.** `TestACrowdThatOverfillsABridgeGetsEverything` allowed 2,048 retries at any speed. On two cores beside the simulator's tests it took 988, with 6 busy loops more 1,833, and with 14 it failed at 3,579.
-Those on a hint stayed near 1,000. The others, 6, 727 and 2,578, follow how long the starved bridge takes. It now allows 2,048 for each 10 s begun, which is a read's turn.
+Under the race detector on those cores, 5 of 30 runs were over it, with up to 2,353, in 19 to 28 s. In the first three, those on a hint stayed near 1,000. The others, 6, 727 and 2,578, follow how long the starved bridge takes. It now allows 2,048 for each 10 s begun, which is a read's turn.
 So a crowd that is through in 10 s has the old bound, and `TestACrowdThatOverfillsABridgeComesBackInTurn` keeps that on virtual time, whatever the machine.
 
 Nobody but their author has read these three new forms.
