@@ -1,14 +1,17 @@
-# Beside a full disk that is behind the log, the loss of a second bridge stops reads
+# Beside a full disk that was behind the log, the loss of a second bridge stopped reads
 
-**State:** open
+**State:** partly fixed
 
-**Found** as a lead, and shown on hosts in one process and in simulation, not on the real programs. The other survivor's disk makes no difference: full, low or ample, no read was answered in 15 s.
-With the full seat behind but within the log, reads were back in 2 s.
+**Found** as a lead, and shown on hosts in one process, in simulation and later on the real programs: no read was answered in 20 s. With the full seat behind but within the log, reads were back in 2 s.
 
-**Cause.** A new term confirms no read before it has a commit, which needs the full seat. That seat gets the entries that a commit needs, but never a snapshot. Any purge drops the log that it lacks.
+**Cause.** A new term confirms no read before it has a commit, which needs the full seat. That seat got the entries that a commit needs, but never a snapshot. Any purge drops the log that it lacks.
 
-**No fix was built.** A snapshot has no bound, and a write that fails ends the bridge, with its reads of other shards. It then cannot be cleared while the dead one is away. Reads would need a proof that takes no commit.
+**Fix.** While the third seat is silent, the leader offers the full one a snapshot, every 5 s. A disk counts as full with 512 MiB or more to spare, and it takes the records for as long as 256 MiB are left.
+On the real programs, with 480 MiB free and 30 MB missed, reads were back after 1.4 s.
 
-**Way out.** Free space on the full disk.
+**What is left.** A disk that has less than that beyond what it lacks is not refilled, and reads then wait for space or for the third bridge. A write that fails would end the bridge, with its reads of other shards.
+Nor can reads always do without the commit: the new leader cannot tell whether the end of its log was acknowledged, so it may neither serve that nor leave it out.
 
-**Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which is expected to fail.
+**Cost.** A full disk can get fuller, down to 256 MiB, while another bridge is away. Both seats must have this release.
+
+**Test.** `TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader`, which failed before, and `TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt`, which also shows the limit.

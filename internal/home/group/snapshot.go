@@ -226,8 +226,13 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 	if err := t.endTurn(marks, view.Progress); err != nil {
 		return err
 	}
+	// A leader offers a full disk a snapshot only if the shard's reads wait for that.
+	needed := t.ask(func(int) bool { return t.core.Status().Space == savepb.Space_SPACE_EXHAUSTED })
 	unsynced := 0
 	manifest, err := t.readTurn(func(packet *savepb.Packet) error {
+		if folder := t.host.folder; folder.Space() == savepb.Space_SPACE_EXHAUSTED && (!needed || !folder.HasReserve()) {
+			return errors.New("the disk is full")
+		}
 		if unsynced += len(packet.GetRun()); unsynced > syncBytes {
 			unsynced = 0
 			if err := t.store.Sync(); err != nil {
@@ -255,9 +260,6 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 }
 
 func (t transfer) stage(epoch uint32, encoded []byte) error {
-	if t.host.folder.Space() == savepb.Space_SPACE_EXHAUSTED {
-		return errors.New("the disk is full")
-	}
 	var frame wire.Run
 	if err := frame.UnmarshalVTUnsafe(encoded); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -55,4 +56,33 @@ func TestRetentionFreesDisksThatAreTooFullForSends(t *testing.T) {
 	c.await("a send to be saved again", func() bool {
 		return c.send(newSend("club", fmt.Sprint(time.Now().UnixNano()), nil)).Problem == nil
 	})
+}
+
+func TestAFullDiskBehindTheLogIsRefilledFromItsReserveOnceReadsNeedIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	sound, full := c.nodes[1], c.nodes[2]
+	setFree := func(bytes uint64) {
+		full.memory().TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: bytes})
+	}
+	full.cut.Store(true)
+	ids := []chain.ID{c.save("club", "missed", nil)}
+	setFree(200 << 20)
+	c.await("the disk to be full", func() bool { return full.host.Load().Status()[0].DiskLow })
+	c.wantHistory("club", ids, sound)
+	seat := sound.host.Load().seat(0)
+	applied := seat.status().Applied
+	c.await("the log to be dropped", func() bool { return seat.forgetLog(applied) })
+	c.stop(c.nodes[0])
+	full.cut.Store(false)
+
+	c.await("a refill to be tried", func() bool { return counted(sound.host.Load().metrics.snapshotBytes) > 0 })
+	if time.Sleep(time.Second); full.rebuilt.Load() > 0 {
+		t.Fatal("it was refilled from the last of its reserve")
+	}
+	setFree(400 << 20)
+	c.wantHistory("club", ids, sound, full)
+	if ack := c.send(newSend("club", "refused", nil)); ack.Problem.GetCode() != wire.Code_CODE_DISK_FULL {
+		t.Fatalf("with one disk full and one bridge down: %v", ack)
+	}
 }

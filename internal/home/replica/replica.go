@@ -105,6 +105,7 @@ type peer struct {
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady                     int
 	snapshotting               bool
+	offerAt                    int
 	appended, probed, answered appended
 	chase                      chase
 	lateness                   lateness

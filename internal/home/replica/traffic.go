@@ -44,6 +44,9 @@ type appended struct {
 	tick        int
 }
 
+// fullOfferTicks lie between the snapshots for a full disk, which may well turn each down.
+const fullOfferTicks = 50
+
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	to := seatOf(m.GetTo())
 	p := &r.peers[to]
@@ -83,11 +86,11 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		if p.boot != 0 && (!full || len(m.Entries) == 0 || r.needsToCommit(to, m.GetIndex())) {
 			r.send(to, p.boot, e)
 		}
-	case p.boot == 0 || full:
+	case p.boot == 0 || full && (r.ticks < p.offerAt || !r.needsToCommit(to, 0)):
 		r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	case !p.snapshotting:
 		// If one is under way, its end frees Raft to ask again.
-		p.snapshotting = true
+		p.snapshotting, p.offerAt = true, r.ticks+fullOfferTicks
 		r.out.Snapshots = append(r.out.Snapshots, r.address(to, p.boot, e))
 	}
 }

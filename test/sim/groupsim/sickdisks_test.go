@@ -82,9 +82,7 @@ func TestAShardWithOneFullDiskConfirmsReadsAfterItsLeaderDies(t *testing.T) {
 	})
 }
 
-// This is expected to fail. Only the stall is excused, and it must end when there is room.
 func TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader(t *testing.T) {
-	stalled := false
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		b.setSpace(savepb.Space_SPACE_EXHAUSTED)
 		w.run(time.Second)
@@ -94,18 +92,14 @@ func TestAFullDiskThatIsBehindTheLogLetsReadsOutliveTheLeader(t *testing.T) {
 		forgotten := false
 		c.process.Core.ForgetLog(c.process.Core.Progress().Index, func(dropped bool) { forgotten = dropped })
 		w.must(5*time.Second, "b2 to drop its log", func() bool { return forgotten })
-		a.kill()
-		confirmed := false
-		for range 100 {
-			c.read(func() { confirmed = true })
-			w.run(100 * ms)
+		if w.run(10 * time.Second); w.snapshots > 0 {
+			broken("a full disk is refilled although no commit needs it")
 		}
-		stalled = stalled || !confirmed
+		a.kill()
+		began := w.now
+		if w.confirm(c); w.now-began > 2500*ms {
+			broken("a read took %v", w.now-began)
+		}
 		b.setSpace(savepb.Space_SPACE_AMPLE)
-		w.confirm(c)
 	})
-	if !stalled {
-		t.Fatal("the bug of journal/bugs/store-full-disk-behind-log-stops-reads.md has not shown")
-	}
-	t.Skip("expected to fail, see journal/bugs/store-full-disk-behind-log-stops-reads.md: no read was confirmed in 10 s")
 }
