@@ -28,6 +28,8 @@ type Request struct {
 	Send    *wire.Send
 	Arrived time.Duration
 	Done    func(*wire.Ack)
+	// Fence makes it no attempt. It is called, and must not block, once all earlier attempts have their answers.
+	Fence func()
 }
 
 // Bytes returns roughly the memory that the request holds.
@@ -73,6 +75,7 @@ type Desk struct {
 	budget   budget
 	// senders counts the users with an attempt unanswered.
 	senders int
+	fences  fences
 	// young are the tickets under heldTime old, and aging those that were still queued then.
 	young, aging []*ticket
 	// toldAt is when senders were last told what is held, and openAt when the log last began to take proposals.
@@ -118,7 +121,11 @@ func (d *Desk) SetPressure(now time.Duration, pressure float64) { d.rates.weathe
 // Offer queues a request.
 func (d *Desk) Offer(now time.Duration, request Request) {
 	d.now = now
-	t := &ticket{Request: request, user: d.users.open(request.Send.User)}
+	if request.Fence != nil {
+		d.fences.raise(request.Fence)
+		return
+	}
+	t := &ticket{Request: request, user: d.users.open(request.Send.User), number: d.fences.number()}
 	if t.user.unansweredBytes == 0 {
 		d.senders++
 	}
@@ -300,5 +307,6 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	if t.user.unansweredBytes -= t.Bytes(); t.user.unansweredBytes == 0 {
 		d.senders--
 	}
+	d.fences.answered(t.number)
 	d.replies, t.Request = append(d.replies, Reply{t.Request, ack}), Request{}
 }

@@ -18,6 +18,7 @@ const (
 type ticket struct {
 	Request
 	user   *user
+	number uint64
 	queued bool
 }
 

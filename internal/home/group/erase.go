@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -20,6 +21,9 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	s := h.seat(order.Shard)
 	if s == nil || !s.status().leads {
 		return &wire.Erased{Problem: unavailable("this bridge does not lead shard %d", order.Shard)}
+	}
+	if len(order.From) == 0 && !s.settle(ctx) {
+		return &wire.Erased{Problem: unavailable("shard %d is still saving posts from before the order", order.Shard)}
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
 	done := &wire.Erasure{User: order.User, ThroughMs: now.groupMs, Epoch: now.Epoch}
@@ -64,4 +68,21 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		}
 	}
 	return answer
+}
+
+// settle waits out the attempts that are queued or in the log, since no revocation stops those.
+// If a new leader has ended them as unknown, its first confirmation covers those that are saved.
+func (s *seat) settle(ctx context.Context) bool {
+	passed := make(chan struct{})
+	if !s.request(admit.Request{Send: &wire.Send{}, Fence: func() { close(passed) }}) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, eraseLife)
+	defer cancel()
+	select {
+	case <-passed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

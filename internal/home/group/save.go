@@ -15,13 +15,20 @@ import (
 //
 // It waits only while the seat's loop is so far behind that it has not even queued the last calls' sends.
 func (h *Host) Save(shard uint32, send *wire.Send, done func(*wire.Ack)) {
-	if s := h.seat(shard); s != nil && s.unseen.Acquire(s.ctx, int64(send.HeldBytes())) == nil &&
-		s.requests.put(admit.Request{Send: send, Arrived: time.Since(h.started), Done: done}) {
+	if s := h.seat(shard); s != nil && s.request(admit.Request{Send: send, Done: done}) {
 		return
 	}
 	ack := &wire.Ack{Problem: notSeated(shard)}
 	h.metrics.answered(ack, 0)
 	done(ack)
+}
+
+func (s *seat) request(request admit.Request) bool {
+	if s.unseen.Acquire(s.ctx, int64(request.Bytes())) != nil {
+		return false
+	}
+	request.Arrived = time.Since(s.host.started)
+	return s.requests.put(request)
 }
 
 // unseenBytes bounds the sends that wait for a seat's loop.
