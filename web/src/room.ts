@@ -24,6 +24,8 @@ export class Room {
   earlierProblem?: Error;
   /** The IDs of the messages whose deletion it has seen. A page that was already on its way may still have them. */
   private readonly deleted = new Set<string>();
+  /** The seqs of the saved posts that are still shown as posts. */
+  private readonly savedAt = new Map<string, number>();
   private caughtUp = false;
   private resetTo = 0;
   private resubscribe?: ReturnType<typeof setTimeout>;
@@ -107,9 +109,19 @@ export class Room {
     if (post.state !== "saved") return;
     void post.saved.then(({ seq, savedBy }) => {
       this.savedBy.set(post.key, savedBy);
-      if (seq <= this.head) this.posts.delete(post.key);
+      this.savedAt.set(post.key, seq);
+      this.dropPassedPosts();
       this.changed();
     });
+  }
+
+  /** The log has gone past them, though their messages may lie before all that is loaded. */
+  private dropPassedPosts(): void {
+    for (const [key, seq] of this.savedAt) {
+      if (seq > this.head) continue;
+      this.posts.delete(key);
+      this.savedAt.delete(key);
+    }
   }
 
   /** Its message can come ahead of its acknowledgment. */
@@ -134,6 +146,7 @@ export class Room {
     const oldest = this.browsing ? undefined : this.rows.at(-USUAL_LENGTH);
     if (oldest) this.messages = this.messages.filter(({ seq }) => seq >= oldest.seq);
     this.dropDeleted(batch);
+    this.dropPassedPosts();
     this.changed();
   }
 

@@ -29,3 +29,14 @@ test("a reset to before all that is loaded brings back the messages that survive
   await room.loadEarlier();
   expect([room.messages, room.hasEarlier]).toEqual([survivors, false]);
 });
+
+test("a saved post from before the newest screenful does not stay below it", async () => {
+  const room = new Room("club", 0, { identity: "me" } as Client, () => {});
+  const post = { key: "k", state: "sending", saved: Promise.resolve({ seq: 1, savedBy: ["a", "b"] }) };
+  room.track(post as unknown as Post);
+  room.track({ ...post, state: "saved" } as unknown as Post);
+  await post.saved;
+  expect(room.posts.size).toBe(1);
+  room.merge(stretch("a", 12, 61));
+  expect(room.posts.size).toBe(0);
+});
