@@ -18,4 +18,9 @@ Letting the leader go by the age of its answers was dropped unbuilt. Raft's hand
 **Cost.** Each such try of a first seat whose link is still narrow delays posts and reads again. Until the first election the script had them wait up to 2.5 s and 6 s. A second bridge whose link narrows while the first is passed over keeps the lead until that ends.
 A leader whose round trips stay under 2 s is kept, although reads give up after 1 s. Both followers must have this release.
 
+Where all three uplinks are too narrow, an idle link between two followers passes for a better one, and each shard can have an election or two in a minute. That gathers leads on fewer bridges, and can help or harm.
+With the same load and uplinks of 3 to 5 Mbit/s, runs varied more than the builds did. At 3 Mbit/s and uneven shards, 120 to 150 of 360 posts failed against 46 to 98 before, and with even shards 0 to 55 against 0 to 70.
+At 4 Mbit/s and uneven shards, 2 to 4 reads failed against 55 to 105. At 5 Mbit/s, one of two runs failed 104 reads against none. Waiting for 3 s instead of 2 still harmed one run, and left reads failing behind one narrow uplink.
+Letting a seat that is passed over help depose the next leader showed no gain in the runs that there was time for, and was left out.
+
 **Test.** `TestALeaderBehindAnOverloadedLinkIsReplaced`, which failed first, `TestALateLeaderStaysWhereNoSeatIsBetter` and `TestLinksThatEveryLeaderOverloadsCauseEverFewerElections`.
