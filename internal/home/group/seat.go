@@ -50,6 +50,8 @@ type seat struct {
 	contact   contact
 	// disarmPulses is nil unless the seat led at its last tick.
 	disarmPulses func()
+	// stopSparing is set from when a spare's job is queued, for as long as one is due.
+	stopSparing context.CancelFunc
 
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
@@ -60,7 +62,8 @@ type seat struct {
 	confirmedMs atomic.Int64
 	// stuck counts the entries and snapshots that cannot go on until a table is mended.
 	stuck atomic.Int32
-	// outdated is set once work from before the map's epoch is stuck. No seat can mend its table, so this one must start again.
+	// outdated is set if the seat must start again: to take its spare back, or since no seat can mend the table on which
+	// work from before the map's epoch is stuck.
 	outdated atomic.Bool
 	// check is set while the seat is a force's survivor that has yet to enter the epoch.
 	check atomic.Pointer[check]
@@ -83,6 +86,10 @@ type seat struct {
 }
 
 func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
+	spare, err := h.store.SettleSpare(shard, m.Shards[shard].Epoch)
+	if err != nil {
+		return nil, err
+	}
 	disk, saved, err := h.store.Load(shard)
 	if err != nil {
 		return nil, err
@@ -99,6 +106,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
+	s.core.SetSpare(spare)
 	if h.draining.Load() {
 		s.core.Drain()
 	}
@@ -204,6 +212,7 @@ func (s *seat) loop() {
 		}
 		s.perform(s.core.Take())
 		s.queueCheck()
+		s.followSpare()
 		s.show()
 		s.release(now)
 		s.reply(now)

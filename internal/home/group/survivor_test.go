@@ -153,21 +153,25 @@ func TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold(t *
 	}
 }
 
-// The survivor's block goes bad after its check, while the empty seat is too full to be refilled.
+// The survivor's block goes bad after its check, while both other seats are too full to be refilled.
 func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
 	empty := c.nodes[1]
 	empty.fs, empty.dir = vfs.NewMem(), "/new"
 	empty.setFree(1 << 20)
+	keeper, disk := c.nodes[2], &fullBySpare{FS: vfs.Default}
+	keeper.fs = disk
 	c.force(c.survivor, false)
 	c.start(c.nodes...)
 	c.awaitWaiting(empty, replica.WaitingForLog)
+	c.awaitWaiting(keeper, replica.WaitingForLog)
 	c.stop(c.survivor)
 	c.spoil(c.ids["bees"][4], true)
 	empty.setFree(50 << 30)
 	c.start(c.survivor)
 	c.awaitWaiting(c.survivor, "force the shard again")
+	disk.emptied.Store(true)
 	c.force(c.survivor, false)
 	c.wantAll(c.nodes...)
 	c.wantNothingSetAside(c.survivor)
@@ -193,7 +197,7 @@ func TestAForceGetsPastAnEntryThatWaitsForAMending(t *testing.T) {
 	c.wantAll(c.nodes...)
 }
 
-// The second seat's disk is full, so its refill never ends.
+// The second seat's disk is full, so its refill never ends. The third has no room for a spare.
 func TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled(t *testing.T) {
 	t.Parallel()
 	c := stalled{cluster: startCluster(t, 1)}
@@ -203,6 +207,7 @@ func TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled(t *testing.T) {
 	c.stop(c.nodes...)
 	empty.dir = "/new"
 	empty.setFree(1 << 20)
+	keeper.setFree(1 << 30)
 	c.force(survivor, false)
 	c.start(c.nodes...)
 	c.awaitWaiting(empty, replica.WaitingForLog)

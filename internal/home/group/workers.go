@@ -14,9 +14,10 @@ import (
 // epoch, it knows those messages to be committed, and they keep their IDs.
 const settleTime = 200 * time.Millisecond
 
-// stateJob is entries to apply, a write that rebuilds the state, or the check of a survivor's copy.
+// stateJob is entries to apply, a write that rebuilds the state, the check of a survivor's copy, or another seat's spare.
 type stateJob struct {
 	check   *check
+	spare   func()
 	apply   replica.Apply
 	rebuild *replica.Write
 	rebuilt chan struct{}
@@ -117,8 +118,15 @@ func (s *seat) run(job stateJob) error {
 	if job.check != nil {
 		return job.check.run()
 	}
+	if job.spare != nil {
+		job.spare()
+		return nil
+	}
 	if job.rebuild != nil {
 		progress, err := s.disk.Rebuild(job.rebuild)
+		if err == nil {
+			err = s.dropSpare(job.rebuild)
+		}
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,28 @@ func (r *Replica) refillsFirst() int {
 	return Nobody
 }
 
+// SpareIsDue reports whether a force will have this seat discard a copy of which it has no spare. With one, it need not
+// wait for the other seat's refill.
+func (r *Replica) SpareIsDue() bool {
+	return r.layout.Survivor != r.config.Seat && r.hard.Epoch < r.layout.Epoch && r.tail.Index > 0 && r.spare.Index == 0
+}
+
+// SetSpare says what copy lies beside the seat's data, or that none does.
+func (r *Replica) SetSpare(spare Copy) { r.spare = spare }
+
+// NeedsSpareBack reports whether another force has overtaken the refill for which the seat gave its copy up.
+func (r *Replica) NeedsSpareBack() bool {
+	return r.spare.Index > 0 && r.tail.Index == 0 && r.hard.Epoch < r.layout.Epoch
+}
+
+// withSpare has a seat without a log answer for its spare, as it did for that copy before it entered the epoch.
+func (r *Replica) withSpare(answer *savepb.Answer) *savepb.Answer {
+	if r.tail.Index == 0 && r.spare.Index > 0 {
+		answer.Outdated, answer.Copy = true, r.spare.encode()
+	}
+	return answer
+}
+
 // DueEpoch returns the epoch that this seat is the survivor of and has yet to enter, or 0.
 func (r *Replica) DueEpoch() uint32 {
 	if r.layout.Survivor != r.config.Seat || r.hard.Epoch >= r.layout.Epoch {

@@ -120,6 +120,8 @@ type Replica struct {
 	dormant   bool
 	setAside  bool
 	witnessed Witnessed
+	// spare is the copy from before a force that is kept until the seat has refilled, or zero.
+	spare Copy
 	// everywhere runs ahead of hard.Everywhere.
 	everywhere uint64
 

@@ -105,11 +105,11 @@ func (r *Replica) ownAnswer() *savepb.Answer {
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if r.hard.Epoch != r.layout.Epoch {
 		answer.Outdated, answer.Copy = r.tail.Index > 0, CopyOf(r.hard, r.tail).encode()
-		return answer
+		return r.withSpare(answer)
 	}
 	answer.Term, answer.LastTerm, answer.LastIndex = r.hard.Term, r.tail.Term, r.tail.Index
 	answer.ClearedAt, answer.Founding, answer.Everywhere = r.hard.ClearedAt, r.hard.Founding, r.everywhere
-	return answer
+	return r.withSpare(answer)
 }
 
 // answerCall fences the caller's earlier process before it answers. Only a live process can echo

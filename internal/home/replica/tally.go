@@ -90,7 +90,7 @@ func (r *Replica) obstacle(t tally) string {
 		return WaitingForOperator + "this epoch has begun before, and all three disks are empty or older, so put its data back, or force the shard"
 	case unfounded && r.layout.Survivor != r.config.Seat:
 		return "the survivor to begin the epoch"
-	case unfounded && r.tail.Index == 0 && t.outdated:
+	case unfounded && r.tail.Index == 0 && (t.outdated || r.spare.Index > 0):
 		return "another survivor: this one holds nothing, and another seat does"
 	case t.blank && r.tail.Index == 0 && t.damaged:
 		return WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or delete every damaged-N and restart those bridges"
@@ -108,7 +108,7 @@ func (r *Replica) obstacle(t tally) string {
 		return WaitingForOperator + "two seats are new, empty or restored, so give one back to its last holder, or force the shard"
 	case t.lost || !t.blank && !t.founding && t.doubtful > 1:
 		return WaitingForOperator + "a disk has gone back to an old copy, and a second is old or new too, so put one's latest data back, or force the shard"
-	case !t.blank && r.refillsFirst() != Nobody:
+	case !t.blank && r.spare.Index == 0 && r.refillsFirst() != Nobody:
 		return r.layout.Names[r.refillsFirst()] + " to refill, before this seat gives up its copy from before the force"
 	}
 	return ""

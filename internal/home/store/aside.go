@@ -51,7 +51,7 @@ func (s *Store) NoteEpochs(m *netmap.Map) error {
 		return nil
 	}
 	for number, shard := range m.Shards {
-		if epoch, held, err := s.Holds(uint32(number)); err != nil || held && epoch != shard.Epoch {
+		if epoch, held, err := s.Holds(uint32(number)); err != nil || held && (epoch != shard.Epoch || s.spareNote(uint32(number)).Copy.Index > 0) {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -10,16 +11,23 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 )
 
-// Copy says how far the store's log of a shard goes, whether or not its seat runs.
+// Copy says how far the store's log of a shard goes, whether or not its seat runs. Without a log, a spare's counts.
 func (s *Store) Copy(number uint32) (replica.Copy, error) {
+	own, err := (&Shard{store: s, number: number}).copyIn(s.db)
+	if err == nil && own.Index == 0 && own.Epoch > 0 {
+		own = cmp.Or(s.spareNote(number).Copy, own)
+	}
+	return own, err
+}
+
+func (s *Shard) copyIn(from reader) (replica.Copy, error) {
 	var hard savepb.Hard
-	shard := &Shard{store: s, number: number}
-	if err := shard.read(s.db, kindHard, &hard); err != nil || hard.Version == 0 {
+	if err := s.read(from, kindHard, &hard); err != nil || hard.Version == 0 {
 		return replica.Copy{}, err
 	}
 	last := replica.Position{Term: hard.BaseTerm, Index: hard.BaseIndex}
-	_, upper := shard.bounds(kindLog)
-	entries, err := s.db.NewIter(&pebble.IterOptions{LowerBound: shard.logKey(last.Index + 1), UpperBound: upper})
+	_, upper := s.bounds(kindLog)
+	entries, err := from.NewIter(&pebble.IterOptions{LowerBound: s.logKey(last.Index + 1), UpperBound: upper})
 	if err != nil {
 		return replica.Copy{}, err
 	}

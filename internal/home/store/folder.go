@@ -92,8 +92,11 @@ func (f *Folder) HoldsDamaged() bool {
 }
 
 // Space says how full the folder's disk is. The marks leave room for flushes and compactions.
-func (f *Folder) Space() savepb.Space {
+func (f *Folder) Space() savepb.Space { return f.spaceAfter(0) }
+
+func (f *Folder) spaceAfter(moreBytes uint64) savepb.Space {
 	usage, err := f.fs.GetDiskUsage(f.dir)
+	usage.AvailBytes -= min(moreBytes, usage.AvailBytes)
 	switch mark := min(max(usage.TotalBytes/100, 1<<30), usage.TotalBytes/2); {
 	case err != nil || usage.AvailBytes >= mark:
 		return savepb.Space_SPACE_AMPLE

@@ -27,6 +27,9 @@ func (s *Store) Discard(number uint32) error {
 	defer shard.changing.Unlock()
 	shard.clearMessages(batch)
 	shard.clear(batch, kindGaps, kindHard, kindLog, kindProgress)
+	if err := shard.DropSpare(); err != nil {
+		return err
+	}
 	return shard.commitState(batch, pebble.Sync)
 }
 

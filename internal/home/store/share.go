@@ -67,8 +67,13 @@ func (d *sharedDisk) Remove(name string) error {
 	return err
 }
 
-// Link makes Pebble copy. A backup of hard links would share any damage with the live tables.
-func (d *sharedDisk) Link(string, string) error { return errors.ErrUnsupported }
+// Link makes Pebble copy all but a spare's tables. A backup of hard links would share any damage with the live tables.
+func (d *sharedDisk) Link(from, to string) error {
+	if dir := d.PathDir(from); strings.HasPrefix(d.PathBase(dir), sparePrefix) && d.PathDir(dir) == d.PathDir(to) {
+		return d.FS.Link(from, to)
+	}
+	return errors.ErrUnsupported
+}
 
 func (d *sharedDisk) Unwrap() vfs.FS { return d.FS }
 
