@@ -50,8 +50,7 @@ func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
 	ledger.Check(c.Peers...)
 }
 
-// saveBehindAPendingForce signs a force from bridge-0 while all bridges are down. The other two then save a post,
-// and a copy of the folder's map is given to every host.
+// saveBehindAPendingForce signs a force from bridge-0 while all bridges are down. The other two then save a post, and stop.
 func saveBehindAPendingForce(t *testing.T, c *cluster.Cluster, flags ...string) {
 	c.AwaitHealthy()
 	ledger := cluster.NewLedger(t)
@@ -63,13 +62,14 @@ func saveBehindAPendingForce(t *testing.T, c *cluster.Cluster, flags ...string) 
 	c.Bridges[0].Kill()
 	ledger.Post(c.Peers[0], "talk")
 	eachNode(c.Bridges[1:3], (*cluster.Node).Kill)
-	startWithTheMap(c)
+	eachNode(c.Bridges, c.CopyMapTo)
 }
 
 func TestAForceThatIsCopiedByHandWaitsForALaterCopyThatItNeverSaw(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	saveBehindAPendingForce(t, c)
+	eachNode(c.Bridges, (*cluster.Node).Launch)
 	awaitStall(t, c, "holds a later copy than the survivor")
 	c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--yes")
 	c.AwaitHealthy()
@@ -78,12 +78,33 @@ func TestAForceThatIsCopiedByHandWaitsForALaterCopyThatItNeverSaw(t *testing.T) 
 	}
 }
 
-func TestAForceThatIsCopiedByHandLosesNothingOfTheBridgesThatItUnseats(t *testing.T) {
+func TestAForceThatIsCopiedByHandWaitsForALaterCopyOnABridgeThatItUnseats(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
-	c.AddBridge("one")
-	c.AddBridge("other")
+	seats := []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
 	saveBehindAPendingForce(t, c, "--replace", "bridge-1=one,bridge-2=other")
+	for _, unseated := range c.Bridges[1:3] {
+		unseated.Launch()
+		cluster.Eventually(t, func() error { _, err := unseated.Get("/livez"); return err })
+	}
+	eachNode(seats, (*cluster.Node).Launch)
+	awaitStall(t, c, "has lost its seat and holds a later copy")
+	c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--move", "0:one=bridge-1", "--move", "0:other=bridge-2", "--yes")
+	c.AwaitHealthy()
+	cluster.Eventually(t, func() error { _, err := c.Peers[0].Client.Heads(patient(t), "talk"); return err })
+	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}}); len(history) != 2 {
+		t.Errorf("the shard goes on with %d of 2 saved messages", len(history))
+	}
+}
+
+func TestAForceThatIsCopiedByHandLosesNothingOfTheStoppedBridgesThatItUnseats(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	seats := []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	saveBehindAPendingForce(t, c, "--replace", "bridge-1=one,bridge-2=other")
+	eachNode(seats, (*cluster.Node).Launch)
+	eachNode(seats, (*cluster.Node).AwaitReady)
+	eachNode(c.Bridges[1:3], (*cluster.Node).Launch)
 	c.AwaitHealthy()
 	cluster.Eventually(t, func() error { _, err := c.Peers[0].Client.Heads(patient(t), "talk"); return err })
 	var bug error

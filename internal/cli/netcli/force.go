@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -111,6 +112,7 @@ func parseShards(m *netmap.Map, survey operate.Survey, args []string) (shards []
 // edit moves seats first, so that a survivor can be given back the seat that its backup is from.
 func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 	return func(m *netmap.Map) error {
+		before := slices.Clone(m.Shards)
 		moves, err := f.seatMoves(m, shards)
 		if err != nil {
 			return err
@@ -124,7 +126,10 @@ func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 			return err
 		}
 		for _, shard := range shards {
-			m.Shards[shard].Empty = f.empty
+			survey.NoteUnseated(shard, before[shard], &m.Shards[shard])
+			if m.Shards[shard].Empty = f.empty; m.Limits.RetentionSeconds > 0 {
+				m.Shards[shard].ForcedMs = time.Now().UnixMilli()
+			}
 		}
 		return nil
 	}
@@ -158,6 +163,10 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	if next.Empty {
 		say("  If that disk holds nothing of the shard, it begins with no messages.")
 		say("  If it has damaged messages that no other seat has, their channels lose those and all before them.")
+	}
+	if keep := m.Limits.RetentionSeconds; keep > 0 {
+		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
+			time.Unix(max(next.ForcedMs/1000-keep, 0), 0).UTC().Format(time.RFC3339)))
 	}
 	for _, name := range m.Shards[shard].Seats {
 		if seat := survey.Of(name).Seat(shard); seat != nil {

@@ -53,6 +53,20 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 	}
 }
 
+// NoteUnseated has a forced shard name the bridges that it takes a seat from, and whose copies could not be compared.
+// Those of a force that is not known to have begun count too.
+func (s Survey) NoteUnseated(number uint32, before netmap.Shard, forced *netmap.Shard) {
+	_, compared := s.copyAt(forced.Survivor, number)
+	for seat, name := range before.Seats {
+		if !before.Begun() && before.Unseated[seat] != "" {
+			name = before.Unseated[seat]
+		}
+		if !slices.Contains(forced.Seats[:], name) && (!compared || s.Of(name).Status == nil) {
+			forced.Unseated[seat] = name
+		}
+	}
+}
+
 // CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.
 func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) {
 	for _, number := range shards {

@@ -221,6 +221,9 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	defer l.Close()
 	p := h.links.partner(l.Remote)
 	if p == nil {
+		if packet, err := readPacket(l, deadTime); err == nil {
+			h.serveOutsider(l, packet)
+		}
 		return
 	}
 	defer context.AfterFunc(p.ctx, l.Close)()
@@ -234,7 +237,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		return
 	}
 	if mend := packet.GetMend(); err == nil && mend != nil {
-		if s := h.seat(packet.Shard); s != nil {
+		if s := h.seat(packet.Shard); !h.serveOutsider(l, packet) && s != nil {
 			s.helpMend(l, mend)
 		}
 		return

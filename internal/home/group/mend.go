@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -119,6 +120,12 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	if mend.HeadsAt != 0 {
 		if err := t.tellHeads(mend); err != nil {
 			s.logger.Debug("cannot tell another seat its heads", "error", err)
+		}
+		return
+	}
+	if mend.DeletionsAfter != nil {
+		if err := t.tellDeletions(chain.Stamp(mend.GetDeletionsAfter())); err != nil {
+			s.logger.Warn("cannot tell the survivor this copy's deletions", "error", err)
 		}
 		return
 	}

@@ -48,6 +48,8 @@ type seat struct {
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
+	// asking is set while another bridge is asked about its copy.
+	asking bool
 	// disarmPulses is nil unless the seat led at its last tick.
 	disarmPulses func()
 	// stopSparing is set from when a spare's job is queued, for as long as one is due.
@@ -213,6 +215,7 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
+		s.askAboutCopies()
 		s.show()
 		s.release(now)
 		s.reply(now)

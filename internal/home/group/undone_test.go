@@ -32,7 +32,7 @@ func expectToFail(t *testing.T, failed bool, how string) {
 	t.Skip("expected to fail (K12):", how)
 }
 
-func TestAForceFromAnOlderCopyKeepsALaterDeletion(t *testing.T) {
+func TestAForceKeepsADeletionThatNoCopyHas(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	id := c.save("club", "k", []byte("secret"))

@@ -32,6 +32,7 @@ func (h *Host) startUpkeep(s *store.Store) (stop func()) {
 	mended := make(chan struct{}, 1)
 	running.Go(func() { h.keepPurging(ctx, s) })
 	running.Go(func() { h.keepErasing(ctx, s) })
+	running.Go(func() { h.keepReturningDeletions(ctx, s) })
 	running.Go(func() { h.keepScrubbing(ctx, s) })
 	running.Go(func() { h.keepMending(ctx, s, mended) })
 	running.Go(func() { h.keepAuditing(ctx, mended) })

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -25,6 +26,10 @@ type Layout struct {
 	Begun  bool
 	Empty  bool
 	Unseen [netmap.Seats]bool
+	// Unseated is as there too.
+	Unseated [netmap.Seats]string
+	// ForcedAt is netmap.Shard.ForcedMs.
+	ForcedAt chain.Stamp
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
 	Survivor  int
 	Retention time.Duration
@@ -39,9 +44,11 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		Since:     m.Shards[shard].Since,
 		Before:    m.Shards[shard].Before,
 		Forced:    m.Shards[shard].Forced,
+		ForcedAt:  chain.StampAt(time.UnixMilli(m.Shards[shard].ForcedMs)),
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
 		Unseen:    m.Shards[shard].Unseen,
+		Unseated:  m.Shards[shard].Unseated,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}

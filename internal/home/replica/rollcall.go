@@ -52,6 +52,7 @@ type rollCall struct {
 	cleared   bool
 	// heldUpAt is the last tick at which a leader's words may have been waiting in a queue.
 	heldUpAt int
+	hearsay  hearsay
 }
 
 func (r *Replica) beginRollCall() {
@@ -100,7 +101,7 @@ func (r *Replica) call(seat int) {
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (r *Replica) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Damaged: r.setAside}
+	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Damaged: r.setAside, TellsDeletions: true}
 	witnessed := r.witnessed.in(r.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if r.hard.Epoch != r.layout.Epoch {
@@ -174,6 +175,10 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 		r.roll.waiting = cmp.Or(obstacle, WaitingForAnswers)
 		return
 	}
+	if awaited := r.awaitedBeforeFounding(tally); awaited != "" {
+		r.roll.answers, r.roll.waiting = [netmap.Seats]*savepb.Answer{}, awaited
+		return
+	}
 	for seat, established := range tally.established {
 		if established {
 			r.noteActive(seat)
@@ -184,6 +189,9 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	r.roll.laterTerm = tally.term > r.hard.Term
 	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
 	rebuild := r.enterEpoch(tally)
+	if rebuild != nil && rebuild.Found {
+		rebuild.Tail = r.makeUp(rebuild.Tail)
+	}
 	r.reachFloor(r.tail)
 	r.write(&Write{Rebuild: rebuild, Hard: r.hard, Sync: true})
 	r.thenInThisBoot(r.startRaft)

@@ -26,6 +26,14 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	return 0, false
 }
 
+// EndOf returns the stamp through which the shard has an earlier epoch's messages, or 0 if it does not descend from that.
+func (s *Shard) EndOf(epoch uint32) chain.Stamp {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	end, _ := (&View{Epoch: s.epoch, Progress: s.progress}).endOf(epoch)
+	return end
+}
+
 // Epoch returns that of the state.
 func (s *Shard) Epoch() uint32 {
 	s.changing.Lock()

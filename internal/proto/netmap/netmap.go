@@ -69,10 +69,14 @@ type Shard struct {
 	Survivor string `json:"survivor,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
+	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
+	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
 	Empty bool `json:"empty,omitempty"`
 	// Unseen marks the seats whose copies the operator could not compare with the survivor's, and so has not given up.
 	Unseen [Seats]bool `json:"unseen,omitzero"`
+	// Unseated names the bridges that the force took from each seat, where the operator could not compare their copies either.
+	Unseated [Seats]string `json:"unseated,omitzero"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`

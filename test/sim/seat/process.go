@@ -102,6 +102,10 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	now, wall := p.machine.Clocks()
 	p.Core.SetTime(now-p.started, wall)
 	event()
+	if seat, _, take := p.Core.WantedDeletions(); seat != replica.Nobody {
+		// No simulated sender deletes.
+		take(nil)
+	}
 	if must(p.Desk.Serve(now)) {
 		p.machine.Soon(0, func() {})
 	}

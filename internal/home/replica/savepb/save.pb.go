@@ -621,6 +621,7 @@ type Packet struct {
 	//	*Packet_Stored
 	//	*Packet_Mend
 	//	*Packet_Pairs
+	//	*Packet_Copy
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -742,6 +743,15 @@ func (x *Packet) GetPairs() *Pairs {
 	return nil
 }
 
+func (x *Packet) GetCopy() *Copy {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Copy); ok {
+			return x.Copy
+		}
+	}
+	return nil
+}
+
 type isPacket_Kind interface {
 	isPacket_Kind()
 }
@@ -783,6 +793,11 @@ type Packet_Pairs struct {
 	Pairs *Pairs `protobuf:"bytes,9,opt,name=pairs,proto3,oneof"`
 }
 
+type Packet_Copy struct {
+	// Answers Mend.only_copy.
+	Copy *Copy `protobuf:"bytes,20,opt,name=copy,proto3,oneof"`
+}
+
 func (*Packet_Envelope) isPacket_Kind() {}
 
 func (*Packet_Offer) isPacket_Kind() {}
@@ -799,6 +814,8 @@ func (*Packet_Mend) isPacket_Kind() {}
 
 func (*Packet_Pairs) isPacket_Kind() {}
 
+func (*Packet_Copy) isPacket_Kind() {}
+
 // A range of the store's keys, within one kind and shard.
 type Mend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +825,13 @@ type Mend struct {
 	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
 	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
 	// If set, a force's survivor wants whatever the seat can read there, cleared or not. Releases up to 0.4.0 do not answer.
-	AnyCopy       bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
+	AnyCopy bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
+	// If set, a force's survivor wants only the deletions after this stamp, as pairs of a channel and a record.
+	DeletionsAfter *uint64 `protobuf:"fixed64,20,opt,name=deletions_after,json=deletionsAfter,proto3,oneof" json:"deletions_after,omitempty"`
+	// If set, nothing is wanted: the sender has no seat. Releases up to 0.5.0 close the link.
+	Returned *Returned `protobuf:"bytes,21,opt,name=returned,proto3" json:"returned,omitempty"`
+	// If set, a force's survivor wants only to know how far the log goes, of a bridge that need have no seat. Releases up to 0.5.0 close the link.
+	OnlyCopy      bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +901,80 @@ func (x *Mend) GetAnyCopy() bool {
 	return false
 }
 
+func (x *Mend) GetDeletionsAfter() uint64 {
+	if x != nil && x.DeletionsAfter != nil {
+		return *x.DeletionsAfter
+	}
+	return 0
+}
+
+func (x *Mend) GetReturned() *Returned {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+func (x *Mend) GetOnlyCopy() bool {
+	if x != nil {
+		return x.OnlyCopy
+	}
+	return false
+}
+
+// Deletions from a former seat's copy of an earlier epoch, for the leader to save again.
+type Returned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Deletions     *Pairs                 `protobuf:"bytes,2,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Returned) Reset() {
+	*x = Returned{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Returned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Returned) ProtoMessage() {}
+
+func (x *Returned) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Returned.ProtoReflect.Descriptor instead.
+func (*Returned) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Returned) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Returned) GetDeletions() *Pairs {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +986,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +998,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1011,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -972,7 +1069,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1081,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1094,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1223,7 +1320,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1332,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1345,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1299,14 +1396,16 @@ type Answer struct {
 	// Data that it has set aside as damaged lies in its folder.
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Where the log of that earlier epoch ends.
-	Copy          *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Copy *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
+	// It answers Mend.deletions_after. Releases up to 0.5.0 do not.
+	TellsDeletions bool `protobuf:"varint,20,opt,name=tells_deletions,json=tellsDeletions,proto3" json:"tells_deletions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1417,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1430,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1425,6 +1524,13 @@ func (x *Answer) GetCopy() *Copy {
 	return nil
 }
 
+func (x *Answer) GetTellsDeletions() bool {
+	if x != nil {
+		return x.TellsDeletions
+	}
+	return false
+}
+
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1438,7 +1544,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1556,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1569,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -1510,7 +1616,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1628,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1641,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1582,7 +1688,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1700,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1713,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1628,7 +1734,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1746,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1759,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1726,7 +1832,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\factive_since\x18\x04 \x01(\x04R\vactiveSince\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\x04R\n" +
-	"superseded\"\x88\x03\n" +
+	"superseded\"\xb7\x03\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -1736,14 +1842,22 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03end\x12\x18\n" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
-	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairsB\x06\n" +
-	"\x04kind\"~\n" +
+	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12-\n" +
+	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
+	"\x04kind\"\x96\x02\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"3\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12,\n" +
+	"\x0fdeletions_after\x18\x14 \x01(\x06H\x00R\x0edeletionsAfter\x88\x01\x01\x127\n" +
+	"\breturned\x18\x15 \x01(\v2\x1b.shardline.save.v1.ReturnedR\breturned\x12\x1b\n" +
+	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopyB\x12\n" +
+	"\x10_deletions_after\"X\n" +
+	"\bReturned\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x126\n" +
+	"\tdeletions\x18\x02 \x01(\v2\x18.shardline.save.v1.PairsR\tdeletions\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xca\x05\n" +
@@ -1782,7 +1896,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa6\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xcf\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1801,7 +1915,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
-	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\"b\n" +
+	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12'\n" +
+	"\x0ftells_deletions\x18\x14 \x01(\bR\x0etellsDeletions\"b\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1841,7 +1956,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),     // 0: shardline.save.v1.Fitness
 	(Space)(0),       // 1: shardline.save.v1.Space
@@ -1852,38 +1967,42 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Tenure)(nil),   // 6: shardline.save.v1.Tenure
 	(*Packet)(nil),   // 7: shardline.save.v1.Packet
 	(*Mend)(nil),     // 8: shardline.save.v1.Mend
-	(*Pairs)(nil),    // 9: shardline.save.v1.Pairs
-	(*Envelope)(nil), // 10: shardline.save.v1.Envelope
-	(*Call)(nil),     // 11: shardline.save.v1.Call
-	(*Answer)(nil),   // 12: shardline.save.v1.Answer
-	(*Copy)(nil),     // 13: shardline.save.v1.Copy
-	(*Mark)(nil),     // 14: shardline.save.v1.Mark
-	(*Marks)(nil),    // 15: shardline.save.v1.Marks
-	(*Manifest)(nil), // 16: shardline.save.v1.Manifest
+	(*Returned)(nil), // 9: shardline.save.v1.Returned
+	(*Pairs)(nil),    // 10: shardline.save.v1.Pairs
+	(*Envelope)(nil), // 11: shardline.save.v1.Envelope
+	(*Call)(nil),     // 12: shardline.save.v1.Call
+	(*Answer)(nil),   // 13: shardline.save.v1.Answer
+	(*Copy)(nil),     // 14: shardline.save.v1.Copy
+	(*Mark)(nil),     // 15: shardline.save.v1.Mark
+	(*Marks)(nil),    // 16: shardline.save.v1.Marks
+	(*Manifest)(nil), // 17: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	4,  // 0: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
 	6,  // 1: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	10, // 2: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	10, // 3: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	15, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	11, // 2: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	11, // 3: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	16, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 5: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	8,  // 6: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	9,  // 7: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	0,  // 8: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 9: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	11, // 10: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	12, // 11: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	6,  // 12: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	13, // 13: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	14, // 14: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 15: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	14, // 16: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 7: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	14, // 8: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
+	9,  // 9: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
+	10, // 10: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
+	0,  // 11: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 12: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	12, // 13: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	13, // 14: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	6,  // 15: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	14, // 16: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	15, // 17: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 18: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	15, // 19: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -1900,8 +2019,10 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Stored)(nil),
 		(*Packet_Mend)(nil),
 		(*Packet_Pairs)(nil),
+		(*Packet_Copy)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[8].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[6].OneofWrappers = []any{}
+	file_home_replica_savepb_save_proto_msgTypes[9].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -1915,7 +2036,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,23 @@
+package netcli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+func TestAForceUnderRetentionSignsTheOperatorsTime(t *testing.T) {
+	for _, retention := range []int64{0, 60} {
+		m := &netmap.Map{
+			Bridges: []netmap.Bridge{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+			Shards:  []netmap.Shard{{Seats: [netmap.Seats]string{"a", "b", "c"}}},
+			Limits:  netmap.Limits{RetentionSeconds: retention},
+		}
+		beganMs := time.Now().UnixMilli()
+		err := forceFlags{survivors: []string{"a"}}.edit(nil, []uint32{0})(m)
+		if signed := m.Shards[0].ForcedMs >= beganMs; err != nil || signed != (retention > 0) {
+			t.Errorf("under a retention of %d s the force has the time %d: %v", retention, m.Shards[0].ForcedMs, err)
+		}
+	}
+}
