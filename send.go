@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 
@@ -134,13 +132,7 @@ func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
 	if id.Seq() == 0 {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
-	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes, pending.key = true, deletionKey(id) })
-}
-
-// deletionKey is the same on all of a user's devices, and nothing that a program would choose for a post.
-func deletionKey(id ID) string {
-	sum := sha256.Sum256(append([]byte("shardline deletion key\x00"), id[:]...))
-	return base64.RawURLEncoding.EncodeToString(sum[:16])
+	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes, pending.key = true, chain.DeletionKey(id) })
 }
 
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved

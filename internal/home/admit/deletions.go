@@ -21,7 +21,8 @@ func (d *Desk) judgeDeletion(send *wire.Send, judge apply.Judge) (outcome apply.
 	case err != nil || outcome.Decided() || message == nil:
 		return outcome, target, err
 	case message.Erased():
-		return apply.Outcome{ID: message.ID()}, target, nil
+		outcome.ID, err = judge.FirstDeletion(send, message.ID())
+		return outcome, target, err
 	}
 	return outcome, apply.Name{Channel: send.Channel, ID: message.ID()}, nil
 }

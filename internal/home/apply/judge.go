@@ -78,6 +78,20 @@ func (j Judge) Retarget(send *wire.Send) (chain.Record, error) {
 	return nil, nil
 }
 
+// FirstDeletion returns the ID of the deletion by which a send's user has erased a message, under any ID that the message
+// has had. If it finds none, it returns the message's own.
+func (j Judge) FirstDeletion(send *wire.Send, erased chain.ID) (chain.ID, error) {
+	for epoch := range j.Epoch + 1 {
+		first, err := j.kept(Name{Channel: send.Channel, User: send.User, Key: chain.DeletionKey(inEpoch(erased, epoch))})
+		if err != nil {
+			return chain.ID{}, err
+		} else if first != nil && first.Deletes() == erased {
+			return first.ID(), nil
+		}
+	}
+	return erased, nil
+}
+
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind
 // is on its way through the log, and counts as saved.
 func (j Judge) Obstacle(send *wire.Send, inLine bool) (Outcome, error) {

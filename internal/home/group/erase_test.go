@@ -71,6 +71,26 @@ func TestEraseReportsADeletionThatWasInvalid(t *testing.T) {
 	}
 }
 
+func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.stop(c.nodes...)
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0].Epoch, m.Shards[0].Survivor, m.Shards[0].Empty = 1, c.nodes[0].name, true
+	})
+	c.start(c.nodes...)
+	id := c.save("club", "renamed", nil)
+	former := chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq())
+	sends := []*wire.Send{deletionOf(former), deletionOf(id), deletionOf(id)}
+	sends[0].Key, sends[1].Key = chain.DeletionKey(former), chain.DeletionKey(id)
+	for i, send := range sends {
+		send.Epoch = 1
+		if ack := c.send(send); chain.IDFromBytes(ack.Id).Seq() != 2 {
+			t.Errorf("call %d got %v", i, ack)
+		}
+	}
+}
+
 // A 0.3.0 client gives each deletion a random key. See journal/bugs/senders-repeated-deletion-names-message.md.
 func TestARepeatedDeletionGetsTheFirstAckWhateverItsKey(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"slices"
 )
@@ -19,6 +20,12 @@ const (
 	tagBytes    = 8
 	erasedBytes = sha256.Size + tagBytes
 )
+
+// DeletionKey is a deletion's send key. It is the same on all of a user's devices, and nothing that a program would choose for a post.
+func DeletionKey(id ID) string {
+	sum := sha256.Sum256(append([]byte("shardline deletion key\x00"), id[:]...))
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
 
 // Deletes returns the message that a deletion names. It is zero for any other record.
 func (r Record) Deletes() ID {
