@@ -250,9 +250,9 @@ func TestABridgeThatLostItsBansIsNotOneOfMost(t *testing.T) {
 	}
 }
 
-// Most bridges have saved a revocation, though not two of every shard. One of them loses its disk, and refills from fellows that missed it.
-func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T) {
-	t.Parallel()
+// loseAFailedRevocation has most bridges save one, though not two of every shard. One of them loses its disk, and
+// refills from fellows that missed it, of which one is returned. The rest stay down.
+func loseAFailedRevocation(t *testing.T, seen uint64) (_ *testnet.Network, fellow int, issued time.Time) {
 	network := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 6})
 	m, issued := network.Map, time.Now()
 	index := func(name string) int {
@@ -270,12 +270,44 @@ func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T
 	for _, name := range have {
 		must(0, network.Bridges[index(name)].Close())(t)
 	}
+	draft := *m
+	draft.Version, draft.Shards = m.Version+1, slices.Clone(m.Shards)
+	draft.Shards[0].Seen = seen
+	network.Map = must(netmap.Sign(draft, network.Key))(t)
 	network.Restart(t, index(emptied), func(config *bridge.Config) { config.Dir = t.TempDir() })
 	for _, name := range fellows {
 		network.Restart(t, index(name))
 	}
+	return network, index(fellows[0]), issued
+}
+
+func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T) {
+	t.Parallel()
+	network, fellow, issued := loseAFailedRevocation(t, 1)
+	name := network.Map.Bridges[fellow].Name
+	testnet.Eventually(t, "the shard runs", func() bool { return network.Bridges[fellow].Status("").Feeds[0].Leader != "" })
+	for range 20 {
+		if _, welcomed := sayHello(t, network, name, "eve", issued); welcomed {
+			t.Fatal("the bridge admits the user")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	for i, b := range network.Map.Bridges {
+		if network.Map.HasSeat(b.Name, 1) {
+			network.Restart(t, i)
+		}
+	}
+	testnet.Eventually(t, "the bridge is ready", func() bool { return network.Bridges[fellow].Status("").Ready })
+	if _, welcomed := sayHello(t, network, name, "eve", issued); welcomed {
+		t.Error("the bridge admits the user in the end")
+	}
+}
+
+func TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun(t *testing.T) {
+	t.Parallel()
+	network, fellow, issued := loseAFailedRevocation(t, 0)
 	testnet.Eventually(t, "the bug of journal/bugs/bans-lost-bans-count-as-most.md shows", func() bool {
-		_, welcomed := sayHello(t, network, fellows[0], "eve", issued)
+		_, welcomed := sayHello(t, network, network.Map.Bridges[fellow].Name, "eve", issued)
 		return welcomed
 	})
 	t.Skip("expected to fail, see journal/bugs/bans-lost-bans-count-as-most.md: the user is let in")

@@ -102,8 +102,11 @@ func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 	// A seat is cleared only once it has heard from the others, and so after their bans.
 	known := slices.ContainsFunc(m.Shards, b.bans.whole.Quorum) ||
 		slices.ContainsFunc(seats, func(seat group.Status) bool { return seat.Cleared && b.bans.fetched.Quorum(m.Shards[seat.Shard]) })
-	b.bans.vouching[b.name] = b.bans.vouching[b.name] || known
+	// Its fellows may have missed what it has lost. But a new or forced shard may have nobody else to hear from.
+	anew := slices.ContainsFunc(m.ShardsOf(b.name), func(shard uint32) bool { return !m.Shards[shard].Begun() })
+	b.bans.vouching[b.name] = b.bans.vouching[b.name] || known && anew
 	b.bans.inStep.Store(known && (b.bans.vouching.Most(m) || b.bans.fetched.All(m)))
+	b.bans.vouching[b.name] = b.bans.vouching[b.name] || b.bans.inStep.Load()
 	if len(others) == 0 || turn%20 == 19 {
 		others = append(others, m.Shards[someShard].Seats[:]...)
 	}

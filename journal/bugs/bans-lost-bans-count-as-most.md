@@ -7,10 +7,12 @@ A revocation that had succeeded was not at risk, since two seats of every shard 
 
 **Cause.** Every answer counted, whatever the disk behind it.
 
-**Fix.** A bridge ends its files of revocations with a mark once it is in step. One that starts without the mark answers as `blank`, and counts only when it has heard from a shard's other seats, or when every seated bridge has answered.
+**Fix.** A bridge ends its files of revocations with a mark once it is in step. One that starts without the mark answers as `blank`, and counts only when it has heard from most, or when every seated bridge has answered.
+At first its shard's other seats were enough, which missed a revocation that they had missed too.
 
 **Cost.** After hosts were lost, a shard that starts may wait for more bridges before it admits anyone.
 
-**What remains.** A failed revocation can still be missed if the emptied bridge's own fellows had missed it too. The three cannot tell that from a new or rebuilt network, so closing it would keep those shut until every one of their bridges runs, for the sake of a call that had reported failure.
+**What remains.** Its fellows are still enough in a shard that `network check` has not seen since its first start or a force. Taking that exception out was tried, and closes the gap.
+But such a network may have no majority that has ever had bans. It would then admit nobody anywhere while one seated bridge is missing, as the dead ones are until their last shard is forced. That is for the sake of a call that had reported failure, so it was taken back.
 
-**Test.** `TestABridgeThatLostItsBansIsNotOneOfMost`. `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt` shows the rest, and is expected to fail.
+**Test.** `TestABridgeThatLostItsBansIsNotOneOfMost` and `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt`, which failed first. `TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun` shows the rest, and is expected to fail.

@@ -9,6 +9,7 @@
 **Fix.** They go by their map less the bridges that a rival has retired, by the rule of `reconcile`.
 
 **What remains.** By that rule a key stays trusted while it has a seat on the bridge's own side. It may hold the second copy of messages, and a forced shard does not begin without it. `network check` fails meanwhile.
-Shutting it out could also stop the side on which a shard has been saving, and `reconcile`, which goes by the side that runs, would then give up that side's messages. So it was not built.
+Shutting it out was tried, by giving its seat a key that nobody has. That stops the leak, but with one more bridge down the shard refused posts that it saves today.
+By reading, `reconcile`, which goes by the side that runs, could then give up the messages of the side that had been saving. A loss is worse than the leak, so it was taken back.
 
 **Test.** `TestABridgeShutsOutASpareKeyThatARivalMapHasRetired`. `TestABridgeShutsOutASeatedKeyThatARivalMapHasRetired` shows the rest, and is expected to fail.
