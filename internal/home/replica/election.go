@@ -195,7 +195,7 @@ func (r *Replica) handOver() {
 	r.eachFollower(func(seat int, progress tracker.Progress) {
 		p := &r.peers[seat]
 		if !r.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
-			progress.Match < r.vote.committed || r.wouldLeadLate(seat) && r.fitness() != savepb.Fitness_FITNESS_UNFIT {
+			progress.Match < r.vote.committed || r.wouldLeadLate(seat) && !r.lastResort(seat) {
 			return
 		}
 		relieves := heir == Nobody && p.last.Recovered && r.diskTakes(stuckTicks)

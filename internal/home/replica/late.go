@@ -31,6 +31,9 @@ type lateness struct {
 	deafUntil int
 
 	shunnedAt, shunnedFor time.Duration
+	// led is set while it is the last leader seen. Another loss of the lead before probationUntil is a relapse.
+	led            bool
+	probationUntil time.Duration
 }
 
 func (r *Replica) late(seat int) bool {
@@ -44,12 +47,43 @@ func (r *Replica) shuns(seat int) bool {
 
 func (r *Replica) wouldLeadLate(seat int) bool { return r.late(seat) || r.shuns(seat) }
 
+// lastResort reports whether a leader must go, and has no heir but this seat.
+func (r *Replica) lastResort(seat int) bool {
+	third := r.third(seat)
+	return r.fitness() == savepb.Fitness_FITNESS_UNFIT && (!r.inTouch(third) || r.wouldLeadLate(third) ||
+		r.peers[third].last.Fitness == savepb.Fitness_FITNESS_UNFIT || r.peers[third].steady < 0)
+}
+
+func (r *Replica) shun(seat int) {
+	l := &r.peers[seat].lateness
+	if r.clock.elapsed > l.shunnedAt+2*l.shunnedFor+leastShun {
+		l.shunnedFor = 0
+	}
+	l.shunnedAt, l.shunnedFor = r.clock.elapsed, min(max(4*l.shunnedFor, leastShun), mostShun)
+}
+
+// watchFirstSeat shuns one that keeps losing the lead that it is handed back. Behind a narrow link it can go as silent before it is late.
+func (r *Replica) watchFirstSeat() {
+	l, leader := &r.peers[0].lateness, r.leader()
+	if r.config.Seat == 0 || leader == Nobody {
+		return
+	}
+	if l.led && leader != 0 {
+		if r.clock.elapsed < l.probationUntil && !r.shuns(0) {
+			r.shun(0)
+		}
+		l.probationUntil = max(r.clock.elapsed, l.shunnedAt+l.shunnedFor) + leastShun
+	}
+	l.led = leader == 0
+}
+
 func (r *Replica) ignores(seat int, term uint64) bool {
 	l := r.peers[seat].lateness
 	return r.ticks < l.deafUntil && term <= l.term
 }
 
 func (r *Replica) tickLateness() {
+	r.watchFirstSeat()
 	for _, seat := range r.others() {
 		l := &r.peers[seat].lateness
 		if l.ticks++; r.leader() != seat || !r.late(seat) {
@@ -72,11 +106,8 @@ func (r *Replica) seekFellow(leader int) {
 	if !r.inTouch(fellow) || p.last.Fitness == savepb.Fitness_FITNESS_UNFIT || r.clock.samples[fellow].roundTrip >= span(promptTime) {
 		return
 	}
+	r.shun(leader)
 	l := &r.peers[leader].lateness
-	if r.clock.elapsed > l.shunnedAt+2*l.shunnedFor+leastShun {
-		l.shunnedFor = 0
-	}
-	l.shunnedAt, l.shunnedFor = r.clock.elapsed, min(max(4*l.shunnedFor, leastShun), mostShun)
 	l.term, l.deafUntil = r.node.BasicStatus().GetTerm(), r.ticks+deafTicks
 	r.loseLeader(Late)
 }

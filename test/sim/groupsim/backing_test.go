@@ -57,3 +57,27 @@ func TestASendWaitsOneRoundTripMoreAfterAllWerePaused(t *testing.T) {
 		w.must(750*ms, "the send to be saved", func() bool { return s.acked })
 	})
 }
+
+func TestALeaderThatKeepsStallingStillSaves(t *testing.T) {
+	script(t, faraway, func(w *world, a, _, _ *bridge) {
+		stall := func() {
+			for _, b := range w.seated() {
+				b.process.frozen = true
+			}
+			w.run(1200 * ms)
+			for _, b := range w.seated() {
+				b.thaw()
+			}
+		}
+		stall()
+		s := w.newSend(0, nil)
+		w.attempt(a, s)
+		for range 4 {
+			w.run(200 * ms)
+			stall()
+		}
+		if w.run(200 * ms); !s.acked {
+			broken("a send was not saved in four stalls")
+		}
+	})
+}

@@ -105,3 +105,46 @@ func TestLinksThatEveryLeaderOverloadsCauseEverFewerElections(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainGivesTheLeadToALateSeatOnlyIfThereIsNoOther(t *testing.T) {
+	for _, otherIsDead := range []bool{false, true} {
+		script(t, fair, func(w *world, a, b, c *bridge) {
+			w.congest(func(from, _ *bridge) bool { return from == a && a.process.Core.Leads() })
+			w.must(10*time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+			w.run(15 * time.Second)
+			if w.leader() == c {
+				b, c = c, b
+			}
+			heir := c
+			if otherIsDead {
+				heir = a
+				c.kill()
+				w.run(time.Second)
+			}
+			b.process.Core.Drain()
+			w.must(time.Second, "the heir to lead", func() bool { return w.leader() == heir })
+			w.congest(func(_, _ *bridge) bool { return false })
+			b.kill()
+			b.start()
+			c.start()
+		})
+	}
+}
+
+func TestAFirstSeatThatFallsSilentWheneverItLeadsIsPassedOver(t *testing.T) {
+	script(t, fair, func(w *world, a, _, _ *bridge) {
+		term := a.status().Term
+		var cloggedUntil time.Duration
+		w.intercept = func(from, _ *bridge, _ *savepb.Envelope) bool {
+			if a.status().Settled {
+				cloggedUntil = w.now + 2*time.Second
+			}
+			return from == a && w.now < cloggedUntil
+		}
+		if w.run(time.Minute); w.highestTerm() > term+4 {
+			broken("term %d was followed by term %d within a minute", term, w.highestTerm())
+		}
+		w.intercept = nil
+		w.must(time.Minute, "b0 to lead again", func() bool { return w.leader() == a })
+	})
+}

@@ -1,0 +1,11 @@
+# A drain gave the shard to a bridge that had just been replaced for its narrow link
+
+**State:** fixed
+
+**Found** by a model-run tester of [the narrow leader's fix](links-narrow-leader-keeps-shard.md). The narrow bridge kept the shard for 7 to 36 s beside a sound one, and large posts were refused.
+
+**Cause.** A leader that must go took any heir, the lowest seat first.
+
+**Fix.** It takes a late one only if the third seat is out of touch, unfit, late too, or has just failed to take over. That costs nothing.
+
+**Test.** `TestADrainGivesTheLeadToALateSeatOnlyIfThereIsNoOther`, which failed first. The find's script holds.
