@@ -171,6 +171,9 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	for _, name := range m.Shards[shard].Seats {
 		if seat := survey.Of(name).Seat(shard); seat != nil {
 			say(fmt.Sprintf("  %s has applied the log up to entry %d.", name, seat.Applied))
+			if spare := survey.Of(name).Status.Copies[shard]; seat.Applied == 0 && spare.Index > 0 && spare.Epoch < seat.Epoch {
+				say(fmt.Sprintf("  %s keeps a copy of epoch %d up to entry %d, which a force can start from.", name, spare.Epoch, spare.Index))
+			}
 		} else {
 			say(fmt.Sprintf("  %s does not answer, so what it holds is not known.", name))
 		}
