@@ -13,7 +13,7 @@ const (
 	// A user's bursts are those of two devices that join all that they may, and read it twice.
 	joinBurst = 2 * wire.MaxChannels
 	readBurst = 4 * wire.MaxChannels
-	// Joins hold up their link while they wait for the budget. Past longestJoinWait the link is closed.
+	// A link whose join would wait over longestJoinWait for the budget is closed.
 	longestJoinWait = 5 * time.Second
 	maxBudgets      = 1 << 16
 )
@@ -45,7 +45,11 @@ func (b userBudgets) of(user string) userBudget {
 }
 
 // payForJoins charges little for the channels that have a feed already, as most have when a peer fails over.
-func (s *session) payForJoins(wants []*wire.Want) *wire.Problem {
+// It returns how long the join must wait.
+func (s *session) payForJoins(wants []*wire.Want) (time.Duration, *wire.Problem) {
+	if len(wants) == 0 {
+		return 0, nil
+	}
 	// A short list is not worth a turn at the lock.
 	const short, fedPerJoin = 64, 32
 	channels, fed := len(wants), 0
@@ -59,26 +63,21 @@ func (s *session) payForJoins(wants []*wire.Want) *wire.Problem {
 		s.hub.Unlock()
 	}
 	channels -= fed - fed/fedPerJoin
-	return s.pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")
+	return pay(s.budget.joins, s.netmap.Load().Limits.Filled().UserJoinRate, channels, longestJoinWait, "joins")
 }
 
 func (s *session) payForReads(channels int) *wire.Problem {
-	return s.pay(s.budget.reads, s.netmap.Load().Limits.Filled().UserReadRate, channels, 0, "reads")
+	_, problem := pay(s.budget.reads, s.netmap.Load().Limits.Filled().UserReadRate, channels, 0, "reads")
+	return problem
 }
 
-func (s *session) pay(budget *rate.Limiter, perSecond int64, channels int, longest time.Duration, what string) *wire.Problem {
+func pay(budget *rate.Limiter, perSecond int64, channels int, longest time.Duration, what string) (time.Duration, *wire.Problem) {
 	budget.SetLimit(rate.Limit(perSecond))
 	turn := budget.ReserveN(time.Now(), min(channels, budget.Burst()))
 	wait := turn.Delay()
 	if wait > longest {
 		turn.Cancel()
-		return wire.Problemf(wire.Code_CODE_OVERLOADED, "the user's devices are over the limit of %s a second", what).WithRetry(wait)
+		return 0, wire.Problemf(wire.Code_CODE_OVERLOADED, "the user's devices are over the limit of %s a second", what).WithRetry(wait)
 	}
-	if wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-s.ctx.Done():
-		}
-	}
-	return nil
+	return wait, nil
 }

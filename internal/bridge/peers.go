@@ -36,6 +36,7 @@ type session struct {
 	// running counts the reads that have not stopped, and tailing the tails' requests.
 	running, tailing atomic.Int32
 	budget           userBudget
+	joins            joinLine
 
 	mu    sync.Mutex
 	reads map[uint64]reading
@@ -133,13 +134,9 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 		// The link's sends wait behind these, so they must not wait behind a crowd.
 		s.standby = s.standby && frame.GetPromote() == nil
 		s.await(func(now time.Duration) { s.roster.Receive(now, id, frame) })
+	case *wire.Frame_Join, *wire.Frame_Leave, *wire.Frame_Standing:
+		s.passInOrder(id, frame)
 	default:
-		if join := frame.GetJoin(); join != nil {
-			if problem := s.payForJoins(join.Wants); problem != nil {
-				s.link.Goodbye(problem)
-				return nil
-			}
-		}
 		s.passToRoster(id, frame)
 	}
 	return nil
@@ -148,16 +145,19 @@ func (s *session) receive(id wire.LinkID, frame *wire.Frame) error {
 // passToRoster does not wait for the lock with a frame about a mesh. A peer sends one for each channel, and
 // in a crowd its sends and pings would wait behind them for as many turns.
 func (s *session) passToRoster(id wire.LinkID, frame *wire.Frame) {
-	s.mu.Lock()
-	s.unread = append(s.unread, frame)
-	waiting := len(s.unread)
-	s.mu.Unlock()
-	switch {
+	switch waiting := s.addUnread(frame); {
 	case frame.GetStanding() == nil && frame.GetPull() == nil || waiting >= maxUnread || s.link.FrameBytes() > smallFrame:
 		s.emptyUnread(id)
 	case waiting == 1:
 		go s.emptyUnread(id)
 	}
+}
+
+func (s *session) addUnread(frame *wire.Frame) (waiting int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unread = append(s.unread, frame)
+	return len(s.unread)
 }
 
 func (s *session) emptyUnread(id wire.LinkID) {

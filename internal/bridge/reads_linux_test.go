@@ -60,24 +60,13 @@ func TestALinksKernelQueueIsShortForAsLongAsItHasReads(t *testing.T) {
 	n.Restart(t, 0, func(config *bridge.Config) { tap.Listener, config.Listener = config.Listener, tap })
 	n.AwaitReady(t)
 	l := bareLink(t, n)
-	await := func(wanted func(*wire.Frame) bool) *wire.Frame {
-		for {
-			frame, err := l.ReadWithin(testnet.Patience)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if wanted(frame) {
-				return frame
-			}
-		}
-	}
 	var stamp uint64
 	// The bridge takes a link's frames in order, so it has acted on all that came before a ping which it answers.
 	want := func(count int, when string) {
 		t.Helper()
 		stamp++
 		l.Send(&wire.Ping{Stamp: stamp})
-		await(func(frame *wire.Frame) bool { return frame.GetBeat().GetEcho() == stamp })
+		awaitFrame(t, l, func(frame *wire.Frame) bool { return frame.GetBeat().GetEcho() == stamp })
 		if got := tap.shortQueues(); got != count {
 			t.Fatalf("%s, %d links have short queues", when, got)
 		}
@@ -88,7 +77,7 @@ func TestALinksKernelQueueIsShortForAsLongAsItHasReads(t *testing.T) {
 		testnet.Eventually(t, "a read brings a page", func() bool {
 			lastID++
 			l.Send(&wire.Read{Id: lastID, Window: 1, Queries: []*wire.Query{{Channel: "club"}}})
-			return await(func(frame *wire.Frame) bool {
+			return awaitFrame(t, l, func(frame *wire.Frame) bool {
 				return frame.GetPage().GetId() == lastID || frame.GetReadEnd().GetId() == lastID
 			}).GetPage() != nil
 		})

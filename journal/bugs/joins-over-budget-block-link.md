@@ -1,6 +1,6 @@
 # A join that waits for its user's budget holds up the sends on its link
 
-**State:** open
+**State:** fixed
 
 **Found** as a lead, and shown with Go peers on virtual time, at the default limits and with 50 ms round trips. Each device of one user joined 1,999 channels that had no feed, all at once, while it posted to another.
 
@@ -13,8 +13,11 @@
 
 Every post was delivered. With 30 devices, 20 calls returned an error.
 
-**Cause.** `payForJoins` sleeps for up to 5 s in the goroutine that reads the link.
+**Cause.** `payForJoins` slept for up to 5 s in the goroutine that reads the link.
 
-**No fix was built.** A peer takes a join to be in force from when it was sent, and can follow it with a frame for each channel. Those frames would need a bounded queue of their own, with a rule for which others may pass them.
+**Fix.** A join that must wait does so in a goroutine of its own. Later `Join`s, `Leave`s and `Standing`s line up behind it, and all else passes. Rights are judged when the join's turn comes, so a revocation meanwhile holds.
+The line is paid for one join at a time. Paying at arrival would have closed links that were only slowed before.
 
-**Test.** `TestAJoinThatWaitsForItsBudgetHoldsUpNoSend`, which is expected to fail.
+**Cost.** A link holds up to 1 MiB in its line, besides what it is passing on, and past that is not read. A link whose one join would wait over 5 s is still closed, as the limit says, and its sends move to the next.
+
+**Test.** `TestAJoinThatWaitsForItsBudgetHoldsUpNoSend`, which failed first, and the two beside it for the order and the bound.
