@@ -163,6 +163,9 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
 		expiresMs: h.groupMs(now + life), epoch: h.Epoch, term: h.term,
 	}
+	if send.bytes() > leastFlightBytes {
+		h.lastLarge.number, h.lastLarge.at, h.lastLarge.allAhead = made.number, now, made.allAhead
+	}
 	h.attempts[made.number], send.open = made, append(send.open, made)
 	h.links.Send(link, &wire.Send{
 		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,

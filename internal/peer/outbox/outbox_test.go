@@ -17,10 +17,11 @@ const (
 // rig is an outbox with two open links, which keep what is sent on them.
 type rig struct {
 	*Outbox
-	now, rtt, slept    time.Duration
-	granted, moderator bool
-	sent               []sentAttempt
-	outcomes           []*wire.Ack
+	now, rtt, slept               time.Duration
+	uploadSpokenOfUntil, byteTime time.Duration
+	granted, moderator            bool
+	sent                          []sentAttempt
+	outcomes                      []*wire.Ack
 }
 
 type sentAttempt struct {
@@ -41,8 +42,10 @@ func (r *rig) MayHavePosted(string) bool         { return r.granted }
 func (r *rig) NetworkMs(now time.Duration) int64 { return (now + r.slept).Milliseconds() }
 func (r *rig) RTT() time.Duration                { return r.rtt }
 
-func (r *rig) UploadingUntil() time.Duration               { return 0 }
-func (r *rig) UploadTime(time.Duration, int) time.Duration { return 0 }
+func (r *rig) UploadingUntil() time.Duration { return r.uploadSpokenOfUntil }
+func (r *rig) UploadTime(_ time.Duration, bytes int) time.Duration {
+	return time.Duration(bytes) * r.byteTime
+}
 
 // post returns where the send's outcome will be.
 func (r *rig) post(channel string) **wire.Ack {

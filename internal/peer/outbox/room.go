@@ -16,6 +16,8 @@ const (
 	leastRoom = 160 << 10
 	// queueTime is how long the room lets an attempt wait for the link.
 	queueTime = time.Second
+	// A bridge's words of a slow upload pause while the link's buffer fills, since their acknowledgments wait in it.
+	longestPause = 4 * time.Second
 )
 
 // room is what the homes share of the links. Each may have a few posts in flight. For more they take turns.
@@ -30,6 +32,12 @@ type room struct {
 	// passed is the last large attempt of which there was word, at passedAt. Later ones may have been queued behind it.
 	passed   uint64
 	passedAt time.Duration
+	// lastLarge is the last large attempt that was made.
+	lastLarge struct {
+		number   uint64
+		at       time.Duration
+		allAhead int
+	}
 }
 
 // taken is what is in flight or, if that is more, what the link has yet to send. Attempts that are given up stay there.
@@ -43,9 +51,18 @@ func (o *Outbox) taken() int {
 
 func (r *room) size() int { return min(max(r.fitting, leastRoom), allFlightBytes) }
 
+// uploadingUntil returns until when a slow upload counts as going on: past a bridge's last word of it, if its rate says so.
+func (o *Outbox) uploadingUntil() time.Duration {
+	until, last := o.uplink.UploadingUntil(), o.lastLarge
+	if last.number <= o.passed || last.at >= until {
+		return until
+	}
+	return max(until, min(last.at+o.uplink.UploadTime(until, last.allAhead)+queueTime, until+longestPause))
+}
+
 // slowUpload returns how long bytes take while a bridge tells of a slow upload, and else zero. An older word may be of a mere hitch.
 func (o *Outbox) slowUpload(now time.Duration, bytes int) time.Duration {
-	if now >= o.uplink.UploadingUntil() {
+	if now >= o.uploadingUntil() {
 		return 0
 	}
 	return o.uplink.UploadTime(now, bytes)

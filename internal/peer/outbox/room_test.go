@@ -61,3 +61,15 @@ func TestLargeSendsToManyHomesWaitTheirTurnAndAreAllSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseInTheWordsOfASlowUploadIsNoLossUntilItsRateSaysSo(t *testing.T) {
+	for kbit, want := range map[time.Duration]time.Duration{4000: 1600 * time.Millisecond, 320: 3500 * time.Millisecond, 128: 5600 * time.Millisecond} {
+		r := newRig(0, true)
+		r.Add(0, &Send{Frame: &wire.Send{Channel: "album", Payload: make([]byte, 100_000)}, Done: func(*wire.Ack) {}})
+		r.uploadSpokenOfUntil, r.byteTime = 1600*time.Millisecond, 8*time.Millisecond/kbit
+		r.pass(7 * time.Second)
+		if len(r.sent) < 2 || (r.sent[1].at-want).Abs() > 100*time.Millisecond {
+			t.Errorf("at %d kbit/s the picture was not first repeated after %v: %d attempts, the last at %v", kbit, want, len(r.sent), r.sent[len(r.sent)-1].at)
+		}
+	}
+}

@@ -49,7 +49,7 @@ func leaderless(problem *wire.Problem) bool {
 // resendAt is the home's one timer for what may be lost.
 func (h *home) resendAt() time.Duration {
 	if h.stall != nil {
-		return max(h.stall.scoutAt, h.uplink.UploadingUntil())
+		return max(h.stall.scoutAt, h.uploadingUntil())
 	}
 	due := wire.Never
 	if first := h.unheld.oldest(h.held); first != nil {
@@ -59,7 +59,7 @@ func (h *home) resendAt() time.Duration {
 	if first := h.flight.oldest(0); first != nil && first.number <= h.held {
 		due = min(due, first.at+heldPatience+ackRoundTrips*h.uplink.RTT())
 	}
-	return max(due, h.uplink.UploadingUntil())
+	return max(due, h.uploadingUntil())
 }
 
 func (h *home) stallNow(now time.Duration) {

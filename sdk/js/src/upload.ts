@@ -7,6 +7,8 @@ const QUEUE_MS = 1000;
 /** How long after a bridge's last word of its progress an upload counts as going on, and speaks for the next. */
 const SLOW_MS = 1000;
 const MEMORY_MS = 60_000;
+/** Those words pause while the link's buffer fills, since their acknowledgments wait in it. */
+const LONGEST_PAUSE_MS = 5000;
 /** Keeps one hitch from making every post look slow. */
 const SLOWEST_BYTES_PER_MS = 4;
 
@@ -19,7 +21,7 @@ export class Upload {
   private probed = 0;
   private arrived = 0;
   private answeredAt = 0;
-  private slow = { at: -Infinity, bytesPerMs: Infinity };
+  private slow = { at: -Infinity, bytesPerMs: Infinity, through: 0 };
   private readonly pings: { stamp: number; written: number }[] = [];
   private readonly carried: { at: number; bytes: number }[] = [];
 
@@ -45,12 +47,13 @@ export class Upload {
 
   /** The bridge says that a frame is slow to arrive. */
   progressed(bytesPerSecond: number, now: number): void {
-    this.slow = { at: now, bytesPerMs: Math.max(bytesPerSecond / 1000, SLOWEST_BYTES_PER_MS) };
+    this.slow = { at: now, bytesPerMs: Math.max(bytesPerSecond / 1000, SLOWEST_BYTES_PER_MS), through: this.probed };
   }
 
-  /** Until when a large frame counts as still on its way. */
+  /** Until when a large frame counts as still on its way. The answer to the ping behind it ends the doubt. */
   get slowUntil(): number {
-    return this.slow.at + SLOW_MS;
+    const { at, bytesPerMs, through } = this.slow;
+    return at + Math.min(Math.max((through - this.arrived) / bytesPerMs, SLOW_MS), LONGEST_PAUSE_MS);
   }
 
   /**
