@@ -37,18 +37,21 @@ type session struct {
 	running, tailing atomic.Int32
 	budget           userBudget
 	joins            joinLine
+	tails            tailPace
 
 	mu    sync.Mutex
 	reads map[uint64]reading
 	share history.Share
 	sends admit.Intake
+	// tailSending is set while an answer to a tail has its turn.
+	tailSending bool
 	// unread wait for the roster.
 	unread []*wire.Frame
 }
 
 // servePeer needs the map that the link was greeted by.
 func (b *Bridge) servePeer(l *link.Link, hello *wire.Hello, greeted *netmap.Map) {
-	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY}
+	s := &session{Bridge: b, link: l, standby: hello.Role == wire.Role_ROLE_STANDBY, tails: tailPace{turn: make(chan struct{}, 1)}}
 	arrival, rejected, problem := s.checkArrival(hello)
 	if problem != nil {
 		refuse(l, problem, rejected)

@@ -77,7 +77,7 @@ func (s *session) addRead(read *wire.Read, r reading) *wire.Problem {
 		s.reads, s.share = map[uint64]reading{}, history.NewShare()
 	}
 	if s.reads[read.Id] = r; len(s.reads) == 1 {
-		s.link.KeepKernelQueueShort(true)
+		s.fitKernelQueue()
 	}
 	return nil
 }
@@ -93,9 +93,11 @@ func (s *session) withRead(id uint64, use func(reading)) {
 func (s *session) endRead(id uint64) {
 	s.withRead(id, func(r reading) {
 		r.cancel()
-		// Between reads, a burst of live messages is better held by the kernel.
 		if delete(s.reads, id); len(s.reads) == 0 {
-			s.link.KeepKernelQueueShort(false)
+			s.fitKernelQueue()
 		}
 	})
 }
+
+// fitKernelQueue needs s.mu. Between reads and tails' answers, a burst of live messages is better held by the kernel.
+func (s *session) fitKernelQueue() { s.link.KeepKernelQueueShort(len(s.reads) > 0 || s.tailSending) }

@@ -30,20 +30,22 @@ func (s *session) startTail(id wire.LinkID, request *wire.Tail) {
 		defer s.tailing.Add(-1)
 		frame, problem := askSource(s.ctx, s.Bridge, request.Shard, func(ctx context.Context, seat string) (*wire.Frame, *wire.Problem) {
 			return s.call(ctx, request.Shard, seat, wire.Role_ROLE_PAGES, func(call uint64) wire.Message {
-				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: request.Bytes}
+				return &wire.Tail{Id: call, Shard: request.Shard, After: request.After, Bytes: s.tails.fit(request.Bytes)}
 			})
 		})
 		if problem == nil {
 			// The right may have ended meanwhile.
 			problem = s.checkTail(id)
 		}
-		if answer := frame.GetTailed(); problem == nil && answer != nil {
+		answer := frame.GetTailed()
+		if problem == nil && answer != nil {
 			if request.Room > 0 && len(answer.Messages) > int(request.Room) {
 				answer = &wire.Tailed{Next: request.After, More: true, Left: 1, Committed: answer.Committed}
 			}
 			answer.Id = request.Id
-			s.link.Send(answer)
-		} else {
+			problem = s.sendTailed(answer)
+		}
+		if problem != nil || answer == nil {
 			s.link.Send(&wire.ReadEnd{Id: request.Id, Problem: problem})
 		}
 	}()
