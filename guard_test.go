@@ -163,10 +163,9 @@ func TestALinkCannotStartFeedsAsFastAsItLikes(t *testing.T) {
 		l.Send(join)
 		l.Send(leave)
 	}
-	l.Send(&wire.Ping{Stamp: 1})
-	for answer(t, l, (*wire.Frame).GetBeat).Echo == 0 {
-		continue
-	}
+	// A ping would pass the joins. One that has no name is turned down behind them.
+	l.Send(&wire.Join{Wants: []*wire.Want{{}}})
+	answer(t, l, (*wire.Frame).GetJoined)
 	if took := time.Since(began); took < 1900*time.Millisecond {
 		t.Errorf("8,000 joins took only %v", took)
 	}
