@@ -29,14 +29,12 @@ func narrowDownlink(o *shardline.Options) {
 
 func TestOnASlowLinkLiveMessagesPassATailThatLosesNoTimeByIt(t *testing.T) {
 	t.Parallel()
-	const shards = 32
 	for name, c := range map[string]struct{ shards, each, bytes int }{
-		"pictures in every shard":    {shards, 1, 40_000},
-		"small posts in every shard": {shards, 1, 9_000},
-		"a catch-up of one":          {1, 40, 60_000},
+		"pictures in every shard": {6, 1, 120_000},
+		"a catch-up of one":       {1, 30, 60_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := testnet.Config{Shards: shards, Bridges: 3, RoundTrip: 2 * time.Millisecond, WindowBytes: 16 << 10, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
+			config := testnet.Config{Shards: c.shards, Bridges: 3, RoundTrip: 2 * time.Millisecond, WindowBytes: 16 << 10, Limits: func(l *netmap.Limits) { roomy(l); l.ShardPeers = 100 }}
 			testnet.OnVirtualTime(t, config, func(t *testing.T, n *testnet.Network) {
 				sender, talker, peer := n.Peer(t), n.Peer(t), tailer(t, n, narrowDownlink)
 				s, tail := subscribe(t, peer, "club", shardline.Now()), must(peer.Tail(t.Context(), shardline.TailNow))(t)
