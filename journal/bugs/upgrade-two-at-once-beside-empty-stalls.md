@@ -9,6 +9,6 @@
 **Fix.** It was first thought that any fix must loosen that guard. But an empty seat of a later release answers with no heads, which counts as agreement, and the roll call already says that a seat is empty.
 So a seat that has been in doubt since its start takes that for the answer. It still needs the other's agreement. On the real programs all three were ready after 1.5 s with all 250 messages; without the fix none was after 45 s.
 
-**Cost.** None. A third seat of 0.3.0 that has some log is still waited for, since its heads are evidence. By reading, one that also needs a refill then has to be upgraded too.
+**Cost.** None. A third seat of 0.3.0 that has some log is still waited for, since its heads are evidence. One that also needs a refill then [has to be upgraded too](leaders-double-upgrade-beside-lagging.md).
 
 **Test.** `TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer`, which failed before. It has a stand-in for the old release.

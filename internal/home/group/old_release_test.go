@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
@@ -52,4 +53,32 @@ func TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer(t *testing.T) {
 	empty.old.Store(true)
 	c.start(c.nodes...)
 	c.wantHistory("club", ids, c.nodes...)
+}
+
+// This is expected to fail. Only the stall is excused, and the third bridge's upgrade must end it.
+func TestTwoSeatsThatAreUpgradedBesideAnOldLaggingOneAnswer(t *testing.T) {
+	t.Parallel()
+	const entry = "journal/bugs/leaders-double-upgrade-beside-lagging.md"
+	c := startOnDisk(t, 3)
+	ids, lagging := []chain.ID{c.save("club", "a", nil)}, c.nodes[2]
+	c.wantHistory("club", ids, c.nodes...)
+	c.stop(lagging)
+	ids = append(ids, c.fill("club")...)
+	c.wantHistory("club", ids, c.nodes[:2]...)
+	c.stop(c.nodes[:2]...)
+	c.nodes[0].spoil()
+	c.nodes[1].spoil()
+	lagging.old.Store(true)
+	c.start(c.nodes...)
+	time.Sleep(3 * mendRest)
+	stalled := !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.Load().Status()[0].Cleared })
+
+	c.stop(lagging)
+	lagging.old.Store(false)
+	c.start(lagging)
+	c.wantHistory("club", ids, c.nodes...)
+	if !stalled {
+		t.Fatal("the bug of " + entry + " has not shown")
+	}
+	t.Skip("expected to fail, see " + entry + ": no seat was cleared")
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// Format is the version of all that is stored: the keys in keys.go, their values and the log's entries.
+// Format is the version of all that is stored: the keys in keys.go, their values, the log's entries and spares.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 4
+const Format = 5
 
 // labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2).
 var labelKey = []byte("!shardline")
@@ -50,7 +50,7 @@ func (s *Store) claim(m *netmap.Map) error {
 	case label[0] == 2:
 		return s.upgrade(m)
 	case label[0] < Format:
-		// Format 4 only lets a channel's state be longer.
+		// Format 4 only lets a channel's state be longer, and format 5 only adds spares.
 		return s.db.Set(labelKey, labelOf(Format, m), pebble.Sync)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 
@@ -44,7 +45,10 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 // Each fixture is a data folder. Every later release must still read it.
 func TestEveryFormatStillOpens(t *testing.T) {
 	if *writeFixture {
-		ok(sample(t, vfs.Default, t.TempDir()).store.Backup(fixture(Format)))
+		s := sample(t, vfs.Default, t.TempDir())
+		ok(s.store.Backup(fixture(Format)))
+		must(s.WriteSpare(t.Context()))
+		ok(os.CopyFS(fixture(Format)+"/db/spare-7", os.DirFS(s.store.sparePath(s.number, ""))))
 	}
 	for format := 1; format <= Format; format++ {
 		s := open(t, vfs.Default, copyOf(t, fixture(format)))
@@ -59,6 +63,21 @@ func TestEveryFormatStillOpens(t *testing.T) {
 		}
 		if s.save("club", "a", []byte("hello")) != run.Record(1).ID() {
 			t.Errorf("format %d: the first send key has been forgotten", format)
+		}
+	}
+}
+
+func TestEveryFormatsSpareStillComesBack(t *testing.T) {
+	for format := 5; format <= Format; format++ {
+		s := open(t, vfs.Default, copyOf(t, fixture(format)))
+		before, run := must(s.store.Copy(s.number)), must(s.Page("club", 0, 2))
+		must(s.Rebuild(&replica.Write{Hard: &savepb.Hard{Epoch: 2}, Rebuild: &replica.Rebuild{}}))
+		must(s.store.SettleSpare(s.number, 3))
+		shard, _, err := s.store.Load(s.number)
+		ok(err)
+		(&seat{Shard: shard}).wantKept(t, "club", []chain.ID{run.Record(1).ID(), run.Record(2).ID()})
+		if after := must(s.store.Copy(s.number)); after.Index != before.Index || after.Epoch != before.Epoch {
+			t.Errorf("format %d: a copy of %+v came back as %+v", format, before, after)
 		}
 	}
 }
