@@ -15,13 +15,25 @@ const (
 )
 
 // joinLine has the frames that must stay behind a join which waits for its user's budget: later Joins, Leaves and
-// Standings. All others pass it. So may a Pull, since a join is itself answered up to the head.
+// Standings. Reads wait beside it. All others pass it. So may a Pull, since a join is itself answered up to the head.
 type joinLine struct {
 	mu     sync.Mutex
 	frames []*wire.Frame
 	bytes  int
 	// gone is set while a join waits, and closed once the roster has had all that was behind it.
 	gone chan struct{}
+	// taken is closed once it has had the frames that were taken last, and entered once it has had those after them.
+	taken, entered chan struct{}
+}
+
+// passed returns a channel that is closed once the roster has had all that is in line now, or nil.
+func (l *joinLine) passed() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.frames) > 0 {
+		return l.entered
+	}
+	return l.taken
 }
 
 // enter reports whether a join waits, and so the frame with it. If the line is full, it returns when that has gone.
@@ -42,16 +54,18 @@ func (l *joinLine) enter(frame *wire.Frame, bytes int) bool {
 func (l *joinLine) begin() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.gone = make(chan struct{})
+	l.gone, l.taken, l.entered = make(chan struct{}), make(chan struct{}), make(chan struct{})
 }
 
 // take returns the frames that have entered, or ends the line if there are none.
 func (l *joinLine) take() (frames []*wire.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	close(l.taken)
+	l.taken, l.entered = l.entered, make(chan struct{})
 	if frames, l.frames, l.bytes = l.frames, nil, 0; len(frames) == 0 {
 		close(l.gone)
-		l.gone = nil
+		l.gone, l.taken = nil, nil
 	}
 	return frames
 }

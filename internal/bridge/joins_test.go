@@ -71,6 +71,22 @@ func TestAJoinThatWaitsForItsBudgetHoldsUpNoSend(t *testing.T) {
 	})
 }
 
+// A subscription is ready once its read is answered. So its caller cannot run ahead of its joins.
+func TestAReadStaysBehindTheJoinsBeforeIt(t *testing.T) {
+	withJoinsSpent(t, func(t *testing.T, _ *testnet.Network, l *link.Link) {
+		l.Send(joinOf("a", "b"))
+		l.Send(joinOf("c", "d"))
+		l.Send(&wire.Read{Id: 1, Window: 1, Queries: []*wire.Query{{Channel: "d"}}})
+		began := time.Now()
+		time.Sleep(3 * time.Second)
+		l.Send(joinOf("e", "f", "g", "h"))
+		awaitFrame(t, l, func(frame *wire.Frame) bool { return frame.GetSpans() != nil })
+		if took := time.Since(began); took < 3500*time.Millisecond || took > 5*time.Second {
+			t.Errorf("behind 4 s of joins, and before 4 s more, a read took %v", took)
+		}
+	})
+}
+
 func TestJoinsAndLeavesKeepTheirOrderBehindAJoinThatWaits(t *testing.T) {
 	withJoinsSpent(t, func(t *testing.T, n *testnet.Network, l *link.Link) {
 		// Together they wait for longer than one join may.

@@ -56,8 +56,16 @@ func (s *session) startRead(id wire.LinkID, read *wire.Read) {
 	}}
 	request.Over = func() { s.endRead(read.Id) }
 	s.running.Add(1)
+	joined := s.joins.passed()
 	go func() {
 		defer s.running.Add(-1)
+		// A subscription is ready once its read is answered, so that must not pass its join.
+		if joined != nil {
+			select {
+			case <-joined:
+			case <-ctx.Done():
+			}
+		}
 		s.history.Serve(ctx, request)
 	}()
 }

@@ -15,7 +15,7 @@ Every post was delivered. With 30 devices, 20 calls returned an error.
 
 **Cause.** `payForJoins` slept for up to 5 s in the goroutine that reads the link.
 
-**Fix.** A join that must wait does so in a goroutine of its own. Later `Join`s, `Leave`s and `Standing`s line up behind it, and all else passes. Rights are judged when the join's turn comes, so a revocation meanwhile holds.
+**Fix.** A join that must wait does so in a goroutine of its own. Later `Join`s, `Leave`s and `Standing`s line up behind it, [reads wait](links-ready-but-join-waits.md), and all else passes. Rights are judged when the join's turn comes, so a revocation meanwhile holds.
 The line is paid for one join at a time. Paying at arrival would have closed links that were only slowed before.
 
 **Cost.** A link holds up to 1 MiB in its line, besides what it is passing on, and past that is not read. A link whose one join would wait over 5 s is still closed, as the limit says, and its sends move to the next.

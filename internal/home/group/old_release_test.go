@@ -63,8 +63,12 @@ func TestTwoSeatsThatAreUpgradedBesideAnOldLaggingOneAnswer(t *testing.T) {
 	ids, lagging := []chain.ID{c.save("club", "a", nil)}, c.nodes[2]
 	c.wantHistory("club", ids, c.nodes...)
 	c.stop(lagging)
-	ids = append(ids, c.fill("club")...)
+	ids = append(ids, c.save("club", "b", nil), c.save("club", "c", nil))
 	c.wantHistory("club", ids, c.nodes[:2]...)
+	for _, n := range c.nodes[:2] {
+		applied := n.host.Load().Status()[0].Applied
+		c.await(n.name+" to drop its log", func() bool { return n.host.Load().seat(0).forgetLog(applied) })
+	}
 	c.stop(c.nodes[:2]...)
 	c.nodes[0].spoil()
 	c.nodes[1].spoil()
