@@ -17,7 +17,7 @@ import (
 func deletion(index uint64, user string, moderates bool, id chain.ID) *raftpb.Entry {
 	send := &wire.Send{
 		Channel: "club", User: user, Key: fmt.Sprint(index), Payload: id[:], Deletes: true, Moderates: moderates,
-		Sender: make([]byte, 32), Salt: make([]byte, 16), ExpiresMs: slowStamp(index).UnixMilli(),
+		Sender: append(make([]byte, 31), 1), Salt: make([]byte, 16), ExpiresMs: slowStamp(index).UnixMilli(),
 	}
 	batch := &savepb.Batch{Stamp: uint64(slowStamp(index)), Sends: [][]byte{savepb.Encode(send)}}
 	return &raftpb.Entry{Term: new(uint64(1)), Index: &index, Data: savepb.Encode(batch)}

@@ -212,6 +212,10 @@ func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
 
 // GiveUp removes a Forfeit, of which readers are told as they are of retention.
 func (s *Shard) GiveUp(f Forfeit) error {
+	logged, err := s.loggedTargets()
+	if err != nil {
+		return err
+	}
 	return s.repair(func(batch *pebble.Batch) error {
 		for name, mark := range f.Through {
 			c, err := s.channel(s.store.db, name)
@@ -227,7 +231,7 @@ func (s *Shard) GiveUp(f Forfeit) error {
 			end, kept := c.head.ID.Seq(), mark.ID.Seq()+1
 			for _, st := range slices.Backward(stretches) {
 				if st.first < kept {
-					if err := s.noteForfeited(leg{name, st.period, max(st.first, c.gone.ID.Seq()+1), min(end, kept-1)}, f.holes); err != nil {
+					if err := s.noteForfeited(leg{name, st.period, max(st.first, c.gone.ID.Seq()+1), min(end, kept-1)}, f.holes, logged); err != nil {
 						return err
 					}
 					_ = batch.DeleteRange(s.recordKey(st.period, name, 0), s.recordKey(st.period, name, kept), nil)

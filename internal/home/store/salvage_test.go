@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -151,4 +152,64 @@ func TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat(t *testing.T) {
 			}
 		}
 	}
+}
+
+// forceWithout gives up the channel through the record after a bad one, and begins the next epoch.
+func (s *seat) forceWithout(bad chain.ID, tail ...*raftpb.Entry) {
+	ok(s.Write([]*replica.Write{{Entries: tail, Sync: true}}))
+	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), bad.Seq()}}}))))
+	ok(s.Prove(context.Background()))
+	must(s.Rebuild(&replica.Write{
+		Hard: &savepb.Hard{Epoch: s.epoch + 1, BaseTerm: 1, BaseIndex: s.last + 1}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
+	}))
+}
+
+func (s *seat) wantKeyHeld(t *testing.T, key string, deleted chain.ID) {
+	t.Helper()
+	if record := must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})); record == nil || record.Deletes() != deleted {
+		t.Fatalf("in epoch %d the key names %v", s.epoch, record)
+	}
+}
+
+func TestADeletedMessageKeepsItsSendKeyHoweverOftenItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	secret := s.commit(slowEntry(1, "club", 0)).ID
+	s.commit(deletion(2, "ada", false, secret))
+	for range 3 {
+		bad := s.commit(slowEntry(s.last+1, "club", 0)).ID
+		s.commit(slowEntry(s.last+1, "club", 0))
+		s.forceWithout(bad)
+		s.wantKeyHeld(t, "1", secret)
+	}
+}
+
+func TestADeletionInTheRestOfTheLogCountsThoughItsMessageIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	secret, bad := s.save("club", "secret", []byte("text")), s.save("club", "bad", nil)
+	s.save("club", "next", nil)
+	s.forceWithout(bad, deletion(4, "ada", false, secret))
+	s.wantKeyHeld(t, "secret", secret)
+	s.wantKeyHeld(t, "4", secret)
+}
+
+// This is expected to fail. The tail has a deletion from another seat, which the survivor's own log lacks.
+func TestADeletedMessageKeepsItsSendKeyBetweenBadBlocksOrByAnotherSeatsWord(t *testing.T) {
+	t.Parallel()
+	s := open(t, vfs.NewMem(), "/data")
+	told, bad, between := s.save("club", "told", nil), s.save("club", "bad", nil), s.save("club", "between", nil)
+	worse := s.save("club", "worse", nil)
+	s.commit(deletion(5, "ada", false, between))
+	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq()}}}))))
+	must(s.Rebuild(&replica.Write{
+		Hard:    &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 7},
+		Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{deletion(6, "ada", false, told)}},
+	}))
+	for _, key := range []string{"told", "between"} {
+		if must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})) != nil {
+			t.Fatalf("the bug has not shown for the key %q", key)
+		}
+	}
+	t.Skip("expected to fail, see journal/bugs/keep-second-give-up-frees-held-key.md: both keys are free")
 }

@@ -26,8 +26,30 @@ import (
 // forcingUser signs the first kind, as it does the deletions of the erase command.
 const forcingUser = "operator"
 
-// noteForfeited notes what can be read of the erased messages in a leg that is being given up.
-func (s *Shard) noteForfeited(l leg, holes []Hole) error {
+// loggedTargets returns the messages that the rest of the log deletes, unless that takes a damaged table to tell.
+func (s *Shard) loggedTargets() (map[chain.ID]bool, error) {
+	deletions, err := s.LoggedDeletions()
+	if err != nil && !errors.Is(err, ErrRotten) {
+		return nil, err
+	}
+	targets := map[chain.ID]bool{}
+	for _, deletion := range deletions {
+		targets[deletion.Record.Deletes()] = true
+	}
+	return targets, nil
+}
+
+// heldBy returns a stand-in for the message whose key an earlier force made a record hold, or else the record.
+func heldBy(record chain.Record) chain.Record {
+	target, user, key := record.Deletes(), string(record.User()), string(record.Key())
+	if target.IsZero() || record.Sender() != (identity.Key{}) || user == forcingUser {
+		return record
+	}
+	return chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: target, User: user, Key: key}))
+}
+
+// noteForfeited notes what can be read of the deleted messages in a leg that is being given up.
+func (s *Shard) noteForfeited(l leg, holes []Hole, logged map[chain.ID]bool) error {
 	holes = slices.DeleteFunc(slices.Clone(holes), func(h Hole) bool { return h.name != l.name })
 	if s.forfeited == nil {
 		s.forfeited = map[apply.Name]chain.Record{}
@@ -40,7 +62,12 @@ func (s *Shard) noteForfeited(l leg, holes []Hole) error {
 		if err != nil && !errors.Is(err, ErrRotten) {
 			return err
 		}
-		if record, _, err := decodeRecord(value); err == nil && record.Erased() {
+		record, _, err := decodeRecord(value)
+		if err != nil {
+			continue
+		}
+		if record = heldBy(record); record.Erased() || logged[record.ID()] {
+			record = chain.AppendErased(nil, record)
 			s.forfeited[apply.Name{Channel: l.name, ID: record.ID()}], s.forfeited[nameOf(l.name, record)] = record, record
 		}
 	}
