@@ -28,6 +28,7 @@ type events struct {
 	// excising is the range that a mending is cutting out, or nil.
 	excising    atomic.Pointer[Rot]
 	compactions *compactions
+	taken       takenRoom
 	complaints  rate.Sometimes
 }
 
@@ -125,7 +126,14 @@ func (e *events) failedInBackground(err error) {
 	e.complaints.Do(func() { e.logger.Error("storage error", "error", err.Error()) })
 }
 
+func (e *events) compactionBegan(pebble.CompactionInfo) {
+	if e.taken.compactions.Add(1) == 1 {
+		e.taken.bytes.Store(0)
+	}
+}
+
 func (e *events) compactionEnded(info pebble.CompactionInfo) {
+	e.taken.compactions.Add(-1)
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 		e.compactions.rest()
 	}

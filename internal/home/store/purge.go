@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -62,7 +63,7 @@ func (s *Store) Residue() (*Residue, error) {
 	return r, err
 }
 
-// Purge takes the residue off the disk. It goes a period at a time, since a compaction holds on to its input until it ends.
+// Purge takes the residue off the disk.
 func (s *Store) Purge(ctx context.Context, r *Residue) error {
 	err := s.wipeLogs()
 	if err != nil {
@@ -95,7 +96,32 @@ func (s *Store) rewrite(ctx context.Context, from, to []byte) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return s.events.check(s.db.Compact(ctx, from, to, false))
+	cuts, err := s.cutsIn(from, to)
+	for _, end := range append(cuts, to) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		from, err = end, s.events.check(s.db.Compact(ctx, from, end, false))
+	}
+	return err
+}
+
+// cutsIn divides a range at the ends of tables into pieces of a quarter of the free disk, since a compaction holds
+// on to its input until it ends. The rest is for the tables that reach across a piece's edges, and those below them.
+func (s *Store) cutsIn(from, to []byte) (cuts [][]byte, err error) {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(from, to))
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
+	most, size := freeBytes(s.folder.fs, s.folder.dir)/4, uint64(0)
+	for i, table := range tables {
+		if i > 0 && size+table.Size > most {
+			if cut := rangeOf(tables[i-1]).Upper; bytes.Compare(from, cut) < 0 && bytes.Compare(cut, to) < 0 {
+				cuts, from, size = append(cuts, cut), cut, 0
+			}
+		}
+		size += table.Size
+	}
+	return cuts, err
 }
 
 // remnants lists the shard's tables of records that a mending has cut. Each hides the rest of its file.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,7 +39,14 @@ type sharedDisk struct {
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	compacts := category == "pebble-compaction"
+	if compacts && d.events.taken.tooMuchOf(d.FS, d.PathDir(name)) {
+		return nil, &fs.PathError{Op: "compact into", Path: name, Err: syscall.ENOSPC}
+	}
 	file, err := d.FS.Create(name, category)
+	if compacts && err == nil {
+		file = takingFile{file, &d.events.taken}
+	}
 	return d.watch(name, file, err)
 }
 

@@ -131,6 +131,7 @@ func tuned(disk vfs.FS, events *events) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption:  events.foundCorruption,
 			BackgroundError: events.failedInBackground,
+			CompactionBegin: events.compactionBegan,
 			CompactionEnd:   events.compactionEnded,
 			FlushEnd:        events.flushEnded,
 		},
