@@ -80,4 +80,5 @@ A model-run reader who wrote none of them compared these at 73bdb78 and f514bc4.
 Under the race detector on those cores, 5 of 30 runs were over it, with up to 2,353, in 19 to 28 s. In the first three, those on a hint stayed near 1,000. The others, 6, 727 and 2,578, follow how long the starved bridge takes. It now allows 2,048 for each 10 s begun, which is a read's turn.
 So a crowd that is through in 10 s has the old bound, and `TestACrowdThatOverfillsABridgeComesBackInTurn` keeps that on virtual time, whatever the machine.
 
-Nobody but their author has read these three new forms.
+Another model-run reader judged two of these three new forms. That of `TestAReadThatMeetsDamageIsAnswered` is stricter. The crowd's old bound was wrong, but the new one is **looser**, since a slower product earns more retries.
+So the retries on a hint have the fixed bound again. The others on real sockets do not. The same reader found the two expected failures that became assertions, for a full disk and a double upgrade, stricter than before.

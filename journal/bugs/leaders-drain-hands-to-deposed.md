@@ -6,6 +6,6 @@
 
 **Cause.** A leader that must go took any heir, the lowest seat first.
 
-**Fix.** It takes a late one only if the third seat is out of touch, unfit, late too, or has just failed to take over. That costs nothing.
+**Fix.** It takes a late one only if the third seat is out of touch, or has not taken over within a second. A first form judged the third seat by its state, and [could wait for ever](spare-drain-finds-no-heir.md).
 
 **Test.** `TestADrainGivesTheLeadToALateSeatOnlyIfThereIsNoOther`, which failed first. The find's script holds.

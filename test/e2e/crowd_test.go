@@ -123,6 +123,9 @@ func TestACrowdThatOverfillsABridgeGetsEverything(t *testing.T) {
 	if t.Logf("%d reads took %v and %d retries", crowdReads, log.took, len(log.hints)); len(log.hints) > turns*crowdReads {
 		t.Error("the reads were asked again more than once each in 10 s")
 	}
+	if turnedAway := len(slices.DeleteFunc(log.hints, func(hint time.Duration) bool { return hint == 0 })); turnedAway > crowdReads {
+		t.Errorf("%d reads were turned away %d times", crowdReads, turnedAway)
+	}
 }
 
 // On the real clock, a busy machine can begin the reads so slowly that they are no crowd.

@@ -45,6 +45,8 @@ const (
 type election struct {
 	// leaderAt is the last tick at which a leader was heard, or this seat led.
 	leaderAt int
+	// fitAt is the last at which this seat could have led.
+	fitAt int
 	// silentFor counts every tick since word from the leader, whatever the pace.
 	silentFor int
 	// Having voted, a seat backs no equal rival before countingUntil, and does not stand before quietUntil.

@@ -17,6 +17,8 @@ const (
 	overdueTicks = 10
 	// deafTicks is how long a follower ignores a late leader, which would otherwise undo the election.
 	deafTicks = 20
+	// heirTicks is how long a leader that must go looks for a better heir than a late seat.
+	heirTicks = 10
 	// A seat that was replaced may look sound only because it no longer leads. It is passed over for
 	// leastShun, and four times as long after each relapse. That also ends the elections where no seat is better.
 	leastShun = time.Minute
@@ -47,11 +49,9 @@ func (r *Replica) shuns(seat int) bool {
 
 func (r *Replica) wouldLeadLate(seat int) bool { return r.late(seat) || r.shuns(seat) }
 
-// lastResort reports whether a leader must go, and has no heir but this seat.
+// lastResort reports whether a leader must go, and has found no heir but this seat.
 func (r *Replica) lastResort(seat int) bool {
-	third := r.third(seat)
-	return r.fitness() == savepb.Fitness_FITNESS_UNFIT && (!r.inTouch(third) || r.wouldLeadLate(third) ||
-		r.peers[third].last.Fitness == savepb.Fitness_FITNESS_UNFIT || r.peers[third].steady < 0)
+	return r.fitness() == savepb.Fitness_FITNESS_UNFIT && (!r.inTouch(r.third(seat)) || r.ticks-r.vote.fitAt > heirTicks)
 }
 
 func (r *Replica) shun(seat int) {
@@ -83,6 +83,9 @@ func (r *Replica) ignores(seat int, term uint64) bool {
 }
 
 func (r *Replica) tickLateness() {
+	if r.fitness() != savepb.Fitness_FITNESS_UNFIT {
+		r.vote.fitAt = r.ticks
+	}
 	r.watchFirstSeat()
 	for _, seat := range r.others() {
 		l := &r.peers[seat].lateness

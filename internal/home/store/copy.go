@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,7 +28,7 @@ func (s *Shard) copyIn(from reader) (replica.Copy, error) {
 	_, upper := s.bounds(kindLog)
 	entries, err := from.NewIter(&pebble.IterOptions{LowerBound: s.logKey(last.Index + 1), UpperBound: upper})
 	if err != nil {
-		return replica.Copy{}, err
+		return replica.Copy{}, s.store.events.check(err)
 	}
 	if entries.Last() {
 		var value []byte
@@ -38,5 +37,5 @@ func (s *Shard) copyIn(from reader) (replica.Copy, error) {
 			last = replica.Position{Term: binary.BigEndian.Uint64(value), Index: binary.BigEndian.Uint64(key[len(key)-8:])}
 		}
 	}
-	return replica.CopyOf(&hard, last), errors.Join(err, entries.Close())
+	return replica.CopyOf(&hard, last), s.store.events.check(cmp.Or(err, entries.Close()))
 }

@@ -148,3 +148,29 @@ func TestAFirstSeatThatFallsSilentWheneverItLeadsIsPassedOver(t *testing.T) {
 		w.must(time.Minute, "b0 to lead again", func() bool { return w.leader() == a })
 	})
 }
+
+func TestADrainTakesALateSeatIfTheOtherNeverKeepsUp(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.congest(func(from, _ *bridge) bool { return from == a && a.process.Core.Leads() })
+		w.must(10*time.Second, "a new leader", func() bool { return w.leader() == b || w.leader() == c })
+		w.run(15 * time.Second)
+		if w.leader() == c {
+			b, c = c, b
+		}
+		c.slowness = 300 * ms
+		for step := range 60 {
+			if step == 20 {
+				b.process.Core.Drain()
+			}
+			w.attempt(b, w.newSend(0, nil))
+			w.run(50 * ms)
+		}
+		if w.leader() != a {
+			broken("2 s into its drain, b%d has not handed over to b0", b.number)
+		}
+		w.congest(func(_, _ *bridge) bool { return false })
+		c.slowness = 0
+		b.kill()
+		b.start()
+	})
+}
