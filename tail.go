@@ -54,6 +54,8 @@ type tailAnswer struct {
 	err   error
 }
 
+func (a tailAnswer) onlyMovesCursor() bool { return !a.Undone && !a.Expired && len(a.Messages) == 0 }
+
 type tailedShard struct {
 	failingSince                time.Time
 	answered, caughtUp, stalled bool
@@ -144,7 +146,12 @@ func (t *Tail) awaitPlaces(ctx context.Context, from TailCursor, placed <-chan t
 func (t *Tail) Cursor() TailCursor { return encodeTailCursor(t.network, t.places) }
 
 // Buffered reports whether another event is at hand. When none is, it is a good time to commit.
-func (t *Tail) Buffered() bool { return len(t.told) > 0 || len(t.queue) > 0 }
+func (t *Tail) Buffered() bool {
+	for len(t.told) == 0 && len(t.queue) > 0 && t.queue[0].onlyMovesCursor() {
+		t.step()
+	}
+	return len(t.told) > 0 || len(t.queue) > 0
+}
 
 // Close ends the tail. Any goroutine may call it.
 func (t *Tail) Close() { t.stop(ErrClosed) }
