@@ -8,7 +8,7 @@ export type Review = (problem: Problem) => Problem;
 /**
  * A denial says only that the bridge had no grant for it. It is final once the backend has had its say:
  * the request must have left under a grant that was asked for after the app made it, or after its last success,
- * and that grant must not have run out.
+ * and that grant must not have run out, or have been asked for on the heels of a revocation that voids it.
  */
 export class Appeal {
   /** Only a later call of the backend settles it. Unset from a success until the next denial. */
@@ -20,11 +20,11 @@ export class Appeal {
 
   /** Call it as a request leaves, and pass that request's problems through the result. */
   attempt(): Review {
-    const { answered: shown, current: grant } = this.grants;
+    const { answered: shown, current: grant, answer } = this.grants;
     return (problem) => {
       if (problem.code !== Code.DENIED) return problem;
       this.afterCall ??= this.grants.calls;
-      if (shown > this.afterCall && !this.grants.seemsOver(grant)) return problem;
+      if (shown > this.afterCall && !this.grants.seemsOver(grant) && !this.grants.premature(answer)) return problem;
       this.grants.demand(Math.max(this.afterCall, shown));
       return create(ProblemSchema, { code: Code.UNAVAILABLE, detail: `${problem.detail}; waiting for a new grant` });
     };
@@ -35,9 +35,10 @@ export class Appeal {
    * That is how many a backend says no. Until then it has the backend asked.
    */
   banStands(): boolean {
-    const { ban, ended } = this.grants;
+    const { ban, ended, answered, answer } = this.grants;
     if (!ban) return false;
-    const afterCall = Math.max(this.afterCall ?? 0, ban.afterCall);
+    const premature = this.grants.premature(answer);
+    const afterCall = Math.max(this.afterCall ?? 0, ban.afterCall, premature ? answered : 0);
     if (ended <= afterCall) this.grants.demand(afterCall);
     return ended > afterCall;
   }

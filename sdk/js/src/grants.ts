@@ -13,6 +13,10 @@ const HUNG_MS = 1000;
 const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
 const MARGIN_MS = 500;
+/** How long a revocation may void new grants too: the rest of its second, and one for clocks that differ. */
+const VOID_MS = 2000;
+/** More grants than a request's denial can lag behind. */
+const REMEMBERED_TAGS = 16;
 
 /** What a Hello has room for. */
 const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
@@ -32,6 +36,13 @@ export interface Ban {
   readonly detail: string;
   /** The calls of the backend that had begun when a bridge told of it. */
   readonly afterCall: number;
+}
+
+/** When the call that brought a grant began, and when the backend first gave that grant. */
+interface Answer {
+  readonly token: string;
+  readonly askedAt: number;
+  readonly firstAt: number;
 }
 
 function parse(answer: string): Grant {
@@ -56,7 +67,12 @@ export class Grants {
   /** The latest call that has ended, with or without a grant, and when. */
   ended = 0;
   private endedAt = 0;
+  answer?: Answer;
   ban?: Ban;
+  /** When the client heard of the revocation that has voided each grant since. */
+  private revokedAt = Infinity;
+  /** The ends of the latest grants that bridges have called revoked. */
+  private revokedTags: string[] = [];
   /** A denial waits for a grant from a later call than this. */
   private demandedAfter = -1;
   /** While the latest call is open. */
@@ -90,6 +106,15 @@ export class Grants {
     return !grant || this.networkMs() + MARGIN_MS >= grant.expiresMs;
   }
 
+  /**
+   * Whether a revoked grant was asked for so soon that a willing backend could give no better.
+   * One that has repeated a grant for that long is not dating them by its clock.
+   */
+  premature(answer: Answer | undefined): boolean {
+    if (!answer || !this.revokedTags.some((tag) => answer.token.endsWith(tag))) return false;
+    return answer.askedAt < Math.min(this.revokedAt, answer.firstAt) + VOID_MS;
+  }
+
   /** The grant for a new link. It may seem over, and the bridge decides. */
   async forLink(): Promise<Grant> {
     if (this.current && this.seemsOver(this.current)) await this.waiting?.over.within(HUNG_MS);
@@ -116,11 +141,15 @@ export class Grants {
   }
 
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
-  reject({ grant: tag, revoked, partly, problem }: Rejected): boolean {
+  reject({ grant: tag, revoked, partly, withdrawn, problem }: Rejected): boolean {
+    if (revoked && !this.revokedTags.includes(tag)) {
+      this.revokedTags = [tag, ...this.revokedTags].slice(0, REMEMBERED_TAGS);
+    }
     if (!this.current?.token.endsWith(tag)) return false;
     this.rejected = this.current;
     if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
       this.ban = { token: this.current.token, whole: !partly, detail: problem?.detail ?? "", afterCall: this.calls };
+      if (withdrawn || this.revokedAt === Infinity) this.revokedAt = performance.now();
     }
     return true;
   }
@@ -128,6 +157,7 @@ export class Grants {
   /** A bridge has taken the grant. */
   forgetFailures(): void {
     this.rejected = undefined;
+    if (!this.ban) this.revokedAt = Infinity;
     this.backoff.reset();
   }
 
@@ -146,11 +176,12 @@ export class Grants {
   /** A call that is given up still counts if it answers, or a backend that is always that slow would never do. */
   private async fetch(): Promise<Error | undefined> {
     const call = ++this.calls;
-    this.waiting = { since: performance.now(), over: this.waiting?.over ?? new Deferred() };
+    const since = performance.now();
+    this.waiting = { since, over: this.waiting?.over ?? new Deferred() };
     this.hurried = false;
     const taken = Promise.resolve()
       .then(() => this.ask())
-      .then((answer) => this.take(call, parse(answer)));
+      .then((answer) => this.take(call, since, parse(answer)));
     const late = new Deferred<never>();
     const timer = setTimeout(() => late.reject(new Error("it gave no answer in 15 s")), FETCH_TIMEOUT_MS);
     // In Node the timer would keep a process alive whose client has closed.
@@ -167,10 +198,13 @@ export class Grants {
     }
   }
 
-  private take(call: number, grant: Grant): void {
+  private take(call: number, askedAt: number, grant: Grant): void {
     if (call < this.answered) return;
     const last = this.current;
     this.answered = call;
+    const repeated = grant.token === this.answer?.token ? this.answer : undefined;
+    this.answer = { token: grant.token, askedAt, firstAt: repeated?.firstAt ?? performance.now() };
+    if (!repeated && !this.ban) this.revokedAt = Infinity;
     if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
       this.current = grant;
