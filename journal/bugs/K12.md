@@ -5,7 +5,7 @@
 Both were known from the audit (see [what a restore may bring back](../audit-restores.md)), and a model-run tester of the core showed both on real processes.
 
 **Deleted text: fixed where a bridge still has the deletion.** A seat whose copy is later than the survivor's tells it the deletions that it has applied or logged, before the epoch begins. The survivor saves them in the write that begins it,
-under their own users, keys and times, so the text is never served. A bridge that the force has unseated, and that comes back before its key is retired, has the leader save those that it has applied.
+under their own users, keys and times, so the text is never served. A bridge that the force has unseated, and that comes back before its key is retired, has the leader save its own.
 On real processes, 600 of 600 messages stayed deleted in the first case, and were deleted again 1.4 s after the bridges' start in the second. With 0.5.0, 20 of 20 came back after a restore. Seats of 0.5.0 do not take part, and hold nothing up.
 
 Having each seat hand its deletions to the new leader was the first idea. That serves the text meanwhile, and a crash after the seat has discarded its copy loses them.

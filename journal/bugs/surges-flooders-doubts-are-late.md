@@ -11,3 +11,6 @@ In the run, four posts of 15 KB were saved at once, and the next waited 8 s.
 No fix was tried. A new leader could excuse more for its first seconds, when doubts are likely to be true.
 
 **Test,** expected to fail: `TestKnownAFloodersSendsThatAFaultPutInDoubtAreSavedInTime` in `internal/home/admit`.
+
+A run of a model-run tester's record, at 696c6a1, flagged what looks like the same on a small scale. A sender had a hundred posts waiting for a channel in slow mode when a bridge was cut off, and 69 ended unknown where they would have been refused.
+I read that from the record and the logs, and did not trace it. The checks for loss, repeats and order held in that run.

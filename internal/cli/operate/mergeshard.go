@@ -74,7 +74,7 @@ func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say f
 	}
 	if clash {
 		shard.Survivor, shard.Forced, shard.Seen, shard.Empty = named(best.fullest(number)), draft.Version, 0, false
-		shard.Unseen, shard.Unseated = [netmap.Seats]bool{}, [netmap.Seats]string{}
+		shard.Unseen, shard.Unseated = [netmap.Seats]bool{}, netmap.Unseated{}
 		say(fmt.Sprintf("  It starts epoch %d from the disk of %s, once all three run.", shard.Epoch, shard.Survivor))
 	}
 	if clash || slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {

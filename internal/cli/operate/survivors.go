@@ -57,14 +57,13 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 // Those of a force that is not known to have begun count too.
 func (s Survey) NoteUnseated(number uint32, before netmap.Shard, forced *netmap.Shard) {
 	_, compared := s.copyAt(forced.Survivor, number)
-	for seat, name := range before.Seats {
-		if !before.Begun() && before.Unseated[seat] != "" {
-			name = before.Unseated[seat]
-		}
-		if !slices.Contains(forced.Seats[:], name) && (!compared || s.Of(name).Status == nil) {
-			forced.Unseated[seat] = name
-		}
+	names := before.Seats[:]
+	if !before.Begun() {
+		names = slices.Concat(names, before.Unseated[:])
 	}
+	copy(forced.Unseated[:], slices.DeleteFunc(names, func(name string) bool {
+		return name == "" || slices.Contains(forced.Seats[:], name) || compared && s.Of(name).Status != nil
+	}))
 }
 
 // CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -78,6 +80,51 @@ func TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain(t *testing.T) {
 	if len(got) != 4 || !got[0].Erased() || got[1].Erased() || got[2].ID() != after || got[3].Deletes() != secret {
 		t.Errorf("the channel has %q", got)
 	}
+}
+
+// Applying is not synced, and a bridge without a seat never replays its log.
+func TestAnUnseatedBridgeReturnsADeletionThatItHasOnlyLogged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1)
+	survivor, unseated := c.nodes[0], c.nodes[1:3]
+	for _, n := range unseated {
+		n.fs = vfs.NewCrashableMem()
+	}
+	c.start(c.nodes...)
+	secret := c.save("club", "secret", []byte("secret"))
+	c.wantHistory("club", []chain.ID{secret}, c.nodes[:3]...)
+	c.stop(survivor)
+	if ack := c.send(deletionOf(secret)); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	c.losePower(0, unseated...)
+	c.publish(func(m *netmap.Map) {
+		m.Shards[0] = netmap.Shard{Seats: [3]string{survivor.name, "bridge-3", "bridge-4"}, Epoch: 1, Survivor: survivor.name}
+	})
+	c.start(survivor)
+	c.save("club", "after the force", nil)
+	c.served.Store(true)
+	c.start(unseated...)
+	c.await("the deletion", func() bool { return c.history(survivor, "club")[0].Erased() })
+}
+
+// This is expected to fail.
+func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
+	t.Parallel()
+	const entry = "journal/bugs/force-lost-deleted-post-frees-key.md"
+	c := startCluster(t, 1)
+	c.save("club", "kept", nil)
+	must(0, c.nodes[0].host.Load().Backup(t.Context(), "/backup"))
+	if ack := c.send(deletionOf(c.save("club", "secret", []byte("secret")))); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	c.restoreFrom(c.nodes[0], "/backup", time.Now())
+	retry := newSend("club", "secret", []byte("secret"))
+	retry.Epoch = 1
+	if ack := c.send(retry); ack.Problem != nil {
+		t.Fatal("the bug of "+entry+" has not shown: ", ack)
+	}
+	t.Skip("expected to fail, see " + entry + ": a retry has saved the text again")
 }
 
 func TestARestoreDoesNotServeWhatHasExpiredSinceItsBackup(t *testing.T) {

@@ -77,10 +77,25 @@ func (r returning) passAll(s *store.Store) error {
 	if err != nil {
 		return err
 	}
-	return s.EachDeletion(r.shard, after, deletionsPerPacket, func(some []replica.Deletion) error {
+	pass := func(some []replica.Deletion) error {
 		_, err := r.pass(some)
 		return err
-	})
+	}
+	if err := s.EachDeletion(r.shard, after, deletionsPerPacket, pass); err != nil {
+		return err
+	}
+	// Its last ones may be only in the log, which nothing applies here.
+	disk, _, err := s.Load(r.shard)
+	if err != nil {
+		return err
+	}
+	logged, err := disk.LoggedDeletions()
+	for some := range slices.Chunk(logged, deletionsPerPacket) {
+		if err == nil {
+			err = pass(some)
+		}
+	}
+	return err
 }
 
 func (r returning) pass(deletions []replica.Deletion) (cutOffAt chain.Stamp, err error) {

@@ -23,7 +23,7 @@ func (s *seat) askUnseated() {
 	s.asking = true
 	m, names := s.netmap, s.layout.Unseated
 	s.running.Go(func() {
-		var copies [netmap.Seats]*savepb.Copy
+		copies := make([]*savepb.Copy, len(names))
 		var all sync.WaitGroup
 		for i, name := range names {
 			if bridge := m.Named(name); bridge != nil {

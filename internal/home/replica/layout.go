@@ -27,7 +27,7 @@ type Layout struct {
 	Empty  bool
 	Unseen [netmap.Seats]bool
 	// Unseated is as there too.
-	Unseated [netmap.Seats]string
+	Unseated netmap.Unseated
 	// ForcedAt is netmap.Shard.ForcedMs.
 	ForcedAt chain.Stamp
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.

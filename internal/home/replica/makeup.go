@@ -28,7 +28,7 @@ type hearsay struct {
 	deletions  []Deletion
 	// asksUnseated is set until the copies of Layout.Unseated have come, of which nil is one that is not known.
 	asksUnseated bool
-	unseated     *[netmap.Seats]*savepb.Copy
+	unseated     []*savepb.Copy
 }
 
 // awaitedBeforeFounding says what a seat that could begin the epoch must hear first, or "".
@@ -47,7 +47,7 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 			awaited = cmp.Or(awaited, WaitingForAnswers)
 		}
 	}
-	if awaited != "" || r.layout.Empty || r.layout.Unseated == [netmap.Seats]string{} {
+	if awaited != "" || r.layout.Empty || r.layout.Unseated == (netmap.Unseated{}) {
 		return awaited
 	}
 	if heard.asksUnseated = heard.unseated == nil; heard.asksUnseated {
@@ -63,14 +63,14 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 }
 
 // WantedCopies is nil unless the bridges of Layout.Unseated must be asked for theirs. It is called as take is below.
-func (r *Replica) WantedCopies() (take func([netmap.Seats]*savepb.Copy)) {
+func (r *Replica) WantedCopies() (take func([]*savepb.Copy)) {
 	if !r.roll.hearsay.asksUnseated || !r.roll.calling {
 		return nil
 	}
 	boot := r.roll.boot
-	return func(copies [netmap.Seats]*savepb.Copy) {
+	return func(copies []*savepb.Copy) {
 		if r.roll.boot == boot {
-			r.roll.hearsay.asksUnseated, r.roll.hearsay.unseated = false, &copies
+			r.roll.hearsay.asksUnseated, r.roll.hearsay.unseated = false, copies
 		}
 	}
 }

@@ -60,6 +60,9 @@ type Bridge struct {
 	Zone string `json:"zone,omitempty"`
 }
 
+// Unseated has room for the bridges of two forces. The rest of it is empty.
+type Unseated [2 * Seats]string
+
 // Shard names the bridge in each seat. A seat's index is its Raft identity.
 type Shard struct {
 	Seats [Seats]string `json:"seats"`
@@ -75,8 +78,8 @@ type Shard struct {
 	Empty bool `json:"empty,omitempty"`
 	// Unseen marks the seats whose copies the operator could not compare with the survivor's, and so has not given up.
 	Unseen [Seats]bool `json:"unseen,omitzero"`
-	// Unseated names the bridges that the force took from each seat, where the operator could not compare their copies either.
-	Unseated [Seats]string `json:"unseated,omitzero"`
+	// Unseated names the bridges that the force took seats from, where the operator could not compare their copies either.
+	Unseated Unseated `json:"unseated,omitzero"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`
