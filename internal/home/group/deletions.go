@@ -73,8 +73,8 @@ func decodeDeletions(pairs *savepb.Pairs) (deletions []replica.Deletion, err err
 
 // tellDeletions ends at a damaged table, since nobody could mend that before the epoch begins.
 func (t transfer) tellDeletions(after chain.Stamp) error {
-	if t.ask(func(int) bool { return t.core.NeedsSpareBack() }) {
-		return errors.New("this seat has yet to take its spare back")
+	if err := t.speakForCopy(0); err != nil {
+		return err
 	}
 	if _, ok := t.enter(); !ok {
 		return nil

@@ -54,6 +54,7 @@ type seat struct {
 	disarmPulses func()
 	// stopSparing is set from when a spare's job is queued, for as long as one is due.
 	stopSparing context.CancelFunc
+	spareOrders spareOrders
 
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
@@ -88,7 +89,7 @@ type seat struct {
 }
 
 func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
-	spare, err := h.store.SettleSpare(shard, m.Shards[shard].Epoch)
+	spare, orders, err := h.settleSpare(shard, m.Shards[shard].Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +99,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	}
 	saved.Witnessed = h.witness.Of(shard)
 	s := &seat{
-		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk,
+		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
 		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
 	}

@@ -2,14 +2,36 @@ package group
 
 import (
 	"context"
+	"errors"
+	"math"
 
 	"github.com/shardline/shardline/internal/home/replica"
 )
 
+// spareOrders pass from a seat that stops to the one that starts in its place.
+type spareOrders struct {
+	takeBack bool
+	// noneIn is an epoch for whose refill the disk has proved too small beside a spare.
+	noneIn uint32
+}
+
+// settleSpare comes before a seat starts, and after the one before it has stopped.
+func (h *Host) settleSpare(shard, epoch uint32) (replica.Copy, spareOrders, error) {
+	var orders spareOrders
+	if before := h.seat(shard); before != nil {
+		orders.noneIn = before.spareOrders.noneIn
+		if before.spareOrders.takeBack {
+			epoch = math.MaxUint32 // As if a force had overtaken the refill.
+		}
+	}
+	spare, err := h.store.SettleSpare(shard, epoch)
+	return spare, orders, err
+}
+
 // followSpare belongs to the loop. A seat writes its spare while the survivor checks, and stops if it can refill without one.
 func (s *seat) followSpare() {
 	switch due := s.core.SpareIsDue(); {
-	case due && s.stopSparing == nil && !s.core.Rebuilding():
+	case due && s.stopSparing == nil && !s.core.Rebuilding() && s.spareOrders.noneIn != s.layout.Epoch:
 		ctx, cancel := context.WithCancel(s.ctx)
 		s.stopSparing = cancel
 		s.jobs.put(stateJob{spare: func() { s.writeSpare(ctx) }})
@@ -17,10 +39,47 @@ func (s *seat) followSpare() {
 		s.stopSparing()
 		s.stopSparing = nil
 	}
-	// The store takes a spare back only for a seat that does not run.
-	if s.core.NeedsSpareBack() && !s.outdated.Swap(true) {
+	switch inTheWay, expendable := s.core.SpareIsInTheWay(); {
+	case s.spareOrders.takeBack:
+	case s.core.NeedsSpareBack():
+		s.takeSpareBack("another force")
+	case inTheWay && expendable:
+		s.logger.Warn("deleting the spare copy, since the disk is short and another seat has a better one")
+		s.core.SetSpare(replica.Copy{})
+		s.jobs.put(stateJob{spare: func() {
+			if err := s.disk.DropSpare(); err != nil {
+				s.host.fail(err)
+			}
+		}})
+	case inTheWay:
+		s.spareOrders.noneIn = s.layout.Epoch
+		s.takeSpareBack("the disk is short, so this seat may have to refill after the other")
+	}
+}
+
+// takeSpareBack has the seat started again, since the store does that only for one that does not run.
+func (s *seat) takeSpareBack(reason string) {
+	if !s.spareOrders.takeBack {
+		s.logger.Info("going back to the copy from before the force", "reason", reason)
+		s.spareOrders.takeBack = true
+		s.outdated.Store(true)
 		signal(s.host.newMap)
 	}
+}
+
+// speakForCopy fails while the seat's copy is in its spare, so that no survivor gives anything up on the word of an empty
+// database. The survivor asks again, and by then the spare is back: for its question, or with the map of its force.
+// The epoch is the asker's, or 0 if it does not say.
+func (t transfer) speakForCopy(epoch uint32) error {
+	if t.ask(func(from int) bool {
+		if t.core.OnlyInSpare() && from == t.layout.Survivor && (epoch == 0 || epoch == t.layout.Epoch) {
+			t.takeSpareBack("the survivor needs it")
+		}
+		return !t.core.OnlyInSpare()
+	}) {
+		return nil
+	}
+	return errors.New("this seat has yet to take its spare back")
 }
 
 func (s *seat) writeSpare(ctx context.Context) {

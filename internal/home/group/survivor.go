@@ -171,7 +171,10 @@ func (t transfer) lendCopy(mend *savepb.Mend) error {
 	if err != nil {
 		return err
 	}
-	err = t.sendRange(view, mend)
+	// The seat knows of a discard before the disk does, so this comes after the view.
+	if err = t.speakForCopy(mend.Epoch); err == nil {
+		err = t.sendRange(view, mend)
+	}
 	if view.Close(); err != nil && !errors.Is(err, store.ErrRotten) {
 		return err
 	}

@@ -153,17 +153,17 @@ func TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold(t *
 	}
 }
 
-// The survivor's block goes bad after its check, while both other seats are too full to be refilled.
+// The survivor's block goes bad after its check, before either other seat has refilled.
 func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing.T) {
 	t.Parallel()
 	c := startStalled(t)
 	empty := c.nodes[1]
 	empty.fs, empty.dir = vfs.NewMem(), "/new"
 	empty.setFree(1 << 20)
-	keeper, disk := c.nodes[2], &fullBySpare{FS: vfs.Default}
-	keeper.fs = disk
+	keeper := c.nodes[2]
 	c.force(c.survivor, false)
-	c.start(c.nodes...)
+	c.startUnfillable(keeper)
+	c.start(c.survivor, empty)
 	c.awaitWaiting(empty, replica.WaitingForLog)
 	c.awaitWaiting(keeper, replica.WaitingForLog)
 	c.stop(c.survivor)
@@ -171,7 +171,6 @@ func TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce(t *testing
 	empty.setFree(50 << 30)
 	c.start(c.survivor)
 	c.awaitWaiting(c.survivor, "force the shard again")
-	disk.emptied.Store(true)
 	c.force(c.survivor, false)
 	c.wantAll(c.nodes...)
 	c.wantNothingSetAside(c.survivor)

@@ -56,6 +56,9 @@ func (r *Replica) betterSeat() int {
 // Nobody. While there is one, only the survivor has the epoch, and this seat's copy is the best beside it.
 func (r *Replica) refillsFirst() int {
 	own := CopyOf(r.hard, r.tail)
+	if r.OnlyInSpare() {
+		own = r.spare
+	}
 	for _, other := range r.others() {
 		answer := r.roll.answers[other]
 		theirs := decodeCopy(answer.Copy)
@@ -76,14 +79,21 @@ func (r *Replica) SpareIsDue() bool {
 // SetSpare says what copy lies beside the seat's data, or that none does.
 func (r *Replica) SetSpare(spare Copy) { r.spare = spare }
 
+// OnlyInSpare reports whether the seat has a copy of which its database says nothing.
+func (r *Replica) OnlyInSpare() bool { return r.spare.Index > 0 && r.tail.Index == 0 }
+
 // NeedsSpareBack reports whether another force has overtaken the refill for which the seat gave its copy up.
-func (r *Replica) NeedsSpareBack() bool {
-	return r.spare.Index > 0 && r.tail.Index == 0 && r.hard.Epoch < r.layout.Epoch
+func (r *Replica) NeedsSpareBack() bool { return r.OnlyInSpare() && r.hard.Epoch < r.layout.Epoch }
+
+// SpareIsInTheWay reports whether a spare takes room that the disk is short of, and whether the seat would have
+// discarded that copy even without one.
+func (r *Replica) SpareIsInTheWay() (inTheWay, expendable bool) {
+	return r.spare.Index > 0 && r.space != savepb.Space_SPACE_AMPLE && !r.dormant, r.roll.copyExpendable
 }
 
 // withSpare has a seat without a log answer for its spare, as it did for that copy before it entered the epoch.
 func (r *Replica) withSpare(answer *savepb.Answer) *savepb.Answer {
-	if r.tail.Index == 0 && r.spare.Index > 0 {
+	if r.OnlyInSpare() {
 		answer.Outdated, answer.Copy = true, r.spare.encode()
 	}
 	return answer

@@ -122,6 +122,9 @@ type Replica struct {
 	witnessed Witnessed
 	// spare is the copy from before a force that is kept until the seat has refilled, or zero.
 	spare Copy
+	// blankTerm is the highest term heard of while no seat had a log. A seat that takes its spare back no longer tells
+	// of it, and an epoch that is begun again must not use it twice.
+	blankTerm uint64
 	// everywhere runs ahead of hard.Everywhere.
 	everywhere uint64
 

@@ -53,6 +53,8 @@ type rollCall struct {
 	// heldUpAt is the last tick at which a leader's words may have been waiting in a queue.
 	heldUpAt int
 	hearsay  hearsay
+	// copyExpendable is set if the answers let the seat give up its copy from before a force, with a spare or without.
+	copyExpendable bool
 }
 
 func (r *Replica) beginRollCall() {
@@ -170,6 +172,10 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	}
 	r.roll.answers[r.config.Seat] = r.ownAnswer()
 	tally := r.tally()
+	if tally.blank && r.layout.Epoch > 0 {
+		r.blankTerm = max(r.blankTerm, tally.term)
+		tally.term = r.blankTerm
+	}
 	if obstacle := r.obstacle(tally); obstacle != "" || !tally.onRecord {
 		r.roll.claiming, r.roll.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
 		r.roll.waiting = cmp.Or(obstacle, WaitingForAnswers)
@@ -188,6 +194,7 @@ func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	r.roll.waiting = WaitingForLog
 	r.roll.laterTerm = tally.term > r.hard.Term
 	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
+	r.roll.copyExpendable = !tally.blank && r.refillsFirst() == Nobody
 	rebuild := r.enterEpoch(tally)
 	if rebuild != nil && rebuild.Found {
 		rebuild.Tail = r.makeUp(rebuild.Tail)
