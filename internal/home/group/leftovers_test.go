@@ -18,6 +18,11 @@ func TestAFormerSeatsDataGoesOnlyWhenItIsProvedSpare(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitCleared(c.nodes...)
 	former := c.nodes[0].host.Load()
+	// A seat is cleared before the first election, and a copy without a log is not kept.
+	c.await("a log of every shard", func() bool {
+		copies, _ := former.Copies()
+		return len(copies) == len(c.netmap.Shards)
+	})
 	holds := func(shard uint32) bool {
 		_, held, err := former.store.Holds(shard)
 		return must(held, err)
