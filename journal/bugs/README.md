@@ -143,6 +143,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [flaky-mesh-test](flaky-mesh-test.md) | The deep mesh's test failed on a busy machine |
 | [flaky-mixed-seeds](flaky-mixed-seeds.md) | The simulator's check for leftover traffic failed on seats that were evening out |
 | [flaky-typescript-reads](flaky-typescript-reads.md) | The TypeScript test of reads through one fault failed beside other tests |
+| [force-back-after-split-undoes-deletion](force-back-after-split-undoes-deletion.md) | A force back to the other side of a split undid a deletion that a seat had |
 | [force-bad-log-block-crash-loop](force-bad-log-block-crash-loop.md) | One bad block in the log's table made a bridge exit at every start |
 | [force-return-skips-logged-deletions](force-return-skips-logged-deletions.md) | An unseated bridge did not return the deletions that it had only in its log |
 | [force-second-force-asks-wrong-bridges](force-second-force-asks-wrong-bridges.md) | A second force asked the first one's dead bridges, and not those that it unseated |
@@ -254,6 +255,9 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [senders-new-runs-starve-slow-device](senders-new-runs-starve-slow-device.md) | A user's short-lived clients kept that user's far or slow device from ever posting |
 | [senders-offline-post-repeat-key-deleted](senders-offline-post-repeat-key-deleted.md) | A device could not repeat its own deleted post if that had waited over 45 s |
 | [spare-drain-finds-no-heir](spare-drain-finds-no-heir.md) | A drain found no heir beside a sound first seat |
+| [spare-fills-disk-refill-never-ends](spare-fills-disk-refill-never-ends.md) | A spare took the room that the refill needed, so a forced shard stayed stalled |
+| [spare-given-up-before-spare-is-back](spare-given-up-before-spare-is-back.md) | A second force with `--empty` gave up messages that both spares held |
+| [spare-refounding-undoes-deletions](spare-refounding-undoes-deletions.md) | An epoch that was begun a second time lacked the spares' deletions |
 | [spare-stays-after-going-back](spare-stays-after-going-back.md) | Going back to 0.5.0 during a refill left a spare with deleted text |
 | [store-bad-sector-crash-loop](store-bad-sector-crash-loop.md) | A table that gave read errors put its bridge in a crash loop |
 | [store-deleted-text-returns-after-pause](store-deleted-text-returns-after-pause.md) | After a pause of 4 s, a seat served deleted messages' text for good |

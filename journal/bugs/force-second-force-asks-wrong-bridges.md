@@ -6,6 +6,6 @@
 
 **Cause.** The map had one name for each seat. While it did not record the first force as begun, the old name took the present holder's place.
 
-**Fix.** It has room for six, the present holders first. All are asked at once, so that costs no more time. A fourth such force in a row can push the first one's out.
+**Fix.** It has room for six, the present holders first. All are asked at once, so that costs no more time. A third such force in a row can push the first one's out.
 
 **Test.** `TestASecondForceAsksTheBridgesThatEitherHasUnseated`, which failed first.

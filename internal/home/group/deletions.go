@@ -12,7 +12,7 @@ import (
 
 // A force gives up the later copies of the other seats, and first takes their deletions, over a link of its own:
 //
-//	survivor:   the stamp that it has applied
+//	survivor:   the epoch and stamp that it has applied
 //	other seat: pairs of a channel and a deletion's record, end
 const deletionsPerPacket = 256
 
@@ -31,9 +31,10 @@ func (s *seat) askForDeletions() {
 	s.asking = true
 	other := s.netmap.Seated(s.shard)[index]
 	s.running.Go(func() {
+		mend := &savepb.Mend{DeletionsAfter: new(uint64(after)), CopyEpoch: s.disk.Epoch()}
 		var deletions []replica.Deletion
 		err := s.consult(other, func(t transfer) error {
-			_, err := t.request(&savepb.Mend{DeletionsAfter: new(uint64(after))}, func(pairs *savepb.Pairs) error {
+			_, err := t.request(mend, func(pairs *savepb.Pairs) error {
 				some, err := decodeDeletions(pairs)
 				deletions = append(deletions, some...)
 				return err
@@ -72,7 +73,7 @@ func decodeDeletions(pairs *savepb.Pairs) (deletions []replica.Deletion, err err
 }
 
 // tellDeletions ends at a damaged table, since nobody could mend that before the epoch begins.
-func (t transfer) tellDeletions(after chain.Stamp) error {
+func (t transfer) tellDeletions(copyEpoch uint32, after chain.Stamp) error {
 	if err := t.speakForCopy(0); err != nil {
 		return err
 	}
@@ -80,6 +81,8 @@ func (t transfer) tellDeletions(after chain.Stamp) error {
 		return nil
 	}
 	defer t.users.Done()
+	// The survivor's epoch may have gone on elsewhere, after this copy had left it.
+	after = min(after, t.disk.EndOf(copyEpoch))
 	var paced window
 	send := func(some []replica.Deletion) error {
 		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Pairs{Pairs: encodeDeletions(some)}})

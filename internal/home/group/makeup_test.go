@@ -108,6 +108,42 @@ func TestAnUnseatedBridgeReturnsADeletionThatItHasOnlyLogged(t *testing.T) {
 	c.await("the deletion", func() bool { return c.history(survivor, "club")[0].Erased() })
 }
 
+func TestAForceBackToAnEarlierEpochsCopyKeepsTheLaterEpochsDeletions(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1)
+	c.start(c.nodes...)
+	first, second := c.nodes[0], c.nodes[1]
+	secret := c.save("club", "secret", []byte("secret"))
+	c.wantHistory("club", []chain.ID{secret}, c.nodes[:3]...)
+	c.stop(first)
+	time.Sleep(2 * time.Second)
+	c.wantHistory("club", []chain.ID{secret, c.save("club", "beyond the split", nil)}, second)
+	c.stop(c.nodes[1:]...)
+	force := func(survivor *node, seats ...*node) {
+		c.publish(func(m *netmap.Map) {
+			m.Shards[0] = netmap.Shard{Epoch: m.Shards[0].Epoch + 1, Survivor: survivor.name, Empty: true}
+			for i, n := range seats {
+				// So the new epoch's times lie before those of the other side, as if that had gone on.
+				n.skew.Store(int64(-10 * time.Second))
+				m.Shards[0].Seats[i] = n.name
+			}
+		})
+		c.start(seats...)
+		c.awaitCleared(seats...)
+	}
+	force(first, first, c.nodes[3], c.nodes[4])
+	deletion := deletionOf(secret)
+	deletion.Epoch, deletion.ExpiresMs = 1, time.Now().Add(10*time.Second).UnixMilli()
+	if ack := c.send(deletion); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	c.stop(first, c.nodes[3], c.nodes[4])
+	force(second, first, second, c.nodes[4])
+	if got := c.history(second, "club"); !got[0].Erased() || got[1].Erased() {
+		t.Errorf("the channel has %q", got)
+	}
+}
+
 // This is expected to fail.
 func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
 	t.Parallel()

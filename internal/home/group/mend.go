@@ -124,7 +124,7 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 		return
 	}
 	if mend.DeletionsAfter != nil {
-		if err := t.tellDeletions(chain.Stamp(mend.GetDeletionsAfter())); err != nil {
+		if err := t.tellDeletions(mend.CopyEpoch, chain.Stamp(mend.GetDeletionsAfter())); err != nil {
 			s.logger.Warn("cannot tell the survivor this copy's deletions", "error", err)
 		}
 		return

@@ -831,7 +831,9 @@ type Mend struct {
 	// If set, nothing is wanted: the sender has no seat. Releases up to 0.5.0 close the link.
 	Returned *Returned `protobuf:"bytes,21,opt,name=returned,proto3" json:"returned,omitempty"`
 	// If set, a force's survivor wants only to know how far the log goes, of a bridge that need have no seat. Releases up to 0.5.0 close the link.
-	OnlyCopy      bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
+	OnlyCopy bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
+	// The epoch of the copy that deletions_after is of. A later epoch's deletions are wanted from where that one was cut off.
+	CopyEpoch     uint32 `protobuf:"varint,23,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +922,13 @@ func (x *Mend) GetOnlyCopy() bool {
 		return x.OnlyCopy
 	}
 	return false
+}
+
+func (x *Mend) GetCopyEpoch() uint32 {
+	if x != nil {
+		return x.CopyEpoch
+	}
+	return 0
 }
 
 // Deletions from a former seat's copy of an earlier epoch, for the leader to save again.
@@ -1844,7 +1853,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12-\n" +
 	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
-	"\x04kind\"\x96\x02\n" +
+	"\x04kind\"\xb5\x02\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
@@ -1853,7 +1862,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12,\n" +
 	"\x0fdeletions_after\x18\x14 \x01(\x06H\x00R\x0edeletionsAfter\x88\x01\x01\x127\n" +
 	"\breturned\x18\x15 \x01(\v2\x1b.shardline.save.v1.ReturnedR\breturned\x12\x1b\n" +
-	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopyB\x12\n" +
+	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopy\x12\x1d\n" +
+	"\n" +
+	"copy_epoch\x18\x17 \x01(\rR\tcopyEpochB\x12\n" +
 	"\x10_deletions_after\"X\n" +
 	"\bReturned\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x126\n" +

@@ -648,6 +648,13 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.OnlyCopy {
 		i--
 		if m.OnlyCopy {
@@ -1792,6 +1799,9 @@ func (m *Mend) SizeVT() (n int) {
 	}
 	if m.OnlyCopy {
 		n += 3
+	}
+	if m.CopyEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3609,6 +3619,25 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyCopy = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyEpoch", wireType)
+			}
+			m.CopyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
