@@ -82,3 +82,6 @@ So a crowd that is through in 10 s has the old bound, and `TestACrowdThatOverfil
 
 Another model-run reader judged two of these three new forms. That of `TestAReadThatMeetsDamageIsAnswered` is stricter. The crowd's old bound was wrong, but the new one is **looser**, since a slower product earns more retries.
 So the retries on a hint have the fixed bound again. The others on real sockets do not. The same reader found the two expected failures that became assertions, for a full disk and a double upgrade, stricter than before.
+
+A third model-run reader found that `TestALinkCannotStartFeedsAsFastAsItLikes` had become wrong once pings passed joins, and that its new form is as strict. So is `TestAForceKeepsAnotherCopyUntilASecondSeatHasRefilled`, whose old set-up no longer tested the wait.
+The old set-up of `TestASurvivorThatGoesBadAfterItsCheckKeepsItsDataForAnotherForce` could not be shown wrong. Its assertions are unchanged.

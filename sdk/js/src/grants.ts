@@ -71,6 +71,8 @@ export class Grants {
   ban?: Ban;
   /** When the client heard of the revocation that has voided each grant since. */
   private revokedAt = Infinity;
+  /** The last call that had begun by then. A later one that brings only another void grant is the backend's no. */
+  private revokedAfter = 0;
   /** The ends of the latest grants that bridges have called revoked. */
   private revokedTags: string[] = [];
   /** A denial waits for a grant from a later call than this. */
@@ -148,8 +150,10 @@ export class Grants {
     if (!this.current?.token.endsWith(tag)) return false;
     this.rejected = this.current;
     if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
-      this.ban = { token: this.current.token, whole: !partly, detail: problem?.detail ?? "", afterCall: this.calls };
-      if (withdrawn || this.revokedAt === Infinity) this.revokedAt = performance.now();
+      if (withdrawn || this.revokedAt === Infinity)
+        [this.revokedAt, this.revokedAfter] = [performance.now(), this.calls];
+      const afterCall = this.ban ? this.calls : this.revokedAfter;
+      this.ban = { token: this.current.token, whole: !partly, detail: problem?.detail ?? "", afterCall };
     }
     return true;
   }

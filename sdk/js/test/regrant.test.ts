@@ -6,8 +6,9 @@ import { listen } from "./support/talk.js";
 /** A phone whose backend signs the same grant throughout a second, which is void if a ban fell in that second. */
 async function phone(model: Model) {
   const second = () => Math.floor(model.networkMs / 1000);
-  const backend = { voidThrough: -1, signedIn: -1, token: "", stuck: false };
+  const backend = { voidThrough: -1, signedIn: -1, token: "", stuck: false, unique: false };
   function grant() {
+    if (backend.unique) backend.token = model.grant();
     if (!backend.stuck && backend.signedIn !== second()) [backend.signedIn, backend.token] = [second(), model.grant()];
     if (backend.signedIn <= backend.voidThrough) model.ban();
     return backend.token;
@@ -48,4 +49,24 @@ test("a backend that stays with a grant of the revocation's second has said no",
     const post = await client.send("club", "banned");
     await sleep(3000);
     expect(post).toMatchObject({ state: "failed", error: { code: "denied" } });
+  }));
+
+test("a backend whose grants all differ, and are all void, has said no", () =>
+  Model.play({ rttMs: 20 }, async (model) => {
+    const { backend, client, banEarlyInASecond } = await phone(model);
+    await banEarlyInASecond();
+    Object.assign(backend, { unique: true, voidThrough: Infinity });
+    const post = await client.send("club", "banned");
+    await sleep(5000);
+    expect(post).toMatchObject({ state: "failed", error: { code: "denied" } });
+  }));
+
+test("expected to fail, see journal/bugs/last-ts-repeated-revoke-drops-posts.md: revocations in a row cost posts", () =>
+  Model.play({ rttMs: 20 }, async (model) => {
+    const { backend, client, banEarlyInASecond } = await phone(model);
+    await banEarlyInASecond();
+    backend.voidThrough += 3;
+    const post = await client.send("club", "between revocations");
+    await until(() => client.outbox.length === 0);
+    expect(post.state, "the bug has not shown").toBe("failed");
   }));
