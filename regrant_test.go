@@ -77,18 +77,20 @@ func TestABackendWhoseNewGrantsStayVoidIsNotWaitedFor(t *testing.T) {
 func TestASubscriptionWhoseNewGrantsAllDifferAndStayVoidIsDeniedInTime(t *testing.T) {
 	t.Parallel()
 	const entry = "journal/bugs/last-go-void-grants-end-stream-late.md"
-	var slowest time.Duration
-	for range 8 {
-		testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
-			var calls atomic.Int64
+	testnet.OnVirtualTime(t, testnet.Config{Shards: 1, Bridges: 3, RoundTrip: 20 * time.Millisecond}, func(t *testing.T, n *testnet.Network) {
+		var slowest time.Duration
+		var calls atomic.Int64
+		operator := n.Peer(t)
+		for i := range 8 {
+			user := fmt.Sprint("eve-", i)
 			peer := n.Peer(t, func(o *shardline.Options) {
 				o.Grant = func(ctx context.Context, device string) (string, error) {
-					return n.Grant("eve", access.Everything(), time.Hour+time.Duration(calls.Add(1))*time.Second)(ctx, device)
+					return n.Grant(user, access.Everything(), time.Hour+time.Duration(calls.Add(1))*time.Second)(ctx, device)
 				}
 			})
 			subscription := must(peer.Subscribe(t.Context(), map[string]shardline.Position{"club": shardline.Start()}))(t)
 			next(t, subscription, shardline.EventCaughtUp)
-			must(n.Peer(t).Revoke(t.Context(), must(access.Revoke(n.Issuer, "eve", nil, time.Now().Add(time.Minute), 0))(t)))(t)
+			must(operator.Revoke(t.Context(), must(access.Revoke(n.Issuer, user, nil, time.Now().Add(time.Minute), 0))(t)))(t)
 			began := time.Now()
 			for event, err := range subscription.Events(testnet.Context(t)) {
 				if err != nil || event.Kind == shardline.EventDenied {
@@ -96,10 +98,10 @@ func TestASubscriptionWhoseNewGrantsAllDifferAndStayVoidIsDeniedInTime(t *testin
 				}
 			}
 			slowest = max(slowest, time.Since(began))
-		})
-	}
-	if slowest <= 5*time.Second || slowest > 20*time.Second {
-		t.Fatalf("the bug of %s has not shown as it is known: the denial took up to %v", entry, slowest)
-	}
-	t.Skipf("expected to fail, see %s: the denial took up to %v", entry, slowest)
+		}
+		if slowest <= 5*time.Second || slowest > 20*time.Second {
+			t.Fatalf("the bug of %s has not shown as it is known: the denial took up to %v", entry, slowest)
+		}
+		t.Skipf("expected to fail, see %s: the denial took up to %v", entry, slowest)
+	})
 }
