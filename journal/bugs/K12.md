@@ -21,4 +21,4 @@ Only a record outside the shard could, which would be a fourth copy that can be 
 **Tests.** `TestAForceKeepsTheDeletionsOfTheCopiesThatItGivesUp` and `TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain` fail without the fixes.
 Expected to fail: `TestAForceKeepsADeletionThatNoCopyHas`, `TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey`.
 
-By reading, a bridge that is unseated while its copy is in [a spare](survivor-one-bad-seat-stalls-forced-shard.md) returns none of that copy's deletions. That takes a second force during a refill, and has no test.
+A bridge that is unseated while its copy is in a spare [returns none of that copy's deletions](final-unseated-spare-keeps-deletions.md).

@@ -82,7 +82,7 @@ func (t transfer) tellDeletions(copyEpoch uint32, after chain.Stamp) error {
 	}
 	defer t.users.Done()
 	// The survivor's epoch may have gone on elsewhere, after this copy had left it.
-	after = min(after, t.disk.EndOf(copyEpoch))
+	after = min(after, t.disk.EndOf(min(copyEpoch, t.disk.Epoch())))
 	var paced window
 	send := func(some []replica.Deletion) error {
 		return t.sendPaced(&paced, &savepb.Packet{Kind: &savepb.Packet_Pairs{Pairs: encodeDeletions(some)}})

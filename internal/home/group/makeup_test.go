@@ -144,6 +144,32 @@ func TestAForceBackToAnEarlierEpochsCopyKeepsTheLaterEpochsDeletions(t *testing.
 	}
 }
 
+func TestAForceThatSeatsAnUnseatedBridgeAgainKeepsItsDeletions(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1)
+	c.start(c.nodes...)
+	survivor := c.nodes[0]
+	secret := c.save("club", "secret", []byte("secret"))
+	c.wantHistory("club", []chain.ID{secret}, c.nodes[:3]...)
+	c.stop(survivor)
+	if ack := c.send(deletionOf(secret)); ack.Problem != nil {
+		t.Fatal(ack)
+	}
+	running := c.nodes[1:]
+	for _, seats := range [][]*node{{survivor, c.nodes[3], c.nodes[4]}, c.nodes[:3]} {
+		c.stop(running...)
+		c.publish(func(m *netmap.Map) {
+			m.Shards[0] = netmap.Shard{Seats: [3]string{seats[0].name, seats[1].name, seats[2].name}, Epoch: m.Shards[0].Epoch + 1, Survivor: survivor.name}
+		})
+		running = seats
+		c.start(seats...)
+		c.save("club", "beside "+seats[1].name, nil)
+	}
+	if got := c.history(survivor, "club"); len(got) != 4 || !got[0].Erased() {
+		t.Errorf("the channel has %q", got)
+	}
+}
+
 // This is expected to fail.
 func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
 	t.Parallel()

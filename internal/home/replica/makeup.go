@@ -25,6 +25,7 @@ type Deletion struct {
 type hearsay struct {
 	// owed is set for a seat whose deletions are wanted, and told once they have come.
 	owed, told [netmap.Seats]bool
+	after      [netmap.Seats]chain.Stamp
 	deletions  []Deletion
 	// asksUnseated is set until the copies of Layout.Unseated have come, of which nil is one that is not known.
 	asksUnseated bool
@@ -39,7 +40,11 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 	own, heard := CopyOf(r.hard, r.tail), &r.roll.hearsay
 	for _, seat := range r.others() {
 		answer := r.roll.answers[seat]
-		heard.owed[seat] = own.Index > 0 && answer.TellsDeletions && decodeCopy(answer.Copy).Later(own) && !heard.told[seat]
+		// An earlier epoch's copy may go on past where this one left that epoch.
+		theirs := decodeCopy(answer.Copy)
+		beyond := theirs.Later(own) || theirs.Index > 0 && theirs.Epoch < own.Epoch
+		heard.owed[seat] = own.Index > 0 && answer.TellsDeletions && beyond && !heard.told[seat]
+		heard.after[seat] = r.sharedThrough(theirs.Epoch)
 		if heard.owed[seat] {
 			awaited = r.layout.Names[seat] + " to tell the deletions in its later copy"
 		} else if r.layout.ForcedAt != 0 && r.peers[seat].last == nil {
@@ -60,6 +65,19 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 		}
 	}
 	return ""
+}
+
+// sharedThrough returns the stamp up to which this seat may have all that a copy of some epoch has.
+func (r *Replica) sharedThrough(epoch uint32) chain.Stamp {
+	if epoch >= r.hard.Epoch {
+		return chain.Stamp(r.progress.Stamp)
+	}
+	for _, end := range slices.Backward(r.progress.Ends) {
+		if end.Epoch == epoch {
+			return chain.Stamp(end.Stamp)
+		}
+	}
+	return 0
 }
 
 // WantedCopies is nil unless the bridges of Layout.Unseated must be asked for theirs. It is called as take is below.
@@ -85,7 +103,7 @@ func (r *Replica) WantedDeletions() (seat int, after chain.Stamp, take func([]De
 		return Nobody, 0, nil
 	}
 	boot := r.roll.boot
-	return seat, chain.Stamp(r.progress.Stamp), func(deletions []Deletion) {
+	return seat, r.roll.hearsay.after[seat], func(deletions []Deletion) {
 		if heard := &r.roll.hearsay; r.roll.boot == boot {
 			heard.owed[seat], heard.told[seat], heard.deletions = false, true, append(heard.deletions, deletions...)
 		}

@@ -1,0 +1,1 @@
+../../rigs/recovery/site_.py
