@@ -8,4 +8,4 @@
 
 **Fix.** It takes a late one only if the third seat is out of touch, or has not taken over within a second. A first form judged the third seat by its state, and [could wait for ever](spare-drain-finds-no-heir.md).
 
-**Test.** `TestADrainGivesTheLeadToALateSeatOnlyIfThereIsNoOther`, which failed first. The find's script holds.
+**Test.** `TestADrainGivesTheLeadToALateSeatOnlyIfThereIsNoOther`, which failed first. The find's script held once, and later showed [a second way to the same end](final-drain-heir-hands-to-narrow.md).

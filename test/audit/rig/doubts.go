@@ -106,7 +106,8 @@ func (r *rig) copyLeader(leader *node, whole record.Time) (force func()) {
 	return func() {
 		r.blackout(func() {
 			putBack()
-			r.operate(r.forceTo(leader)...)
+			// With every bridge down the force compares no copies, so it must say that it gives the later ones up.
+			r.operate(append(r.forceTo(leader), "--empty")...)
 			for _, b := range r.bridges {
 				r.copyMapTo(b)
 			}
