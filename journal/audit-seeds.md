@@ -152,3 +152,14 @@ No run lost, repeated or reordered a message. Each scenario had three or four co
 | Builds between 5f54d07 and 74aeb85, on four cores | 1 and 2 | `surges` failed three times, by up to 28 s, and led to [fixes](bugs/surges-neighbours-pay-for-doubts-and-large-posts.md). `phones-flooded` was late, as it is at 73bdb78 on those cores. |
 | About 7d8e37e, on four cores of a loaded machine | 2 | `rollbacks-fed` and `phones-stalled` were late, and `storm` and `rollbacks` while they shared cores. None was traced. |
 | 1157bd7, on six cores each | 2 | Twelve held, with 3.9 million deliveries. They include `surges`, `phones-flooded`, `rollbacks-fed` and `phones-stalled`. |
+
+## On 0.6.0
+
+| commit | seed | result |
+| --- | --- | --- |
+| a474a87, on six cores | 901 | The first 31 scenarios held. The run was then stopped for its cores. |
+| 01e3623, on six cores each | 902 | Of the other 30, `doubts` failed and 29 held. |
+| 83eaaa3 | 902 | `doubts`, `force`, `force-alive`, `mishaps` and `procedures` held. |
+
+`doubts` signs a force to an old disk while every bridge is down. Since 0.5.0 such a force waits if a seat has a later copy, until the operator gives that up with `--empty`, and the scenario had not been played since.
+So its shards stalled, rightly. Its command now has `--empty`, as its restore always had. Its checks, timing and seed are unchanged.
