@@ -74,7 +74,7 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	}
 	held.void, held.revoked = held.void || !rejected.Partly, held.revoked || rejected.Revoked
 	if held.token == p.grants.renewed.token {
-		p.renewal.Rejected(now, rejected)
+		p.renewal.Rejected(now, rejected.Withdrawn)
 	}
 	// A grant that ran out while the peer was away is nobody's fault.
 	if p.core.Uplink.Answering() || held.ExpiresAt.After(p.started.Add(now)) {

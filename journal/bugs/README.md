@@ -19,7 +19,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [final-drain-heir-hands-to-narrow](final-drain-heir-hands-to-narrow.md) | After a drain, the sound heir can hand the shard to a narrow first seat |
 | [final-unseated-spare-keeps-deletions](final-unseated-spare-keeps-deletions.md) | A bridge that is unseated in mid-refill never returns the deletions in its spare |
 | [force-lost-deleted-post-frees-key](force-lost-deleted-post-frees-key.md) | A restore that loses a post and its deletion frees its send key, so a retry brings the text back |
-| [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reports a revocation after up to 10 s, if each new grant is different and still void |
 | [last-ts-repeated-revoke-drops-posts](last-ts-repeated-revoke-drops-posts.md) | Three revocations a second apart cost a TypeScript client its posts, though the backend grants at every call |
 | [leaders-double-upgrade-beside-lagging](leaders-double-upgrade-beside-lagging.md) | Two bridges that are upgraded from 0.3.0 at once stall beside a third that needs a refill |
 | [record-K19-down-and-restart-stalls](record-K19-down-and-restart-stalls.md) | One bridge down while a second restarts stalls the shard, with two sound disks up (K19) |
@@ -50,6 +49,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [K9](K9.md) | Wrong clocks expired messages early, and two that are wrong alike give messages wrong times |
 | [apps-tail-of-many-shards-late](apps-tail-of-many-shards-late.md) | A live tail of many shards is late over long round trips |
 | [bans-lost-bans-count-as-most](bans-lost-bans-count-as-most.md) | A bridge that had lost its bans counted towards the "most" that a starting bridge must hear |
+| [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [core-K9-two-fast-clocks-at-start](core-K9-two-fast-clocks-at-start.md) | Two clocks that were ahead for a moment at a restart left messages' times ahead for a day |
 | [delivery-catch-up-delays-live](delivery-catch-up-delays-live.md) | On a slow link a catch-up makes other channels' live messages 12 s late |
 | [keep-second-give-up-frees-held-key](keep-second-give-up-frees-held-key.md) | A second force that gave up damage freed the key that the first one held |
@@ -108,7 +108,6 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [clients-page-blank-after-restore](clients-page-blank-after-restore.md) | After a restore, the chat page showed a channel as empty although 30 of its messages had survived |
 | [clients-page-hides-post-behind-waiting](clients-page-hides-post-behind-waiting.md) | On the chat page, a post typed while an earlier one was waiting vanished, and was published later |
 | [clients-page-old-post-stays-last](clients-page-old-post-stays-last.md) | The chat page kept an old post of one's own below all newer messages |
-| [clients-regrant-after-revoke-drops-posts](clients-regrant-after-revoke-drops-posts.md) | After a revocation, clients dropped posts although the backend granted at every call |
 | [clients-tail-bursts-go-in-single-file](clients-tail-bursts-go-in-single-file.md) | One picture in each shard made a live tail 8 s late |
 | [clients-tail-denied-after-32s](clients-tail-denied-after-32s.md) | With its backend down, a Go peer's tail and posts were denied 32 s after the grant's end |
 | [clients-tail-resumed-held-back](clients-tail-resumed-held-back.md) | `GET /v1/tail` held `resumed` back until the next keep-alive |
@@ -158,6 +157,7 @@ A name begins with its tester's part. A K number is a bug that the project had k
 | [format3-erasure-not-noted-by-older-leader](format3-erasure-not-noted-by-older-leader.md) | An `erase` during a rolling upgrade was not repeated after a restore |
 | [joins-over-budget-block-link](joins-over-budget-block-link.md) | A join that waits for its user's budget holds up the sends on its link |
 | [keep-purge-outgrows-ample-disk](keep-purge-outgrows-ample-disk.md) | A purge needed a whole period's room, and without it filled the disk every 12 s |
+| [last-go-void-grants-end-stream-late](last-go-void-grants-end-stream-late.md) | A Go subscription reported a revocation after up to 10 s, if each new grant was different and still void |
 | [last-ts-void-grants-never-denied](last-ts-void-grants-never-denied.md) | TypeScript never denied a revoked user's posts if each new grant was different and still void |
 | [late-album-to-one-shard-jams-slow-uplink](late-album-to-one-shard-jams-slow-uplink.md) | On a slow uplink, pictures to one shard jammed a Go peer's sends |
 | [late-tail-quiet-shards-delay-live](late-tail-quiet-shards-delay-live.md) | A tail's catch-up made live messages 10 s late if some shards were quiet |

@@ -16,8 +16,6 @@ const (
 	sayTime = 10 * time.Second
 	// lastCallTime is how long a denial waits for the call at a grant's end. It must be reported within 5 s.
 	lastCallTime = 3 * time.Second
-	// voidTime is how long a revocation may void new grants too: the rest of its second, and one for clocks that differ.
-	voidTime = 2 * time.Second
 )
 
 type denial struct {
@@ -104,7 +102,7 @@ func (r *Renewal) lastCallEnd() time.Duration { return max(r.endAt(), r.peer.Wok
 // callIsOver reports whether the appeal has had an answer, or a failure and the gap after it. If it
 // ended sooner, each denial would begin a new one, and cancel the last one's call.
 func (r *Renewal) callIsOver(now time.Duration) bool {
-	return r.answered(now) && !r.premature() || !r.calling && r.retry > firstRetry && now >= r.retryAt
+	return r.answered(now) || !r.calling && r.retry > firstRetry && now >= r.retryAt
 }
 
 // check tries a channel without waiting for the backend, if a grant names it. The denial may have
@@ -157,13 +155,7 @@ func (r *Renewal) Hopeless(now time.Duration) bool {
 }
 
 func (r *Renewal) answered(now time.Duration) bool {
-	return r.appealed && now < r.saidUntil && !r.endedSince(now, r.grantedAt, r.expiresMs) && (!r.rejected || !r.premature())
-}
-
-// premature reports whether the latest grant was asked for so soon after a revocation that a willing backend
-// could give no better. One that has repeated a grant for voidTime is not dating them by its clock.
-func (r *Renewal) premature() bool {
-	return r.revokedAt != wire.Never && r.askedAt < min(r.revokedAt, r.firstGrantedAt)+voidTime
+	return r.appealed && now < r.saidUntil && !r.endedSince(now, r.grantedAt, r.expiresMs)
 }
 
 // backendHasSpoken reports whether the backend has just answered, or has not although it could have.

@@ -65,12 +65,6 @@ type Renewal struct {
 	appealed  bool
 	// rejected is whether a bridge has turned that grant down, in whole or in part.
 	rejected bool
-	// askedAt is when the call that brought it began, and firstGrantedAt when the backend first gave it.
-	askedAt, firstGrantedAt time.Duration
-	// revokedAt is when the peer heard of the revocation that has voided each grant since, or Never.
-	revokedAt time.Duration
-	// calledAt is when the latest call began.
-	calledAt time.Duration
 	calling  bool
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
@@ -94,7 +88,7 @@ type Renewal struct {
 // New returns a renewal that asks on its first Tick.
 func New(peer Peer, random *rand.Rand, wall time.Time) *Renewal {
 	return &Renewal{
-		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never, revokedAt: wire.Never,
+		peer: peer, rand: random, retry: firstRetry, heardWall: wall, appealedAt: wire.Never,
 		probing: probing{at: firstProbe}, checked: map[string]bool{}, tries: map[string]try{}, clockMs: math.MinInt64,
 	}
 }
@@ -129,7 +123,7 @@ func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
-	r.calling, r.calledAt = true, now
+	r.calling = true
 	if r.appealing() && r.retry == firstRetry {
 		r.peer.Ask(firstAppealCallTime)
 	} else {
@@ -139,15 +133,6 @@ func (r *Renewal) Tick(now time.Duration) {
 
 // Granted ends a call that brought a grant, which is fresh unless the last call brought it too.
 func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
-	if r.premature() {
-		clear(r.tries)
-	}
-	if r.askedAt = r.calledAt; fresh {
-		r.firstGrantedAt = now
-	}
-	if fresh && !r.rejected {
-		r.revokedAt = wire.Never
-	}
 	// The bridges' time may also really go back, so each grant is judged afresh.
 	maps.DeleteFunc(r.tries, func(_ string, last try) bool { return fresh && now >= r.endOf(last.expiresMs) })
 	r.clockMs = math.MinInt64
@@ -164,17 +149,11 @@ func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
 
 // Rejected notes that a bridge does not honour the latest grant. If one had taken it, the backend's
 // answer is out of date, however recent.
-func (r *Renewal) Rejected(now time.Duration, rejection *wire.Rejected) {
-	withdrawn := rejection.Withdrawn && !r.rejected
-	if withdrawn {
+func (r *Renewal) Rejected(now time.Duration, withdrawn bool) {
+	if withdrawn && !r.rejected {
 		r.appealAfresh(now)
 	}
-	if rejection.Revoked && (withdrawn || r.revokedAt == wire.Never) {
-		r.revokedAt = now
-	}
-	if r.rejected = true; r.premature() {
-		clear(r.tries)
-	}
+	r.rejected = true
 }
 
 // Failed ends a call that brought no grant.
