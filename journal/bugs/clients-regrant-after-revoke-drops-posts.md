@@ -12,6 +12,6 @@ The first TypeScript version began the 2 s anew only when a bridge withdrew a gr
 **Cost.** If the backend's new grants stay void, `denied` comes up to about 3 s later. Backends whose clocks are over a second behind the revocation's can still cause a denial.
 
 **Go had the same fix, and it was taken back.** It [delayed a subscription's denial](last-go-void-grants-end-stream-late.md). And after a bridge's kill, a revoked user's post ended unknown after 12 s where it had been denied:
-`TestABanStopsPostsReadsAndDeliveriesWhileABridgeFails/killed` failed in 9 of 28 runs with it, and in none of 28 without. That was not traced. So a Go peer's posts can still be denied in the rest of a revocation's second.
+`TestABanStopsPostsReadsAndDeliveriesWhileABridgeFails/killed` failed in 9 of 28 runs with it, and in none of 28 without. It then failed once without the fix too, within 41 ms. By reading, the test's post queues behind one that the kill has put in doubt, as promise 4 allows, and the fix held that one for 12 s. The test now posts to another channel, which no second reader has checked. So a Go peer's posts can still be denied in the rest of a revocation's second.
 
 **Test.** The first case of `regrant.test.ts` fails without the fix, and the second bounds the wait. `TestARevocationCostsNothingIfTheBackendGoesOnGranting` shows the Go peer's fault, and is expected to fail.

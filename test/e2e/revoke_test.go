@@ -75,10 +75,11 @@ func banDuring(t *testing.T, fault func(*cluster.Node)) {
 	began := time.Now()
 	c.Operate("revoke", banned.Name)
 	returned := time.Now()
-	_, err := banned.Client.Send(patient(t), "square", "", []byte("still here"))
+	// In "square" it could queue behind a post that the fault has put in doubt, and so rightly end unknown with that.
+	_, err := banned.Client.Send(patient(t), "private", "", []byte("still here"))
 	if problem, _ := errors.AsType[*httpapi.Problem](err); problem != nil && problem.Code == httpapi.CodeUnknown && victim.Running() {
 		// It went to the frozen bridge, which can tell the peer nothing.
-		_, err = banned.Client.Send(patient(t), "square", problem.Key, []byte("still here"))
+		_, err = banned.Client.Send(patient(t), "private", problem.Key, []byte("still here"))
 	}
 	wantRevoked(t, "a post", err)
 	wantRevoked(t, "history", readAll(t, banned, "private"))
