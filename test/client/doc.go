@@ -1,0 +1,2 @@
+// Package client tests the public Go package against bridges that run in the same process.
+package client

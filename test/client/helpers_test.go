@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/test/rig/testnet"
+)
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+func payload(channel string, n int) []byte { return fmt.Appendf(nil, "%s #%d", channel, n) }
+
+// post pipelines the messages numbered from first to last, and expects those numbers as their seqs.
+// It runs only so far ahead of the acks, because a send that waits for room for a second is refused.
+func post(t *testing.T, peer *shardline.Peer, channel string, first, last int) []shardline.Ack {
+	t.Helper()
+	const ahead = 200
+	var pending []*shardline.Pending
+	var acks []shardline.Ack
+	for n, unsent := first, first; n <= last; n++ {
+		for ; unsent <= last && unsent < n+ahead; unsent++ {
+			pending = append(pending, peer.SendAsync(channel, payload(channel, unsent)))
+		}
+		ack := must(pending[n-first].Wait(t.Context()))(t)
+		if ack.Seq != uint64(n) || len(ack.SavedBy) < 2 {
+			t.Fatalf("send %d was acknowledged as %+v", n, ack)
+		}
+		acks = append(acks, ack)
+	}
+	return acks
+}
+
+func subscribe(t *testing.T, peer *shardline.Peer, channel string, from shardline.Position) *shardline.Subscription {
+	t.Helper()
+	return must(peer.Subscribe(testnet.Context(t), map[string]shardline.Position{channel: from}))(t)
+}
+
+// next returns the next event of a kind. It skips only events that carry no message or loss.
+func next(t *testing.T, s *shardline.Subscription, kind shardline.EventKind) shardline.Event {
+	t.Helper()
+	for event, err := range s.Events(testnet.Context(t)) {
+		switch {
+		case err != nil:
+			t.Fatalf("waiting for %s: %v", kind, err)
+		case event.Kind == kind:
+			return event
+		case event.Kind != shardline.EventCaughtUp && event.Kind != shardline.EventProgress && event.Kind != shardline.EventStatus:
+			t.Fatalf("waiting for %s, got %+v", kind, event)
+		}
+	}
+	panic("Events ended without an error")
+}
+
+func expect(t *testing.T, s *shardline.Subscription, channel string, first, last int) {
+	t.Helper()
+	for n := first; n <= last; n++ {
+		got := next(t, s, shardline.EventMessage).Message
+		if got.Channel != channel || got.Seq != uint64(n) || string(got.Payload) != string(payload(channel, n)) {
+			t.Fatalf("want message %d of %s, got %d of %s: %.40q", n, channel, got.Seq, got.Channel, got.Payload)
+		}
+	}
+}
+
+func inShard(shard int) func(*shardline.Options) {
+	return func(o *shardline.Options) { o.Shard = &shard }
+}
+
+func asRelay(t *testing.T) func(*shardline.Options) {
+	return func(o *shardline.Options) { o.Listener = testnet.Listen(t) }
+}
