@@ -1,8 +1,8 @@
 // One process of bench/crowd.ts. Its senders fill their outboxes, and connect together when told to.
 import { once } from "node:events";
 import { WebSocket } from "ws";
-import { randomBytes } from "../src/bytes.js";
 import { Client, type Post } from "../src/index.js";
+import { randomBytes } from "../src/util/bytes.js";
 import { numbered } from "../test/support/talk.js";
 
 export interface Orders {

@@ -1,5 +1,5 @@
-import { concat, randomBytes } from "../src/bytes.js";
-import { loadSha256, sha256 } from "../src/sha256.js";
+import { loadSha256, sha256 } from "../src/protocol/sha256.js";
+import { concat, randomBytes } from "../src/util/bytes.js";
 
 const PAGES = 100;
 const records = Array.from({ length: 240 }, () => ({ header: randomBytes(80), body: randomBytes(1016) }));

@@ -1,5 +1,5 @@
-import { Deferred } from "../src/deferred.js";
 import { type ChannelEvent, Client, IndexedDbStorage } from "../src/index.js";
+import { Deferred } from "../src/util/deferred.js";
 
 const granted = new Deferred<string>();
 /** How far each channel has come with no gap or repeat. */

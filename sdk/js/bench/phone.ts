@@ -2,7 +2,7 @@
 // behind a shaped link to real bridges.
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { randomBytes } from "../src/bytes.js";
+import { randomBytes } from "../src/util/bytes.js";
 import { Network } from "../test/support/network.js";
 import { setup } from "../test/support/program.js";
 import { Sandbox } from "../test/support/sandbox.js";

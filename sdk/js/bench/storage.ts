@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtemp, readdir, rm, stat } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
-import { sortable, under } from "../src/storage.js";
+import { sortable, under } from "../src/storage/storage.js";
 
 const CHANNELS = 2000;
 const MESSAGE_BYTES = 300;

@@ -1,5 +1,5 @@
 import { Code, type Problem } from "./gen/wire_pb.js";
-import { formatId } from "./id.js";
+import { formatId } from "./protocol/id.js";
 
 export type ErrorCode =
   | "invalid"

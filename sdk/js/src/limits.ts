@@ -1,5 +1,5 @@
-import { fromUtf8, utf8 } from "./bytes.js";
 import { ShardlineError } from "./errors.js";
+import { fromUtf8, utf8 } from "./util/bytes.js";
 
 export const PROTOCOL_VERSION = 2;
 const MAX_NAME_BYTES = 128;

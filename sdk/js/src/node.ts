@@ -1,10 +1,10 @@
 import { mkdir, realpath } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 import { ShardlineError } from "./errors.js";
-import { lockFolder } from "./folder-lock.js";
-import { syncFolder } from "./log-file.js";
-import { LogFolder } from "./log-folder.js";
-import type { Change, Entry, KeyRange, Storage } from "./storage.js";
+import { lockFolder } from "./storage/folder/folder-lock.js";
+import { syncFolder } from "./storage/folder/log-file.js";
+import { LogFolder } from "./storage/folder/log-folder.js";
+import type { Change, Entry, KeyRange, Storage } from "./storage/storage.js";
 
 /** Returns a path that neither the working directory nor a link can turn into another folder's. */
 async function makeFolder(path: string): Promise<string> {

@@ -1,8 +1,8 @@
+import type { SocketClass } from "./connection/link.js";
 import { ShardlineError } from "./errors.js";
-import { PublicKey } from "./identity.js";
 import { checkCount, checkKind, checkName } from "./limits.js";
-import type { SocketClass } from "./link.js";
-import { MemoryStorage, type Storage } from "./storage.js";
+import { PublicKey } from "./protocol/identity.js";
+import { MemoryStorage, type Storage } from "./storage/storage.js";
 
 export interface Options {
   /** The network's public key. */

@@ -1,8 +1,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, describe, expect, test } from "vitest";
-import { Deferred } from "../src/deferred.js";
 import { type Client, MemoryStorage, type Progress } from "../src/index.js";
-import type { Change } from "../src/storage.js";
+import type { Change } from "../src/storage/storage.js";
+import { Deferred } from "../src/util/deferred.js";
 import { Network } from "./support/network.js";
 import { listen, numbered, say, textOf } from "./support/talk.js";
 

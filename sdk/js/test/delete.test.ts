@@ -1,9 +1,9 @@
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
-import { utf8 } from "../src/bytes.js";
 import type { Message } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
+import { utf8 } from "../src/util/bytes.js";
 import { launch } from "./support/browser.js";
 import { Network } from "./support/network.js";
 import { until } from "./support/one-fault.js";

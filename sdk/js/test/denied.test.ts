@@ -1,6 +1,6 @@
 import { afterAll, expect, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
-import type { Change } from "../src/storage.js";
+import type { Change } from "../src/storage/storage.js";
 import { Network } from "./support/network.js";
 import { say } from "./support/talk.js";
 

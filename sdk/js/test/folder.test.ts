@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
-import { sortable, under } from "../src/storage.js";
+import { sortable, under } from "../src/storage/storage.js";
 
 /** A container's view of processes and of the network. Each program in one is process 1. */
 const CONTAINER = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"];

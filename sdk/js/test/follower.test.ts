@@ -1,10 +1,10 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
-import { bigEndian, concat } from "../src/bytes.js";
-import { Run } from "../src/chain.js";
-import { Follower } from "../src/follower.js";
 import { SpanSchema } from "../src/gen/wire_pb.js";
-import { loadSha256 } from "../src/sha256.js";
+import { Run } from "../src/protocol/chain.js";
+import { loadSha256 } from "../src/protocol/sha256.js";
+import { Follower } from "../src/reading/follower.js";
+import { bigEndian, concat } from "../src/util/bytes.js";
 import { seeded } from "./support/talk.js";
 
 await loadSha256();

@@ -1,7 +1,7 @@
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import { encodeFrame, FrameReader } from "../src/frames.js";
-import { ID_BYTES } from "../src/id.js";
+import { encodeFrame, FrameReader } from "../src/protocol/frames.js";
+import { ID_BYTES } from "../src/protocol/id.js";
 import { Network } from "./support/network.js";
 
 /** A path that keeps each post from its bridge, and answers in the bridge's name. */

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
-import { under } from "../src/storage.js";
+import { under } from "../src/storage/storage.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
 import { listen, say } from "./support/talk.js";

@@ -1,7 +1,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { decodeFrames, FrameReader } from "../src/frames.js";
 import type { Client } from "../src/index.js";
+import { decodeFrames, FrameReader } from "../src/protocol/frames.js";
 import { Network } from "./support/network.js";
 import { listen, say } from "./support/talk.js";
 

@@ -1,9 +1,9 @@
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { decodeFrames } from "../src/frames.js";
+import { Uplink } from "../src/connection/uplink.js";
 import { type Client, MemoryStorage, type Options, type Post } from "../src/index.js";
-import { Outbox } from "../src/outbox.js";
-import { Uplink } from "../src/uplink.js";
+import { decodeFrames } from "../src/protocol/frames.js";
+import { Outbox } from "../src/sending/outbox.js";
 import { Network } from "./support/network.js";
 import { until } from "./support/one-fault.js";
 import { say } from "./support/talk.js";

@@ -1,8 +1,8 @@
 import { readdirSync, readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
-import { HEAP_AT } from "../src/log-format.js";
 import { FileStorage } from "../src/node.js";
-import { type Change, MemoryStorage, type Storage, sortable, under } from "../src/storage.js";
+import { HEAP_AT } from "../src/storage/folder/log-format.js";
+import { type Change, MemoryStorage, type Storage, sortable, under } from "../src/storage/storage.js";
 import { type Files, ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
@@ -17,7 +17,7 @@ const SEEDS = [
 const CASES = SEEDS.flatMap((seed) => [16 << 20, 500].map((logBytes) => ({ seed, logBytes })));
 
 let disk: ForgetfulDisk;
-vi.mock("../src/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
+vi.mock("../src/storage/folder/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
 vi.mock("node:fs/promises", () => ({
   mkdir: async () => {},
   realpath: async () => DIR,

@@ -1,6 +1,6 @@
 import type { LookupAddress } from "node:dns";
 import { afterAll, expect, test, vi } from "vitest";
-import { Deferred } from "../src/deferred.js";
+import { Deferred } from "../src/util/deferred.js";
 import "../src/index-node.js";
 import { WebSocketServer } from "ws";
 import { defaults } from "../src/options.js";

@@ -1,9 +1,9 @@
 // A reader after its channel has lost messages.
 import { expect, test, vi } from "vitest";
-import { Archive } from "../src/archive.js";
-import { Deferred } from "../src/deferred.js";
+import { Archive } from "../src/device/archive.js";
+import { Writer } from "../src/device/writer.js";
 import { MemoryStorage, type Message } from "../src/index.js";
-import { Writer } from "../src/writer.js";
+import { Deferred } from "../src/util/deferred.js";
 import { Log } from "./model/log.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";

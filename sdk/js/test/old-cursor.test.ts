@@ -1,8 +1,8 @@
 import { expect, onTestFinished, test } from "vitest";
-import { Archive } from "../src/archive.js";
+import { Archive } from "../src/device/archive.js";
+import { Writer } from "../src/device/writer.js";
 import { MemoryStorage } from "../src/index.js";
-import { under } from "../src/storage.js";
-import { Writer } from "../src/writer.js";
+import { under } from "../src/storage/storage.js";
 import { Network } from "./support/network.js";
 import { listen, say } from "./support/talk.js";
 

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { Code } from "../src/gen/wire_pb.js";
-import type { Draft } from "../src/statements.js";
+import type { Draft } from "../src/protocol/statements.js";
 import { Sending } from "./support/sending.js";
 import { numbered } from "./support/talk.js";
 

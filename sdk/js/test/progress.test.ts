@@ -1,13 +1,13 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
-import { Archive } from "../src/archive.js";
+import type { Link } from "../src/connection/link.js";
+import { Archive } from "../src/device/archive.js";
+import { Writer } from "../src/device/writer.js";
 import { SpansSchema } from "../src/gen/wire_pb.js";
-import type { Link } from "../src/link.js";
-import type { NetworkMap } from "../src/netmap.js";
-import { Reads } from "../src/reads.js";
-import { MemoryStorage } from "../src/storage.js";
-import { type Progress, Subscriptions } from "../src/subscriptions.js";
-import { Writer } from "../src/writer.js";
+import type { NetworkMap } from "../src/protocol/netmap.js";
+import { Reads } from "../src/reading/reads.js";
+import { type Progress, Subscriptions } from "../src/reading/subscriptions.js";
+import { MemoryStorage } from "../src/storage/storage.js";
 
 const mapOf = (epoch: number) => ({ epochOf: () => epoch }) as unknown as NetworkMap;
 

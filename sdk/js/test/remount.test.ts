@@ -1,7 +1,7 @@
 // One subscription of a channel takes over from another.
 import { expect, test } from "vitest";
-import { Deferred } from "../src/deferred.js";
 import type { ChannelEvent, Client } from "../src/index.js";
+import { Deferred } from "../src/util/deferred.js";
 import { Disk } from "./model/disk.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";

@@ -1,9 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { WebSocket } from "ws";
-import { decodeFrames, encodeFrame, FrameReader } from "../src/frames.js";
 import { Code } from "../src/gen/wire_pb.js";
 import type { Client } from "../src/index.js";
+import { decodeFrames, encodeFrame, FrameReader } from "../src/protocol/frames.js";
 import { Network } from "./support/network.js";
 import { listen, say, textOf } from "./support/talk.js";
 

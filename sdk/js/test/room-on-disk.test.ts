@@ -1,7 +1,7 @@
 // FileStorage on a volume of its own, which it can fill.
 import { expect, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
-import { sortable, under } from "../src/storage.js";
+import { sortable, under } from "../src/storage/storage.js";
 import { ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 
@@ -10,7 +10,7 @@ const logBytes = 64 << 10;
 const value = () => new Uint8Array(500).fill(1);
 
 let disk: ForgetfulDisk;
-vi.mock("../src/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
+vi.mock("../src/storage/folder/folder-lock.js", () => ({ lockFolder: async () => async () => {} }));
 vi.mock("node:fs/promises", () => ({
   mkdir: async () => {},
   realpath: async () => DIR,

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { afterEach, beforeEach, expect, onTestFinished, test } from "vitest";
 import { MemoryStorage } from "../src/index.js";
 import { FileStorage } from "../src/node.js";
-import { type KeyRange, sortable } from "../src/storage.js";
+import { type KeyRange, sortable } from "../src/storage/storage.js";
 import { Sandbox } from "./support/sandbox.js";
 import * as contract from "./support/storage-contract.js";
 import { seeded } from "./support/talk.js";

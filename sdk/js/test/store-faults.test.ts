@@ -1,10 +1,10 @@
 import { expect, test } from "vitest";
-import { Archive } from "../src/archive.js";
-import { bigEndian, concat } from "../src/bytes.js";
+import { Archive } from "../src/device/archive.js";
+import { Writer } from "../src/device/writer.js";
 import { damagedError } from "../src/errors.js";
 import { type Change, MemoryStorage } from "../src/index.js";
-import { under } from "../src/storage.js";
-import { Writer } from "../src/writer.js";
+import { under } from "../src/storage/storage.js";
+import { bigEndian, concat } from "../src/util/bytes.js";
 import { Model } from "./model/model.js";
 import { sleep, until } from "./support/one-fault.js";
 import { listen, numbered, say, textOf } from "./support/talk.js";

@@ -1,8 +1,8 @@
 import { expect, test } from "vitest";
-import { Archive } from "../src/archive.js";
-import { MemoryStorage } from "../src/storage.js";
-import { Delivery } from "../src/subscription.js";
-import { Writer } from "../src/writer.js";
+import { Archive } from "../src/device/archive.js";
+import { Writer } from "../src/device/writer.js";
+import { Delivery } from "../src/reading/subscription.js";
+import { MemoryStorage } from "../src/storage/storage.js";
 
 test("a handler may wait for its own subscription to be ready", async () => {
   const heard: string[] = [];

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { Upload } from "../src/upload.js";
+import { Upload } from "../src/connection/upload.js";
 
 const LAST_WORD_AT = 600;
 

@@ -1,12 +1,12 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { bigEndian, concat } from "../src/bytes.js";
-import { decodeFrames } from "../src/frames.js";
-import { firstIdAt, formatId, parseId } from "../src/id.js";
-import { Identity, PublicKey } from "../src/identity.js";
-import { NetworkMap } from "../src/netmap.js";
-import { loadSha256 } from "../src/sha256.js";
-import { proofStatement, sendStatement } from "../src/statements.js";
+import { decodeFrames } from "../src/protocol/frames.js";
+import { firstIdAt, formatId, parseId } from "../src/protocol/id.js";
+import { Identity, PublicKey } from "../src/protocol/identity.js";
+import { NetworkMap } from "../src/protocol/netmap.js";
+import { loadSha256 } from "../src/protocol/sha256.js";
+import { proofStatement, sendStatement } from "../src/protocol/statements.js";
+import { bigEndian, concat } from "../src/util/bytes.js";
 import { seeded } from "./support/talk.js";
 
 const vectors = JSON.parse(

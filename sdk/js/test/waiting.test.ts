@@ -1,11 +1,11 @@
 import { create } from "@bufbuild/protobuf";
 import { afterEach, beforeAll, expect, test, vi } from "vitest";
-import type { Outgoing } from "../src/frames.js";
+import { Upload } from "../src/connection/upload.js";
 import { type Ack, AckSchema, Code } from "../src/gen/wire_pb.js";
-import { Outbox, type Post } from "../src/outbox.js";
-import { Salts } from "../src/salts.js";
-import { loadSha256 } from "../src/sha256.js";
-import { Upload } from "../src/upload.js";
+import type { Outgoing } from "../src/protocol/frames.js";
+import { Salts } from "../src/protocol/salts.js";
+import { loadSha256 } from "../src/protocol/sha256.js";
+import { Outbox, type Post } from "../src/sending/outbox.js";
 import { numbered } from "./support/talk.js";
 
 const STEP_MS = 10;

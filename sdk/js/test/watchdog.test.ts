@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { Watchdog } from "../src/watchdog.js";
+import { Watchdog } from "../src/connection/watchdog.js";
 
 const heardAt = (time: number) => ({ heardAt: time, flowedAt: -Infinity, pingedAt: 0, rttMs: 100 });
 

@@ -1,12 +1,12 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, onTestFinished, test, vi } from "vitest";
-import type { Bytes } from "../src/bytes.js";
-import { decodeFrames } from "../src/frames.js";
+import { Link, type LinkOwner, type SocketClass } from "../src/connection/link.js";
 import { AckSchema, type Send } from "../src/gen/wire_pb.js";
-import type { Identity } from "../src/identity.js";
-import { Link, type LinkOwner, type SocketClass } from "../src/link.js";
-import { type Moment, Sender } from "../src/sender.js";
-import type { Draft } from "../src/statements.js";
+import { decodeFrames } from "../src/protocol/frames.js";
+import type { Identity } from "../src/protocol/identity.js";
+import type { Draft } from "../src/protocol/statements.js";
+import { type Moment, Sender } from "../src/sending/sender.js";
+import type { Bytes } from "../src/util/bytes.js";
 import { Model } from "./model/model.js";
 import { ModelSocket, Way } from "./model/socket.js";
 import { type Fault, sleep } from "./support/one-fault.js";

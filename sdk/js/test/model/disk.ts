@@ -1,5 +1,5 @@
 import { MemoryStorage } from "../../src/index.js";
-import { type Change, under } from "../../src/storage.js";
+import { type Change, under } from "../../src/storage/storage.js";
 
 /** A storage whose disk can be full, and whose files keep every value until a purge. */
 export class Disk extends MemoryStorage {

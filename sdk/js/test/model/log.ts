@@ -1,7 +1,7 @@
-import { bigEndian, concat, utf8, view } from "../../src/bytes.js";
-import { Run } from "../../src/chain.js";
 import type { Query, Send } from "../../src/gen/wire_pb.js";
-import { type Cursor, cursorFrame, formatId, seqAt, shardAt, timeAt, toCursor } from "../../src/id.js";
+import { Run } from "../../src/protocol/chain.js";
+import { type Cursor, cursorFrame, formatId, seqAt, shardAt, timeAt, toCursor } from "../../src/protocol/id.js";
+import { bigEndian, concat, utf8, view } from "../../src/util/bytes.js";
 
 interface Saved extends Required<Cursor> {
   key: string;

@@ -1,13 +1,13 @@
 import { generateKeyPairSync, sign } from "node:crypto";
 import { base64url } from "jose";
-import { utf8, view } from "../../src/bytes.js";
-import type { Run } from "../../src/chain.js";
 import type { Send } from "../../src/gen/wire_pb.js";
-import { PublicKey } from "../../src/identity.js";
 import { Client, type Options, type SocketClass } from "../../src/index.js";
 import { SALT_BYTES } from "../../src/limits.js";
-import { NetworkMap } from "../../src/netmap.js";
-import { sealStatement } from "../../src/statements.js";
+import type { Run } from "../../src/protocol/chain.js";
+import { PublicKey } from "../../src/protocol/identity.js";
+import { NetworkMap } from "../../src/protocol/netmap.js";
+import { sealStatement } from "../../src/protocol/statements.js";
+import { utf8, view } from "../../src/util/bytes.js";
 import type { Fault, Stage } from "../support/one-fault.js";
 import { Log } from "./log.js";
 import { BRIDGES, outageMs, SEATS } from "./outages.js";

@@ -1,6 +1,6 @@
 import { decodeJwt } from "jose";
-import type { Incoming } from "../../src/frames.js";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
+import type { Incoming } from "../../src/protocol/frames.js";
 import type { Model } from "./model.js";
 import { SEATS } from "./outages.js";
 import type { FarEnd, ModelSocket } from "./socket.js";

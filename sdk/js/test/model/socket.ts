@@ -1,6 +1,6 @@
-import type { Bytes } from "../../src/bytes.js";
-import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "../../src/frames.js";
 import type { Socket } from "../../src/index.js";
+import { decodeFrames, encodeFrame, type Incoming, type Outgoing } from "../../src/protocol/frames.js";
+import type { Bytes } from "../../src/util/bytes.js";
 
 /** On a slow link, a large frame comes in parts. */
 const PART_BYTES = 4096;

@@ -1,7 +1,7 @@
 import { KeyObject, sign, verify } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 import { vi } from "vitest";
-import { loadSha256 } from "../../src/sha256.js";
+import { loadSha256 } from "../../src/protocol/sha256.js";
 import { seeded } from "../support/talk.js";
 
 const CLOCKS = ["Date", "performance", "setTimeout", "clearTimeout", "setInterval", "clearInterval"] as const;

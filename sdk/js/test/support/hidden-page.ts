@@ -1,5 +1,5 @@
-import { Deferred } from "../../src/deferred.js";
 import { Client } from "../../src/index.js";
+import { Deferred } from "../../src/util/deferred.js";
 import { until } from "./one-fault.js";
 import { listen } from "./talk.js";
 

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { build } from "esbuild";
 import { WebSocket } from "ws";
-import { Deferred } from "../../src/deferred.js";
+import { Deferred } from "../../src/util/deferred.js";
 import { findChromium } from "./browser.js";
 import { sdkDir } from "./program.js";
 

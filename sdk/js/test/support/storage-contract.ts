@@ -1,5 +1,5 @@
-import { IndexedDbStorage } from "../../src/indexeddb.js";
-import { type Change, type Storage, sortable } from "../../src/storage.js";
+import { IndexedDbStorage } from "../../src/storage/browser/indexeddb.js";
+import { type Change, type Storage, sortable } from "../../src/storage/storage.js";
 import { seeded } from "./talk.js";
 
 export const exerciseIndexedDb = () => exercise(() => IndexedDbStorage.open("contract"));

@@ -1,5 +1,5 @@
-import { fromUtf8 } from "../../src/bytes.js";
 import type { ChannelEvent, Client, Message, Receipt, SubscribeOptions } from "../../src/index.js";
+import { fromUtf8 } from "../../src/util/bytes.js";
 
 export const textOf = ({ payload }: Message) => fromUtf8(payload);
 

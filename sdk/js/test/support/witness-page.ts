@@ -1,8 +1,8 @@
 import { openDB } from "idb";
-import { randomBytes } from "../../src/bytes.js";
-import { Deferred } from "../../src/deferred.js";
-import { draftKey, draftsIn } from "../../src/drafts.js";
-import { IndexedDbStorage } from "../../src/indexeddb.js";
+import { draftKey, draftsIn } from "../../src/sending/drafts.js";
+import { IndexedDbStorage } from "../../src/storage/browser/indexeddb.js";
+import { randomBytes } from "../../src/util/bytes.js";
+import { Deferred } from "../../src/util/deferred.js";
 
 const POSTS = draftsIn(0);
 const post = (number: number, bytes = 1000) => ({ put: draftKey(number + 1), value: randomBytes(bytes) });

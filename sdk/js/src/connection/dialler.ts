@@ -1,0 +1,216 @@
+import { ifSound, ShardlineError } from "../errors.js";
+import type { PublicKey } from "../protocol/identity.js";
+import type { NetworkMap } from "../protocol/netmap.js";
+import { Backoff, RETRY_MS } from "../util/backoff.js";
+import type { Link, Target } from "./link.js";
+import { LEAST_HOLD_MS, LONGEST_HOLD_MS, Throttle } from "./throttle.js";
+
+type Dial = Pick<Link, "target" | "dialledAt" | "proved" | "welcomed">;
+
+/** How long a dial has before another is started beside it. */
+const STAGGER_MS = 500;
+/** Added at random after a round of failures. Two such gaps pass a dead seat within the 3 s promised. */
+const GAP_SPREAD_MS = 700;
+const ROUND = 3;
+/** TCP repeats a lost SYN after 1 s and then ever more rarely, and in Firefox a stuck dial blocks its IP address. */
+const ANSWER_MS = 2000;
+/** A link that lasted this long shows that the failures before it are over. */
+const SETTLED_MS = 5000;
+/** Each failure spreads a crowd's standbys over this much more time. */
+const STANDBY_SPREAD_MS = 2000;
+const WIDEST_STANDBY_SPREAD_MS = 8000;
+/** A beat that queues behind a failover. It says whether the others have time for standbys. */
+const BEAT_MS = 3500;
+/** The least time between two dials beside a primary that has asked for none. */
+const HELD_GAP_MS = 5000;
+/** The wait after a guest that had no newer map, or no answer. */
+const GUEST_GAP_MS = 10_000;
+
+/**
+ * Decides which shard to join, which bridge to dial and when, and which dial to give up. It does no IO.
+ * The pace is the client's and not each bridge's, so an outage costs about one dial a second however long it lasts.
+ */
+export class Dialler {
+  private readonly failures = new Map<string, { at: number; notBefore: number; urgentNotBefore: number }>();
+  /** Holds back every dial, after a bridge has asked for that. */
+  private readonly pause: Backoff;
+  private readonly guests: Target[];
+  private shards: number[] = [];
+  private seats: Target[] = [];
+  private map?: NetworkMap;
+  private streak = 0;
+  private dialAt = 0;
+  private standbyAt = 0;
+  /** The primary's last beat has put off the dials that can wait. */
+  private held = false;
+  /** The earliest for a spare standby if no beat comes, and for any dial beside a primary that holds. */
+  private spareAt = 0;
+  private searchAt = 0;
+  private guestAt = 0;
+  /** The last of its shards has turned it away. */
+  private allFull = false;
+  /** Dials given up since a bridge last answered. */
+  private unanswered = 0;
+  /** When none is answered, the link may be slow or the bridges crowded. So one dial keeps its place in the queue. */
+  private kept?: Dial;
+  private readonly throttle = new Throttle();
+  /** The dials since the last welcome that the browser may be holding back. */
+  private throttled = new WeakSet<Dial>();
+  /** The last of those failed by itself, and late. The browser then spreads the dials, and only more of them close the gaps. */
+  private scattered = false;
+
+  constructor(
+    addresses: readonly string[],
+    private readonly peer: PublicKey,
+    private readonly channels: readonly string[],
+    public shard: number | undefined,
+    private readonly random: () => number = Math.random,
+  ) {
+    if (addresses.length === 0) throw new ShardlineError("invalid", "name at least one bridge");
+    for (const url of addresses) {
+      if (/^wss?:\/\/[^\s#]+$/.test(url) && ifSound(() => new URL(url))) continue;
+      throw new ShardlineError("invalid", `${JSON.stringify(url)} is not a ws:// or wss:// URL`);
+    }
+    this.guests = addresses.map((url) => ({ name: url, url }));
+    this.pause = new Backoff(RETRY_MS, random);
+  }
+
+  useMap(map: NetworkMap): void {
+    this.map = map;
+    this.shards = map.placement(this.peer, this.channels).filter((shard) => map.seats(shard).length > 0);
+    this.join(this.shard !== undefined && this.shards.includes(this.shard) ? this.shard : this.shards[0]);
+    this.forgetFailures();
+  }
+
+  /** Moves on from a full shard, and pauses after the last. */
+  shardFull(now: number, hintMs: number): void {
+    const next = this.shards[this.shards.indexOf(this.shard ?? -1) + 1];
+    if (next === undefined) this.hold(now, hintMs);
+    this.allFull ||= next === undefined;
+    this.join(next ?? this.shards[0]);
+  }
+
+  /** The channel for whose sake the client tries its shard, if it has other shards to try. A home turns such a one away before it is full. */
+  get drawnBy(): string | undefined {
+    const last = this.allFull || this.shards.at(-1) === this.shard;
+    return last ? undefined : this.channels.find((channel) => this.map?.home(channel) === this.shard);
+  }
+
+  isSeated(target: Target): boolean {
+    return this.seats.some((seat) => seat.key?.text === target.key?.text && seat.url === target.url);
+  }
+
+  /** The bridge to dial now, if any. `served`: the primary is well, so a standby is in no hurry. */
+  next(now: number, links: readonly Dial[], served: boolean): Target | undefined {
+    if (now < this.pause.notBefore) return undefined;
+    if (served && (this.held || now < Math.max(this.standbyAt, this.spareAt))) return undefined;
+    if (this.held && now < this.searchAt && links.some((link) => link.welcomed)) return undefined;
+    const busyMs = this.scattered ? (ROUND - 0.5) * STAGGER_MS : ANSWER_MS;
+    const busy = links.filter((link) => link.proved || now - link.dialledAt <= busyMs);
+    const target = now >= this.dialAt ? this.pick(this.targets, busy, now, !served) : undefined;
+    // When no seat answers, the map may be out of date, and the addresses in the options can give a newer one.
+    const lost = this.streak >= ROUND && links.every((link) => !link.welcomed && link.target.key);
+    return (
+      target ??
+      (lost && this.seats.length > 0 && now >= this.guestAt ? this.pick(this.guests, [], now, true) : undefined)
+    );
+  }
+
+  /** Whether the standby has been put off to spare the bridges. */
+  inCrowd(now: number): boolean {
+    return this.standbyAt > now + STANDBY_SPREAD_MS;
+  }
+
+  /** Takes a beat of the primary. */
+  noteHold(hold: boolean): void {
+    this.held = hold;
+    this.spareAt = 0;
+  }
+
+  dialled(dial: Dial, others: readonly Dial[]): void {
+    if (this.isAside(dial.target)) return;
+    this.dialAt =
+      dial.dialledAt + STAGGER_MS + (this.streak < ROUND || this.scattered ? 0 : this.random() * GAP_SPREAD_MS);
+    if (this.held) this.searchAt = dial.dialledAt + HELD_GAP_MS * (1 + this.random());
+    const waiting = others.filter((link) => !link.proved).length;
+    if (this.throttle.holds(dial.dialledAt, waiting)) this.throttled.add(dial);
+    if ((this.kept?.proved ?? true) && this.unanswered + waiting >= this.targets.length - 1) this.kept = dial;
+  }
+
+  /** Whether to give up a dial that has had no answer. */
+  stuck(dial: Dial, now: number): boolean {
+    return !dial.proved && dial !== this.kept && !this.isAside(dial.target) && now > this.answerDue(dial);
+  }
+
+  welcomed(now: number): void {
+    [this.unanswered, this.throttled, this.scattered] = [0, new WeakSet(), false];
+    this.throttle.note(true, now);
+    if (this.streak < ROUND) this.dialAt = 0;
+    this.spreadStandby(now);
+  }
+
+  /** `urgentHintMs` binds instead while the primary is not well. */
+  ended(dial: Dial, now: number, hintMs: number, urgentHintMs = hintMs): void {
+    const timedOut = !dial.proved && now - dial.dialledAt > ANSWER_MS;
+    this.failures.set(dial.target.name, { at: now, notBefore: now + hintMs, urgentNotBefore: now + urgentHintMs });
+    if (dial === this.kept) this.kept = undefined;
+    if (!dial.proved) this.throttle.note(false, now);
+    if (!dial.proved && !this.isAside(dial.target)) {
+      this.scattered = this.throttled.has(dial) && now - dial.dialledAt >= LEAST_HOLD_MS && now <= this.answerDue(dial);
+    }
+    if (this.isAside(dial.target)) {
+      this.guestAt = now + (timedOut || dial.welcomed ? GUEST_GAP_MS : STAGGER_MS + this.random() * RETRY_MS);
+      return;
+    }
+    if (dial.welcomed && now - dial.dialledAt > SETTLED_MS) {
+      this.streak = 0;
+      this.pause.reset();
+    }
+    if (dial.welcomed) this.spareAt = now + BEAT_MS;
+    if (timedOut) this.unanswered++;
+    if (++this.streak < ROUND) this.dialAt = 0;
+    this.spreadStandby(now);
+  }
+
+  hold(now: number, hintMs: number): void {
+    this.pause.fail(now, hintMs);
+  }
+
+  /** The map or the device's own network has changed, so earlier failures say nothing about the bridges. */
+  forgetFailures(): void {
+    this.streak = this.dialAt = this.guestAt = 0;
+  }
+
+  private answerDue(dial: Dial): number {
+    return dial.dialledAt + (this.throttled.has(dial) ? LONGEST_HOLD_MS : 0) + ANSWER_MS;
+  }
+
+  private get targets(): Target[] {
+    return this.seats.length > 0 ? this.seats : this.guests;
+  }
+
+  /** A guest that is dialled beside the seats has a pace of its own. */
+  private isAside(target: Target): boolean {
+    return !target.key && this.seats.length > 0;
+  }
+
+  /** The free one that failed longest ago, or a random one of those that never did. */
+  private pick(targets: Target[], busy: readonly Dial[], now: number, urgent: boolean): Target | undefined {
+    const failure = ({ name }: Target) =>
+      this.failures.get(name) ?? { at: -1 - this.random(), notBefore: 0, urgentNotBefore: 0 };
+    return targets
+      .filter(({ name }) => !busy.some(({ target }) => target.name === name))
+      .map((target) => ({ target, ...failure(target) }))
+      .filter(({ notBefore, urgentNotBefore }) => now >= (urgent ? urgentNotBefore : notBefore))
+      .sort((a, b) => a.at - b.at)[0]?.target;
+  }
+
+  private spreadStandby(now: number): void {
+    this.standbyAt = now + this.random() * Math.min(this.streak * STANDBY_SPREAD_MS, WIDEST_STANDBY_SPREAD_MS);
+  }
+
+  private join(shard: number | undefined): void {
+    this.shard = shard;
+    this.seats = this.map?.seats(shard ?? -1) ?? [];
+  }
+}

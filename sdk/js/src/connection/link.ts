@@ -1,0 +1,200 @@
+import type { Grant } from "../access/grants.js";
+import { asError, ShardlineError } from "../errors.js";
+import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../protocol/frames.js";
+import type { Identity, PublicKey } from "../protocol/identity.js";
+import { proofStatement } from "../protocol/statements.js";
+import { type Bytes, equal } from "../util/bytes.js";
+import { Upload } from "./upload.js";
+
+/** A device that cannot check frames as fast as they come drops the link, and reads by credit instead. */
+const MAX_UNREAD_BYTES = 32 << 20;
+/** More than the gap between two beats, with all their slack. */
+const OLD_NEWS_MS = 3500;
+
+/** What the client needs of a WebSocket. The browser's and that of the `ws` package both fit. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  addEventListener(type: "close" | "error", listener: () => void): void;
+  send(data: Bytes): void;
+  close(): void;
+  /** Ends the connection without waiting for the other end, where the socket can. */
+  terminate?(): void;
+}
+
+export type SocketClass = new (url: string) => Socket;
+
+/** Where to dial. An address from the options has no known key, and serves only to fetch the map. */
+export interface Target {
+  readonly name: string;
+  readonly url: string;
+  readonly key?: PublicKey;
+}
+
+export interface LinkOwner {
+  /** The key is proved, and Hello may be sent. */
+  opened(link: Link): Promise<void>;
+  /** A frame has come, and waits for its turn. */
+  arrived(frame: Incoming): void;
+  /** The next frame waits until this one is handled. An error closes the link. */
+  received(link: Link, frame: Incoming): Promise<void>;
+  closed(link: Link, reason: Error): void;
+}
+
+/** One WebSocket to a bridge. */
+export class Link {
+  readonly dialledAt = performance.now();
+  heardAt = this.dialledAt;
+  pingedAt = this.dialledAt;
+  /** When a page came, or part of a large frame last crossed either way. A ping or its answer may be queued behind the rest. */
+  flowedAt = -Infinity;
+  /** When the oldest ping that has no answer yet was sent. */
+  askedAt?: number;
+  /** The least round trip of a ping, or a guess until one is answered. */
+  rttMs = 0;
+  /** The bridge has answered the dial with its challenge. */
+  proved = false;
+  welcomed = false;
+  private lagMs = 0;
+  /** Whether its Hello asked a bridge that is short of links to make room. */
+  urgent = false;
+  closed = false;
+  /** The newest grant that has provably reached the bridge. */
+  grant?: Grant;
+  readonly upload = new Upload();
+
+  private readonly socket: Socket;
+  private readonly reader = new FrameReader();
+  private handling = Promise.resolve();
+  private renewal?: { grant: Grant; at: number };
+  private unreadBytes = 0;
+  private leastMs = Infinity;
+  private beats = false;
+  /** The ping whose answer will show that the bridge has outlived a silence. */
+  private proofPingedAt?: number;
+
+  constructor(
+    WebSocket: SocketClass,
+    readonly target: Target,
+    private readonly identity: Identity,
+    private readonly owner: LinkOwner,
+  ) {
+    this.socket = new WebSocket(target.url);
+    this.socket.binaryType = "arraybuffer";
+    this.socket.addEventListener("message", ({ data }) => this.arrive(new Uint8Array(data as ArrayBuffer)));
+    // A goodbye that came just before the end is still handled first.
+    const end = () => this.enqueue(() => this.close(new ShardlineError("unavailable", `no link to ${target.url}`)));
+    this.socket.addEventListener("close", end);
+    this.socket.addEventListener("error", end);
+  }
+
+  /** What comes may have been held up by a cut, and its bridge may have died since. */
+  get backlogged(): boolean {
+    return this.proofPingedAt !== undefined;
+  }
+
+  /** From now on its bridge sends beats. */
+  becomePrimary(): void {
+    this.beats = true;
+    this.heardAt = performance.now();
+    if (this.heardAt - (this.askedAt ?? Infinity) > OLD_NEWS_MS) this.askForProof();
+  }
+
+  send(frame: Outgoing): void {
+    if (this.closed) return;
+    const encoded = encodeFrame(frame);
+    this.socket.send(encoded);
+    if (this.upload.wrote(encoded.length) && this.welcomed) this.ping();
+  }
+
+  ping(): void {
+    this.pingedAt = performance.now();
+    this.askedAt ??= this.pingedAt;
+    const stamp = Math.ceil(this.pingedAt);
+    this.upload.pinged(stamp);
+    this.send({ case: "ping", value: { stamp: BigInt(stamp), lagMs: this.lagMs } });
+    this.lagMs = 0;
+  }
+
+  /** Keeps a live message's age for the next ping. One from before the link was missed, and is not late. */
+  noteLag(ageMs: number): void {
+    if (ageMs <= performance.now() - this.dialledAt) this.lagMs = Math.max(this.lagMs, Math.ceil(ageMs), 1);
+  }
+
+  /** A grant gets no answer, so a ping follows it. */
+  renew(grant: Grant): void {
+    this.send({ case: "grant", value: grant.token });
+    this.ping();
+    this.renewal = { grant, at: this.pingedAt };
+  }
+
+  close(reason: Error): void {
+    if (this.closed) return;
+    this.closed = true;
+    // A close waits for an answer, and in Node that keeps the process alive behind a frozen bridge.
+    if (this.socket.terminate) this.socket.terminate();
+    else this.socket.close();
+    this.owner.closed(this, reason);
+  }
+
+  private askForProof(): void {
+    this.ping();
+    this.proofPingedAt = this.pingedAt;
+  }
+
+  private enqueue(step: () => void | Promise<void>): void {
+    this.handling = this.handling.then(step).catch((thrown) => this.close(asError(thrown)));
+  }
+
+  private arrive(message: Uint8Array): void {
+    const arrivedAt = performance.now();
+    if (this.beats && arrivedAt - this.heardAt > OLD_NEWS_MS) this.askForProof();
+    this.heardAt = arrivedAt;
+    this.unreadBytes += message.length;
+    if (this.unreadBytes > MAX_UNREAD_BYTES) this.close(new Error("frames come faster than they can be checked"));
+    const frames = this.decode(message);
+    const progress = frames.filter((frame) => frame.case === "progress").at(-1);
+    if (progress) this.upload.progressed(progress.value.bytesPerSecond, arrivedAt);
+    if (progress || this.reader.midFrame || frames.some((frame) => frame.case === "page")) this.flowedAt = arrivedAt;
+    for (const frame of this.closed ? [] : frames) this.owner.arrived(frame);
+    this.enqueue(async () => {
+      for (const frame of frames) {
+        if (!this.closed) await this.handle(frame, arrivedAt);
+      }
+      this.unreadBytes -= message.length;
+    });
+  }
+
+  /** A garbled message ends the link in its turn. */
+  private decode(message: Uint8Array): Incoming[] {
+    try {
+      return this.reader.take(message);
+    } catch (thrown) {
+      this.enqueue(() => this.close(asError(thrown)));
+      return [];
+    }
+  }
+
+  private async handle(frame: Incoming, arrivedAt: number): Promise<void> {
+    if (frame.case === "beat" && frame.value.echo > 0n) {
+      this.askedAt = undefined;
+      this.upload.answered(Number(frame.value.echo), arrivedAt);
+      this.leastMs = Math.min(this.leastMs, Math.max(arrivedAt - Number(frame.value.echo), 1));
+      this.rttMs = this.leastMs;
+      if (frame.value.echo >= (this.proofPingedAt ?? 0)) this.proofPingedAt = undefined;
+      if (this.renewal && frame.value.echo >= this.renewal.at) this.grant = this.renewal.grant;
+    }
+    if (this.proved || frame.case !== "challenge") return this.owner.received(this, frame);
+    const { bridge, nonce } = frame.value;
+    if (this.target.key && !equal(bridge, this.target.key.bytes)) {
+      throw new ShardlineError("unavailable", `${this.target.url} is not the bridge that the map names`);
+    }
+    // Connecting and upgrading take two round trips: three with TLS, and one behind a proxy.
+    this.leastMs = arrivedAt - this.dialledAt;
+    this.rttMs = this.leastMs / 2;
+    this.proved = true;
+    const signature = await this.identity.sign(proofStatement(bridge, nonce));
+    this.send({ case: "proof", value: { identity: this.identity.key.bytes, signature } });
+    await this.owner.opened(this);
+  }
+}

@@ -1,0 +1,343 @@
+import { Grants } from "../access/grants.js";
+import type { Profile } from "../device/profile.js";
+import { asError, fromProblem, ShardlineError } from "../errors.js";
+import { type Beat, Code, type Problem, type Rejected, Role, type Welcome } from "../gen/wire_pb.js";
+import { PROTOCOL_VERSION } from "../limits.js";
+import type { Settings, State } from "../options.js";
+import type { Incoming } from "../protocol/frames.js";
+import type { Identity } from "../protocol/identity.js";
+import { NetworkMap } from "../protocol/netmap.js";
+import { view } from "../util/bytes.js";
+import { Dialler } from "./dialler.js";
+import { Link, type LinkOwner } from "./link.js";
+import { Watchdog } from "./watchdog.js";
+
+const PING_GAP_MS = 5000;
+/** The wait after an urgent standby found no room. It paces clients that displace each other, and also holds up a new primary. */
+const YIELD_MS = 1500;
+const HANDOVER_MS = 5000;
+
+/** How long a warning is shown. */
+const WARNING_MS = 60_000;
+
+const signerOf = (link?: Link) => link?.target.key && view(link.target.key.bytes).getUint32(0);
+
+export interface UplinkUser {
+  /** A link became the primary. Requests may be sent at once, ahead of its Welcome. */
+  attached(promoted: boolean): void;
+  detached(): void;
+  dismissed(link: Link, goodbye: Problem): void;
+  mapChanged(map: NetworkMap): void;
+  received(frame: Incoming): Promise<void>;
+  followsHome(shard: number): boolean;
+  /** Whether a request has waited for this home for longer than an election takes. */
+  awaitsHome(shard: number): boolean;
+  /** The homes of this client's channels and requests of which the primary has no news. */
+  newsless(homes: number[]): void;
+  ignoredSince(link: Link): number | undefined;
+  /** Something happened that may let other work go on. */
+  wake(): void;
+}
+
+/** Keeps a primary and a standby link to two bridges of one shard. */
+export class Uplink implements LinkOwner {
+  primary?: Link;
+  standby?: Link;
+  map?: NetworkMap;
+  user?: string;
+  error?: Error;
+  readonly watchdog = new Watchdog();
+  readonly dialler: Dialler;
+  readonly grants: Grants;
+
+  private readonly links = new Set<Link>();
+  /** A map from another side of a fork. It waits for a welcome, since a bridge reads nothing from a link that it refuses. */
+  private displaced?: NetworkMap;
+  private warned?: { text: string; at: number };
+  /** The primary's request that the client move to a lighter seat. */
+  private handover?: { to: string; until: number };
+  private enabled = true;
+  private clockOffsetMs = 0;
+  private steadyOffsetMs = Date.now() - performance.now();
+
+  constructor(
+    private readonly settings: Settings,
+    private readonly identity: Identity,
+    private readonly profile: Profile,
+    private readonly client: UplinkUser,
+  ) {
+    this.dialler = new Dialler(settings.bridges, identity.key, settings.channels, profile.shard);
+    this.grants = new Grants(
+      () => settings.grant(identity.key.text),
+      () => this.networkMs(),
+      (grant) => {
+        for (const link of [this.primary, this.standby]) link?.renew(grant);
+      },
+    );
+    this.map = profile.map;
+    if (this.map) this.dialler.useMap(this.map);
+  }
+
+  networkMs(): number {
+    return Date.now() + this.clockOffsetMs;
+  }
+
+  /** Network time that a step of the device's clock cannot put ahead. It lags after a sleep, until the next beat. */
+  steadyMs(now: number): number {
+    return now + this.steadyOffsetMs;
+  }
+
+  private setClock(timeMs: bigint): void {
+    [this.clockOffsetMs, this.steadyOffsetMs] = [Number(timeMs) - Date.now(), Number(timeMs) - performance.now()];
+  }
+
+  state(now: number): State {
+    if (!this.enabled) return "offline";
+    if (!this.primary?.welcomed) return "connecting";
+    return this.primary.backlogged || this.watchdog.newsless || !this.served(now) ? "stale" : "connected";
+  }
+
+  /** Why a bridge has lately turned down the grant, or the device's key. */
+  warning(now: number): string | undefined {
+    return this.warned && now - this.warned.at < WARNING_MS ? this.warned.text : undefined;
+  }
+
+  setEnabled(enabled: boolean): void {
+    this.enabled = enabled;
+    if (!enabled) this.dropAll(new ShardlineError("unavailable", "the client is offline"));
+    this.dialler.forgetFailures();
+    this.grants.hurry();
+  }
+
+  tick(now: number): void {
+    if (!this.enabled) return;
+    this.grants.tick(now);
+    // A returning crowd makes its bridges slow to answer, and dials of standbys would make them slower.
+    const tested = this.standby || !this.dialler.inCrowd(now) ? this.primary : undefined;
+    this.watchdog.ignoredSince = tested && (this.client.ignoredSince(tested) ?? tested.upload.stuckSince(now));
+    if (this.primary && this.standby && this.watchdog.useless(this.primary, this.standby, now)) {
+      this.giveUp(this.standby, now);
+    }
+    for (const link of this.links) {
+      if (this.watchdog.dead(link, now) || this.dialler.stuck(link, now)) this.giveUp(link, now);
+    }
+    const { primary, standby } = this;
+    for (const link of [primary, standby]) {
+      if (link && now - link.pingedAt > PING_GAP_MS) link.ping();
+    }
+    if (primary && standby && this.watchdog.shouldProbe(primary, standby, now)) {
+      // Both are asked, so that old news from the primary is not set against new from the standby.
+      primary.ping();
+      standby.ping();
+    }
+    this.dial(now);
+  }
+
+  async opened(link: Link): Promise<void> {
+    const hello = {
+      version: PROTOCOL_VERSION,
+      network: this.settings.network.bytes,
+      mapVersion: BigInt(this.map?.version ?? 0),
+    };
+    if (!link.target.key) return link.send({ case: "hello", value: { ...hello, role: Role.GUEST } });
+    link.grant = await this.grants.forLink();
+    const grants = [link.grant.token];
+    if (link.closed) return;
+    if (this.standby || this.primary?.target.name === link.target.name) {
+      return link.close(new ShardlineError("unavailable", "another dial was answered first"));
+    }
+    const role = this.primary ? Role.STANDBY : Role.PRIMARY;
+    const { shard, drawnBy } = this.dialler;
+    const urgent = role === Role.STANDBY && !this.served(performance.now());
+    link.urgent = urgent;
+    const [pass, primary] = [this.profile.passFor(shard), signerOf(this.primary)];
+    link.send({ case: "hello", value: { ...hello, role, shard, grants, urgent, pass, primary, drawnBy } });
+    link.ping();
+    if (this.primary) this.standby = link;
+    else this.attach(link, false);
+    this.client.wake();
+  }
+
+  arrived(frame: Incoming): void {
+    if (frame.case === "run") this.map?.beginCheck(frame.value);
+  }
+
+  async received(link: Link, frame: Incoming): Promise<void> {
+    if (frame.case === "map") await this.takeMap(link, frame.value);
+    else if (frame.case === "goodbye") this.takeGoodbye(link, frame.value);
+    else if (frame.case === "welcome") this.takeWelcome(link, frame.value);
+    else if (frame.case === "rejected") this.takeRejection(frame.value);
+    else if (frame.case === "handover") this.takeHandover(link, frame.value.bridge);
+    else if (frame.case === "beat") this.takeBeat(link, frame.value);
+    else if (link === this.primary || link === this.standby) await this.client.received(frame);
+    this.client.wake();
+  }
+
+  closed(link: Link, reason: Error): void {
+    this.links.delete(link);
+    const hintMs = reason instanceof ShardlineError ? reason.retryAfterMs : 0;
+    const crowdedOut = link === this.standby && reason instanceof ShardlineError && reason.code === "overloaded";
+    if (!crowdedOut) this.dialler.ended(link, performance.now(), hintMs);
+    else this.dialler.ended(link, performance.now(), hintMs, link.urgent ? YIELD_MS : 0);
+    if (link === this.standby) this.standby = undefined;
+    if (link === this.primary) {
+      const { standby } = this;
+      this.primary = this.standby = undefined;
+      this.client.detached();
+      standby?.send({ case: "promote", value: { mapVersion: BigInt(this.map?.version ?? 0) } });
+      if (standby) this.attach(standby, true);
+    }
+    if (!this.primary?.welcomed) this.noteError(reason);
+    else if (link.welcomed) this.watchdog.expectCrowd();
+    this.client.wake();
+  }
+
+  /** A cause that needs a person's attention is not hidden by a later failure to connect. */
+  private noteError(reason: Error): void {
+    const transient = (error?: Error) => !error || (error instanceof ShardlineError && error.transient);
+    if (transient(this.error) || !transient(reason)) this.error = reason;
+  }
+
+  /** No other bridge would do better than the primary. */
+  private served(now: number): boolean {
+    return this.primary?.welcomed === true && !this.watchdog.suspect(this.primary, now);
+  }
+
+  private dial(now: number): void {
+    const { lack } = this.grants;
+    if (lack) this.noteError(lack);
+    if (this.standby || (lack && this.map)) return;
+    const others = [...this.links];
+    const target = this.dialler.next(now, others, this.served(now));
+    if (!target) return;
+    try {
+      const link = new Link(this.settings.WebSocket, target, this.identity, this);
+      this.links.add(link);
+      this.dialler.dialled(link, others);
+    } catch (thrown) {
+      // A browser refuses some URLs outright, such as ws:// from an https:// page.
+      const dial = { target, dialledAt: now, proved: false, welcomed: false };
+      this.dialler.dialled(dial, others);
+      this.dialler.ended(dial, now, 0);
+      this.noteError(asError(thrown));
+    }
+  }
+
+  private attach(link: Link, promoted: boolean): void {
+    this.primary = link;
+    link.becomePrimary();
+    this.watchdog.newPrimary();
+    this.client.attached(promoted);
+  }
+
+  private giveUp(link: Link, now: number): void {
+    if (link === this.primary) this.watchdog.gaveUp(now);
+    link.close(new ShardlineError("unavailable", `${link.target.name} is silent or has no news`));
+  }
+
+  private dropAll(reason: Error): void {
+    // The primary goes last, so that nothing is promoted in its place.
+    for (const link of this.links) if (link !== this.primary) link.close(reason);
+    this.primary?.close(reason);
+  }
+
+  private async takeMap(from: Link, signed: string): Promise<void> {
+    const map = await NetworkMap.parse(signed, this.settings.network);
+    const held = this.map && !map.includes(this.map) ? this.map : undefined;
+    // It is newer, or else the maps have forked, and only a bridge can tell the operator.
+    if (held) from.send({ case: "map", value: held.signed });
+    if (map.version <= (this.map?.version ?? 0)) return;
+    this.displaced = held ?? this.displaced;
+    this.map = map;
+    this.profile.saveMap(map);
+    this.dialler.useMap(map);
+    const retired = new ShardlineError("unavailable", "the bridge has no seat in the new map");
+    for (const link of this.links) {
+      if (link.target.key ? !this.dialler.isSeated(link.target) : !link.proved) link.close(retired);
+    }
+    this.client.mapChanged(map);
+  }
+
+  private takeWelcome(link: Link, welcome: Welcome): void {
+    this.setClock(welcome.timeMs);
+    link.welcomed = true;
+    if (!link.target.key) {
+      const seatless = this.dialler.shard === undefined;
+      const reason = seatless ? "the map gives no bridge a WebSocket URL" : "no bridge of the shard has answered";
+      link.close(new ShardlineError(seatless ? "incompatible" : "unavailable", reason));
+      return;
+    }
+    this.dialler.welcomed(performance.now());
+    this.grants.forgetFailures();
+    if (this.displaced) link.send({ case: "map", value: this.displaced.signed });
+    this.displaced = undefined;
+    this.user = welcome.user;
+    this.error = undefined;
+    if (welcome.pass) this.profile.savePass(this.dialler.shard, welcome.pass);
+  }
+
+  private takeRejection(rejected: Rejected): void {
+    const { problem } = rejected;
+    // A grant that ran out while the device was away is nobody's fault.
+    if (this.grants.reject(rejected) && problem && !this.grants.seemsOver(this.grants.current)) {
+      this.warned = { text: problem.detail, at: performance.now() };
+    }
+  }
+
+  private takeGoodbye(link: Link, problem: Problem): void {
+    const now = performance.now();
+    const error = fromProblem(problem);
+    this.client.dismissed(link, problem);
+    if (problem.code === Code.DENIED && link.grant === this.grants.current) this.grants.discard(error);
+    if (problem.code === Code.KEY_IN_USE) this.warned = { text: problem.detail, at: now };
+    if (problem.code === Code.OVERLOADED && link === this.primary) this.dialler.hold(now, problem.retryMs);
+    if (problem.code === Code.SHARD_FULL && link === this.primary) {
+      this.dialler.shardFull(now, problem.retryMs);
+      this.dropAll(new ShardlineError("overloaded", problem.detail));
+    }
+    link.close(error);
+  }
+
+  private takeBeat(link: Link, beat: Beat): void {
+    const now = performance.now();
+    const { primary, watchdog } = this;
+    // The standby is judged by the same requests as the primary was, though they may have ended since.
+    const awaited = (home: number) =>
+      link === primary ? this.client.awaitsHome(home) : watchdog.staleHomes.includes(home);
+    const stale = beat.stale.filter((home) => this.client.followsHome(home) || awaited(home));
+    if (link === primary) {
+      if (!link.backlogged) this.setClock(beat.timeMs);
+      this.client.newsless(stale);
+      watchdog.primaryReported(stale, now, beat.everywhere);
+      watchdog.noteSlack(beat.slackMs, beat.echo > 0n);
+      if (beat.echo === 0n) this.dialler.noteHold(beat.hold);
+    } else if (primary && beat.silent === signerOf(primary)) {
+      watchdog.hintedAt = now;
+      primary.ping();
+    } else if (primary && beat.echo > 0n) {
+      watchdog.standbyAnswered(now - Number(beat.echo) - link.rttMs);
+      this.compare(primary, link, stale, now);
+    }
+  }
+
+  private compare(primary: Link, standby: Link, stale: number[], now: number): void {
+    const followed = stale.filter((home) => this.client.followsHome(home));
+    const askedTo = this.handover?.to === standby.target.name && now < this.handover.until;
+    if (this.watchdog.shouldSwitch(primary, stale, now)) {
+      this.giveUp(primary, now);
+    } else if (askedTo && stale.length === 0) {
+      this.handover = undefined;
+      primary.close(new ShardlineError("unavailable", `${primary.target.name} has handed the client over`));
+    } else if (this.watchdog.shouldTryThirdSeat(followed, now)) {
+      this.giveUp(standby, now);
+    }
+  }
+
+  /** The seat that replaces a standby is the one that was not tried last, so it is the one asked for. */
+  private takeHandover(link: Link, to: string): void {
+    if (link !== this.primary || !this.standby?.welcomed) return;
+    this.handover = { to, until: performance.now() + HANDOVER_MS };
+    if (this.standby.target.name === to) this.standby.ping();
+    else this.standby.close(new ShardlineError("unavailable", `the client is moving to ${to}`));
+  }
+}

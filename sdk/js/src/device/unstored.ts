@@ -1,0 +1,49 @@
+import type { Records } from "../protocol/chain.js";
+import type { Place } from "./archive.js";
+
+/** One move of a channel's cursor: over the records that follow `after`, or else a jump. */
+export interface Step {
+  readonly place: Place;
+  over?: { records: Records; readonly after: number };
+  /** `stored` has shown it to the application. */
+  shown?: boolean;
+}
+
+/**
+ * The steps that the application has taken and the storage lacks: their write is under way or has failed, or a
+ * closed subscription's handler still has them. `stored` and the next subscription both go on from the last,
+ * so the two agree and nothing is repeated. It does no IO.
+ */
+export class Unstored {
+  private readonly steps = new Map<string, Set<Step>>();
+
+  get channels(): string[] {
+    return [...this.steps.keys()];
+  }
+
+  /** Oldest first. */
+  of(channel: string): Step[] {
+    return [...(this.steps.get(channel) ?? [])];
+  }
+
+  add(channel: string, step: Step): void {
+    this.steps.set(channel, (this.steps.get(channel) ?? new Set()).add(step));
+  }
+
+  /** Takes out a step, and those that led to it. */
+  removeThrough(channel: string, last: Step): void {
+    for (const step of this.steps.get(channel)?.has(last) ? this.of(channel) : []) {
+      this.remove(channel, step);
+      if (step === last) return;
+    }
+  }
+
+  remove(channel: string, step: Step): void {
+    const steps = this.steps.get(channel);
+    if (steps?.delete(step) && steps.size === 0) this.steps.delete(channel);
+  }
+
+  clear(channel: string): void {
+    this.steps.delete(channel);
+  }
+}

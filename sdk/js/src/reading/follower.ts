@@ -1,0 +1,197 @@
+import type { Anchor, Place } from "../device/archive.js";
+import { ShardlineError } from "../errors.js";
+import type { Span } from "../gen/wire_pb.js";
+import type { Message, Run } from "../protocol/chain.js";
+import { type Cursor, cursorFrame, firstIdOf, seqAt, toCursor } from "../protocol/id.js";
+import { equal, view } from "../util/bytes.js";
+import type { Query } from "./reads.js";
+
+/** Live runs that wait for a read to close the gap before them, or for a slow handler. */
+const MAX_HELD_BYTES = 1 << 20;
+
+/** Where a subscription without a cursor begins. */
+export type Start = "now" | "beginning" | { readonly last: number };
+
+/** What a follower has decided, to be carried out in order. */
+export interface Sink {
+  /** Whether the application has fallen behind what it was given. */
+  readonly congested: boolean;
+  /** The starting place is fixed; `fresh` if it was only now worked out. */
+  placed(place: Place, fresh: boolean): void;
+  messages(run: Run, messages: Message[], place: Place): void;
+  jumped(why: "reset" | "expired", place: Place): void;
+  /** The messages between the two places are left out. */
+  skipped(from: Cursor, to: Place): void;
+  caughtUp(): void;
+}
+
+/**
+ * One channel's place in its log. Live runs and pages alike count only where they continue that
+ * place, which is all that makes delivery exactly-once. It does no IO.
+ */
+export class Follower {
+  /** The highest seq that is known to exist. */
+  head = 0;
+  /** The catch-up in progress: from where it began to the head that a quorum confirmed. */
+  catchUp?: { from: number; through: number };
+  /** What "now" means, if it was fixed before a read could find the place. */
+  anchor?: Anchor;
+  /** The highest seq that live runs have named since the last query. */
+  private heard = 0;
+  /** The channel's silence may not mean that nothing is new. */
+  private suspected = false;
+  /** A read has found the place on the present chain, since the last change of link or epoch. */
+  private confirmed = false;
+  /** One has done so in this epoch. */
+  private onChain = false;
+  /** The last query asked only for the newest of what follows the place. */
+  private skipping = false;
+  private held: Run[] = [];
+  private heldBytes = 0;
+
+  constructor(
+    readonly channel: string,
+    public place: Place | undefined,
+    private readonly start: Start,
+    private readonly sink: Sink,
+    /** How many of the messages that it has missed it wants after a change of link. */
+    private readonly newest = Infinity,
+  ) {}
+
+  get seq(): number {
+    return this.place?.seq ?? 0;
+  }
+
+  /** Whether a live run can be shown to continue the place. Until a read has found it, only its hash can do that. */
+  get trusted(): boolean {
+    return this.onChain || this.place?.hash !== undefined;
+  }
+
+  get needsRead(): boolean {
+    return !this.sink.congested && (!this.confirmed || this.suspected || this.head > this.seq);
+  }
+
+  /** Whether the start still moves with time. */
+  get floats(): boolean {
+    return !this.place && !this.anchor && this.start !== "beginning";
+  }
+
+  /** The answer will cover all that has been heard so far, but for what the home has lost. */
+  query(): Query {
+    const { channel, place, start, anchor } = this;
+    this.dropHeld();
+    this.heard = 0;
+    if (!place && start !== "beginning") {
+      const bound = anchor && { beforeId: firstIdOf(anchor.stamp), beforeIsGuess: anchor.guessed };
+      return { channel, newest: true, limit: BigInt(start === "now" ? 0 : start.last), ...bound };
+    }
+    const after = cursorFrame(place ?? toCursor());
+    this.skipping = !this.confirmed && this.newest !== Infinity;
+    return this.skipping ? { channel, after, newest: true, limit: BigInt(this.newest) } : { channel, after };
+  }
+
+  /** Starts afresh from a stored place that has only its number, which a rollback may have given to another message. */
+  dropUnprovable(): void {
+    if (this.seq > 0 && !this.place?.time && !this.place?.hash) this.jump("reset", { seq: 0, epoch: 0 });
+  }
+
+  /** The link has changed, so the channel may have moved on unseen. */
+  doubt(): void {
+    this.confirmed = false;
+  }
+
+  /** Has a read find out whether the channel can be reached. */
+  suspect(): void {
+    this.suspected = true;
+  }
+
+  /** The home's epoch rose, or it was rolled back: numbers may be reused, so nothing heard before counts. */
+  forget(): void {
+    this.confirmed = this.onChain = false;
+    this.head = this.heard = 0;
+    this.dropHeld();
+    this.catchUp = undefined;
+    this.place &&= { seq: this.place.seq, epoch: this.place.epoch, time: this.place.time };
+  }
+
+  takeSpan(span: Span): void {
+    const fresh = !this.place;
+    // A new place starts before what retention has removed, so that the gap has its event.
+    this.place ??= toCursor(span.expiredThrough > 0 || this.skipping ? undefined : span.after);
+    const found = toCursor(span.after);
+    this.sink.placed(this.place, fresh);
+    if (span.resetTo) {
+      this.dropHeld();
+      this.catchUp = undefined;
+      this.jump("reset", toCursor(span.resetTo));
+    }
+    if (this.skipping && found.seq > Math.max(this.seq, Number(span.expiredThrough))) this.skip(found);
+    if (span.expiredThrough > this.seq) this.jump("expired", toCursor(span.after));
+    const through = Number(span.through);
+    this.head = Math.max(this.heard, through);
+    this.suspected = false;
+    this.onChain = true;
+    // A span that ends at the anchor only finds the place. The catch-up is the next read's.
+    if (fresh && this.anchor && span.headId.length > 0 && seqAt(view(span.headId), 0) > through) return;
+    if (!this.confirmed || span.resetTo || through < (this.catchUp?.through ?? 0))
+      this.catchUp = { from: Math.min(this.catchUp?.from ?? this.seq, this.seq, through), through };
+    this.confirmed = true;
+    this.release();
+  }
+
+  takePage(run: Run): void {
+    if (run.after <= this.seq && this.seq < run.through && !this.advance(run)) {
+      throw new ShardlineError("diverged", "the channel's history does not continue what this device has seen");
+    }
+    this.release();
+  }
+
+  takeLive(run: Run): void {
+    this.head = Math.max(this.head, run.through);
+    this.heard = Math.max(this.heard, run.through);
+    if (run.through > run.after) this.held.push(run);
+    this.heldBytes += run.bytes.length;
+    this.release();
+    while (this.heldBytes > MAX_HELD_BYTES) this.heldBytes -= this.held.shift()?.bytes.length ?? 0;
+  }
+
+  /** Takes the held runs that now continue the place. */
+  release(): void {
+    for (let run = this.held[0]; this.trusted && run && run.after <= this.seq; run = this.held[0]) {
+      if (this.sink.congested) break;
+      this.held.shift();
+      this.heldBytes -= run.bytes.length;
+      if (run.through > this.seq) this.advance(run);
+    }
+    if (this.catchUp && this.seq >= this.catchUp.through) {
+      this.catchUp = undefined;
+      this.sink.caughtUp();
+    }
+  }
+
+  private dropHeld(): void {
+    this.held = [];
+    this.heldBytes = 0;
+  }
+
+  private advance(run: Run): boolean {
+    if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
+    const messages = run.messagesSince(this.seq);
+    const last = messages.at(-1);
+    this.place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
+    this.sink.messages(run, messages, this.place);
+    return true;
+  }
+
+  private skip(to: Place): void {
+    const { seq, epoch, time } = this.place ?? toCursor();
+    this.place = to;
+    this.catchUp = undefined;
+    this.sink.skipped({ seq, epoch, time }, to);
+  }
+
+  private jump(why: "reset" | "expired", place: Place): void {
+    this.place = place;
+    this.sink.jumped(why, place);
+  }
+}

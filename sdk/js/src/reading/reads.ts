@@ -1,0 +1,148 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import type { Link } from "../connection/link.js";
+import { fromProblem, ShardlineError } from "../errors.js";
+import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
+import type { Run } from "../protocol/chain.js";
+import type { NetworkMap } from "../protocol/netmap.js";
+import { CreditWindow } from "./window.js";
+
+/** A bridge allows 32 on a link. Each kind gets its own share, so that neither starves the other. */
+const MAX_OF_EACH_KIND = 15;
+/** Enough for a screenful of many channels to come in one round trip. */
+const URGENT_WINDOW_BYTES = 4 << 20;
+/** Catch-up gives way to urgent reads for this long at a stretch, so that they cannot starve it. */
+const YIELD_MS = 1000;
+const STALL_MS = 45_000;
+/** A read that waits has its bridge pinged twice: in case it is deaf, and then in case it has lost the home. */
+const PING_AFTER_MS = [500, 1500];
+
+export type Query = MessageInitShape<typeof QuerySchema> & { channel: string };
+
+export interface Reader {
+  readonly queries: Query[];
+  /** Someone is waiting to see it, so catch-up yields the link. */
+  readonly urgent: boolean;
+  spans(spans: Span[]): void;
+  /** Credit returns when the promise resolves. */
+  page(query: number, run: Run): Promise<void> | undefined;
+  end(error?: ShardlineError): void;
+}
+
+interface Open {
+  reader: Reader;
+  link: Link;
+  window: CreditWindow;
+  /** Pages that the reader has not finished with. */
+  unconsumed: number;
+  activeAt: number;
+  /** Pings since then. */
+  pings: number;
+}
+
+/** The reads in progress, and their credit. */
+export class Reads {
+  private readonly open = new Map<bigint, Open>();
+  private lastId = 0n;
+  private unhinderedAt = 0;
+  private pagedAt = 0;
+
+  get urgent(): boolean {
+    return this.count(true) > 0;
+  }
+
+  /** Since when a link has left a ping unanswered, while a read waits there and nothing is ahead of the answer. */
+  ignoredSince(link: Link): number | undefined {
+    const waiting = [...this.open.values()].some((read) => read.link === link && read.pings > 0);
+    return waiting && link.askedAt !== undefined ? Math.max(link.askedAt, this.pagedAt) : undefined;
+  }
+
+  hasRoom(urgent: boolean): boolean {
+    return this.count(urgent) < MAX_OF_EACH_KIND;
+  }
+
+  start(link: Link, reader: Reader): void {
+    const id = ++this.lastId;
+    const window = new CreditWindow(reader.urgent ? URGENT_WINDOW_BYTES : undefined);
+    this.open.set(id, { reader, link, window, unconsumed: 0, activeAt: performance.now(), pings: 0 });
+    link.send({ case: "read", value: { id, queries: reader.queries, window: window.initial } });
+  }
+
+  cancel(reader: Reader, error: ShardlineError): void {
+    for (const [id, read] of this.open) {
+      if (read.reader !== reader) continue;
+      read.link.send({ case: "readEnd", value: { id } });
+      this.finish(id, error);
+    }
+  }
+
+  cancelAll(reason: string): void {
+    for (const { reader } of [...this.open.values()]) this.cancel(reader, new ShardlineError("unavailable", reason));
+  }
+
+  tick(now: number): void {
+    if (!this.urgent) this.unhinderedAt = now;
+    const yielding = this.urgent && now - this.unhinderedAt < YIELD_MS;
+    for (const [id, read] of this.open) {
+      const { reader, link, window } = read;
+      if (read.unconsumed > 0) this.touch(read, now);
+      if (now - read.activeAt > (PING_AFTER_MS[read.pings] ?? Infinity) + 3 * link.rttMs) {
+        read.pings++;
+        if (link.askedAt === undefined) link.ping();
+      }
+      const stalled = link.closed || now - Math.max(read.activeAt, link.flowedAt) > STALL_MS;
+      if (stalled) this.cancel(reader, new ShardlineError("unavailable", "a read stalled"));
+      else if (!yielding || reader.urgent) this.credit(id, link, window.grant(now, link.rttMs));
+    }
+  }
+
+  takeSpans({ id, spans }: Spans): void {
+    const read = this.open.get(id);
+    if (!read) return;
+    if (spans.length !== read.reader.queries.length) throw new Error("the spans do not match the queries");
+    this.touch(read, performance.now());
+    read.reader.spans(spans);
+  }
+
+  async takePage({ id, query, run: frame }: Page, map: NetworkMap): Promise<void> {
+    const read = this.open.get(id);
+    if (!read) return;
+    if (!frame || frame.channel !== read.reader.queries[query]?.channel) throw new Error("a page fits no query");
+    const run = await map.check(frame);
+    if (!this.open.has(id)) return;
+    if (frame.seal?.epoch !== map.epochOf(run.channel)) {
+      return this.cancel(read.reader, new ShardlineError("unavailable", "a page is from another epoch"));
+    }
+    this.touch(read, performance.now());
+    this.pagedAt = read.activeAt;
+    read.unconsumed++;
+    void Promise.resolve(read.reader.page(query, run)).then(() => {
+      const now = performance.now();
+      read.unconsumed--;
+      read.window.consumed(run.bytes.length, now);
+      this.tick(now);
+    });
+  }
+
+  takeEnd({ id, problem }: ReadEnd): void {
+    this.finish(id, problem && fromProblem(problem));
+  }
+
+  private touch(read: Open, now: number): void {
+    read.activeAt = now;
+    read.pings = 0;
+  }
+
+  private credit(id: bigint, link: Link, bytes: number): void {
+    if (bytes > 0 && this.open.has(id)) link.send({ case: "credit", value: { id, bytes } });
+  }
+
+  private finish(id: bigint, error?: ShardlineError): void {
+    const read = this.open.get(id);
+    this.open.delete(id);
+    read?.reader.end(error);
+  }
+
+  private count(urgent: boolean): number {
+    return [...this.open.values()].filter(({ reader }) => reader.urgent === urgent).length;
+  }
+}

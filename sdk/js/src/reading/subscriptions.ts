@@ -1,0 +1,407 @@
+import { Appeal, type Review } from "../access/appeal.js";
+import type { Link } from "../connection/link.js";
+import type { Uplink } from "../connection/uplink.js";
+import type { Archive } from "../device/archive.js";
+import { fromProblem, ShardlineError } from "../errors.js";
+import { Code, type Joined, type Run as RunFrame, type Span } from "../gen/wire_pb.js";
+import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
+import type { Run } from "../protocol/chain.js";
+import { type Cursor, checkCursor, stampAt } from "../protocol/id.js";
+import type { NetworkMap } from "../protocol/netmap.js";
+import { Backoff } from "../util/backoff.js";
+import { Follower } from "./follower.js";
+import type { Reader, Reads } from "./reads.js";
+import { Delivery, type Handler, type SubscribeOptions, type Subscription } from "./subscription.js";
+
+/** How long before a moment a message can have been stamped, if it is committed after it. As in the Go peer. */
+const COMMIT_REACH_MS = 15_000;
+/** A home of which there has been no news for longer than an election takes is asked. */
+const NEWSLESS_MS = 1900;
+/** How long a channel waits for a place among the reads before the catch-ups must share one. */
+const PLACE_MS = 1000;
+
+/** Messages of the present catch-up, over all channels. It is over when the two are equal. */
+export interface Progress {
+  readonly done: number;
+  readonly total: number;
+}
+
+interface Channel {
+  readonly follower: Follower;
+  readonly delivery: Delivery;
+  readonly backoff: Backoff;
+  readonly appeal: Appeal;
+  /** For the answer to the last join. */
+  review?: Review;
+  /** The stored cursor has been looked up. */
+  loaded: boolean;
+  joined: boolean;
+  /** The home's epoch when the channel was joined. */
+  epoch?: number;
+  /** The network's time at the first answer that had a problem, and what the home had committed by those answers. */
+  unanswered?: { ms: number; committed: bigint };
+  /** The read that is serving the channel, and how far it goes. */
+  read?: { reader: Reader; through: number; review: Review };
+  /** The read whose credit its last page holds. */
+  paged?: { reader?: Reader };
+  progress?: { from: number; at: number; through: number };
+}
+
+const isAt = (place: Cursor | undefined, { seq, epoch, time }: Cursor) =>
+  place?.seq === seq && place.epoch === epoch && (!time || place.time === time);
+
+/** Joins the subscribed channels on the primary link, and reads whatever its pushes leave out. */
+export class Subscriptions {
+  private readonly channels = new Map<string, Channel>();
+  /** Closed subscriptions whose handler may still be running, and will then store its cursor. */
+  private readonly leaving = new Map<string, Promise<void>>();
+  /** Those of them whose handler is running, unless they are being forgotten. */
+  private readonly handling = new Set<string>();
+  private readonly forgetting = new Map<string, Promise<void>>();
+  /** Since when the primary has had no news of each home. */
+  private newslessSince = new Map<number, number>();
+  private loading = 0;
+  /** Since when a channel has needed a read, and found no place. */
+  private shutOutAt?: number;
+  /** The primary was the standby a moment ago, so its memory has the little that was missed. */
+  private promoted = false;
+
+  constructor(
+    private readonly uplink: Pick<Uplink, "primary" | "map" | "grants" | "networkMs">,
+    private readonly reads: Reads,
+    private readonly archive: Archive,
+    private readonly client: { wake(): void; progress(progress: Progress): void; leave?(): Promise<void> | undefined },
+  ) {}
+
+  add(name: string, handler: Handler, { start = "now", after, newest }: SubscribeOptions): Subscription {
+    checkName("channel name", name);
+    checkCount("the number of subscriptions", this.channels.size + 1, MAX_CHANNELS);
+    if (typeof start === "object") checkCount("last", start.last);
+    else checkKind("start", ["now", "beginning"].includes(start), '"now", "beginning" or { last }');
+    if (after) checkCursor(after);
+    if (newest !== undefined) checkCount("newest", newest);
+    if (this.channels.has(name)) throw new ShardlineError("invalid", `${JSON.stringify(name)} is already subscribed`);
+    const delivery: Delivery = new Delivery(name, handler, this.archive, {
+      head: () => follower.head,
+      stored: (seq) => this.stored(channel, seq),
+      stalled: () => this.anchor(channel),
+      ended: () => this.remove(channel),
+    });
+    const follower = new Follower(name, undefined, start, delivery, newest);
+    const appeal = new Appeal(this.uplink.grants);
+    const channel: Channel = { follower, delivery, appeal, backoff: new Backoff(), loaded: false, joined: false };
+    this.channels.set(name, channel);
+    void this.load(channel, after);
+    return delivery;
+  }
+
+  /** Closes the channel's subscription, and removes what it has stored. One that is added meanwhile starts afresh. */
+  forget(name: string): Promise<void> {
+    checkName("channel name", name);
+    this.channels.get(name)?.delivery.close();
+    const forgotten = Promise.all([this.leaving.get(name), this.client.leave?.()]).then(() =>
+      this.archive.forget(name),
+    );
+    this.holdSuccessor(name, forgotten);
+    this.handling.delete(name);
+    this.forgetting.set(name, forgotten);
+    return forgotten.finally(() => this.forgetting.get(name) === forgotten && this.forgetting.delete(name));
+  }
+
+  forgets(name: string): boolean {
+    return this.forgetting.has(name);
+  }
+
+  /** Erases a message that this client has deleted, also if it is still on its way through a handler. */
+  async erase(name: string, id: string): Promise<void> {
+    const underWay = this.channels.get(name)?.delivery.settled ?? this.leaving.get(name);
+    const erase = () => this.archive.eraseOwn(name, id).finally(this.client.wake);
+    // A full disk is reported by the next post, and the channel's next subscription erases the message too.
+    await Promise.allSettled([erase(), underWay?.then(erase)]);
+  }
+
+  /** The primary has named the homes of which it has no news. Only a read can tell a channel that it is stalled. */
+  noteNewsless(homes: number[], now: number): void {
+    this.newslessSince = new Map(homes.map((home) => [home, this.newslessSince.get(home) ?? now]));
+    const overdue = homes.filter((home) => now - (this.newslessSince.get(home) ?? now) > NEWSLESS_MS);
+    if (overdue.length === 0) return;
+    for (const [name, { follower }] of this.channels) {
+      if (overdue.includes(this.uplink.map?.home(name) ?? -1)) follower.suspect();
+    }
+  }
+
+  followsHome(shard: number): boolean {
+    return [...this.channels.keys()].some((name) => this.uplink.map?.home(name) === shard);
+  }
+
+  attached(promoted: boolean): void {
+    this.promoted = promoted;
+    for (const channel of this.channels.values()) {
+      channel.joined = false;
+      channel.follower.doubt();
+      channel.backoff.reset();
+    }
+  }
+
+  mapChanged(map: NetworkMap): void {
+    const channels = [...this.channels.values()];
+    this.startAfresh(
+      channels.filter(({ epoch, follower }) => epoch !== undefined && epoch !== map.epochOf(follower.channel)),
+    );
+  }
+
+  private startAfresh(channels: Channel[]): void {
+    const catchingUp = channels.some(({ progress }) => progress);
+    for (const channel of channels) {
+      this.cancelReads(channel);
+      channel.follower.forget();
+      channel.joined = false;
+      channel.progress = undefined;
+    }
+    if (catchingUp) this.reportProgress();
+  }
+
+  tick(now: number): void {
+    const { primary, map } = this.uplink;
+    // Channels that were added together wait for each other, to share one request.
+    if (!primary || !map || this.loading > 0) return;
+    // A screenful that left with the Hello gets a round trip's start, or pages would come between its own.
+    if (!primary.welcomed && this.reads.urgent) return;
+    if (now - (this.shutOutAt ?? now) > PLACE_MS) this.poolCatchUps();
+    const unjoined: Channel[] = [];
+    const behind: Channel[] = [];
+    for (const channel of this.channels.values()) {
+      // Its pages would use up the credit of the other channels in the read, so they go on without it.
+      if (channel.delivery.congested) this.cancelReads(channel);
+      if (!channel.loaded || now < channel.backoff.notBefore) continue;
+      if (!channel.joined) unjoined.push(channel);
+      if (!channel.read && channel.follower.needsRead) behind.push(channel);
+    }
+    if (unjoined.length > 0) this.join(primary, map, unjoined);
+    const shutOut = behind.length > 0 && !this.reads.hasRoom(false);
+    this.shutOutAt = shutOut ? (this.shutOutAt ?? now) : undefined;
+    if (behind.length > 0 && !shutOut) this.read(primary, behind);
+  }
+
+  /** Ends the reads that bring pages, so that their channels go on in one. Taking turns would resend pages without end. */
+  private poolCatchUps(): void {
+    const catchingUp = [...this.channels.values()].filter(({ read }) => read && read.through < Infinity);
+    if (this.reads.hasRoom(false) || new Set(catchingUp.map(({ read }) => read?.reader)).size < 2) return;
+    for (const channel of catchingUp) this.cancelReads(channel);
+    for (const { backoff } of catchingUp) backoff.reset();
+  }
+
+  async takeRun(frame: RunFrame, map: NetworkMap): Promise<void> {
+    const channel = this.channels.get(frame.channel);
+    if (!channel?.joined) return;
+    const run = await map.check(frame);
+    if (!channel.joined || frame.seal?.epoch !== channel.epoch) return;
+    if (run.firstTime !== undefined) this.uplink.primary?.noteLag(this.uplink.networkMs() - run.firstTime);
+    channel.follower.takeLive(run);
+  }
+
+  takeJoined({ channel: name, problem }: Joined): void {
+    const channel = this.channels.get(name);
+    if (!channel || !problem) return;
+    channel.joined = false;
+    if (problem.code === Code.UNAVAILABLE) this.startAfresh([channel]);
+    const error = fromProblem(channel.review?.(problem) ?? problem);
+    channel.follower.suspect();
+    // Nothing says which join this answers, so only the denial of a read is final.
+    if (error.code === "denied") channel.backoff.fail(performance.now());
+    else this.setBack(channel, error);
+  }
+
+  /** Waits for the handlers that are running, so that their cursors are stored. */
+  async closeAll(): Promise<void> {
+    for (const { delivery } of this.channels.values()) delivery.close();
+    await Promise.all(this.leaving.values());
+  }
+
+  private async load(channel: Channel, after: SubscribeOptions["after"]): Promise<void> {
+    const { follower, delivery } = channel;
+    const predecessor = this.leaving.get(follower.channel);
+    // That handler may be waiting for `ready`.
+    if (this.handling.has(follower.channel)) delivery.inherited();
+    if (predecessor) await predecessor;
+    this.loading++;
+    try {
+      await this.client.leave?.();
+      follower.place = await this.archive.place(follower.channel).catch((error) => {
+        if (after) return undefined;
+        throw error;
+      });
+      if (!follower.place && !after) follower.anchor = await this.archive.anchor(follower.channel);
+      const open = this.channels.get(follower.channel) === channel;
+      if (open && after && !isAt(follower.place, after)) {
+        follower.place = { seq: after.seq, epoch: after.epoch, time: after.time };
+        await this.archive.jump(follower.channel, follower.place);
+      } else if (open) await this.archive.mend(follower.channel);
+      follower.dropUnprovable();
+      channel.loaded = true;
+    } catch (thrown) {
+      delivery.fail(thrown);
+    }
+    this.loading--;
+    this.client.wake();
+  }
+
+  private remove(channel: Channel): void {
+    const name = channel.follower.channel;
+    this.channels.delete(name);
+    const { settled, inHand } = channel.delivery;
+    // With no start fixed, the handler has nothing to store and a successor nothing to go on from.
+    if (!inHand) this.holdSuccessor(name, settled);
+    else if (channel.follower.place || channel.follower.anchor) {
+      this.handling.add(name);
+      this.holdSuccessor(
+        name,
+        settled.then(() => void this.handling.delete(name)),
+      );
+    }
+    // The refusal of an earlier join may have hidden that the last one holds.
+    if (channel.epoch !== undefined) this.uplink.primary?.send({ case: "leave", value: { channels: [name] } });
+    channel.joined = false;
+    this.cancelReads(channel);
+    if (channel.progress) this.reportProgress();
+  }
+
+  /** Fixes a start that no read has placed, so that it does not move on while the channel gives no answer. */
+  private anchor({ follower, delivery, unanswered }: Channel): void {
+    if (!follower.floats || !unanswered) return;
+    const { ms, committed } = unanswered;
+    follower.anchor = { stamp: committed ? committed + 1n : stampAt(ms - COMMIT_REACH_MS), guessed: !committed };
+    delivery.anchored(follower.anchor);
+  }
+
+  private holdSuccessor(name: string, work: Promise<void>): void {
+    const left = Promise.allSettled([this.leaving.get(name), work]).then(() => {
+      if (this.leaving.get(name) === left) this.leaving.delete(name);
+    });
+    this.leaving.set(name, left);
+  }
+
+  private cancelReads(channel: Channel): void {
+    const readers = [channel.read?.reader, channel.paged?.reader];
+    channel.paged = undefined;
+    for (const reader of readers) {
+      if (reader) this.reads.cancel(reader, new ShardlineError("unavailable", "the read was cancelled"));
+    }
+  }
+
+  private setBack(channel: Channel, error: ShardlineError): void {
+    if (error.transient) channel.backoff.fail(performance.now(), error.retryAfterMs);
+    else channel.delivery.fail(error);
+  }
+
+  private join(link: Link, map: NetworkMap, channels: Channel[]): void {
+    const wants = channels.map((channel) => {
+      const { follower } = channel;
+      channel.joined = true;
+      channel.review = channel.appeal.attempt();
+      channel.epoch = map.epochOf(follower.channel);
+      const resume = this.promoted && follower.trusted && follower.head === follower.seq;
+      return { channel: follower.channel, eager: true, after: resume ? BigInt(follower.seq) : undefined };
+    });
+    link.send({ case: "join", value: { wants } });
+  }
+
+  private read(link: Link, channels: Channel[]): void {
+    const served = (i: number) => (channels[i]?.read?.reader === reader ? channels[i] : undefined);
+    const reader: Reader = {
+      urgent: false,
+      queries: channels.map(({ follower }) => follower.query()),
+      spans: (spans) => {
+        for (const [i, span] of spans.entries()) this.takeSpan(served(i), span);
+        if (channels.some(({ progress }) => progress)) this.reportProgress();
+      },
+      page: (i, run) =>
+        this.takePage(
+          served(i),
+          run,
+          channels.some((_, other) => other !== i && served(other)),
+        ),
+      end: (error = new ShardlineError("unavailable", "the read was cut short")) => {
+        for (const channel of channels.filter((_, i) => served(i))) {
+          channel.read = undefined;
+          this.setBack(channel, error);
+        }
+      },
+    };
+    for (const channel of channels) channel.read = { reader, through: Infinity, review: channel.appeal.attempt() };
+    this.reads.start(link, reader);
+  }
+
+  private takeSpan(channel: Channel | undefined, span: Span): void {
+    if (!channel?.read) return;
+    const { follower } = channel;
+    const { review } = channel.read;
+    // A span of another epoch would confirm a place that a force has undone, and hide the reset.
+    if (span.problem || span.epoch !== channel.epoch) {
+      channel.read = undefined;
+      const otherEpoch = new ShardlineError("unavailable", "a span is from another epoch");
+      const error = span.problem ? fromProblem(review(span.problem)) : otherEpoch;
+      follower.suspect();
+      channel.unanswered ??= { ms: this.uplink.networkMs(), committed: 0n };
+      const committed = span.problem?.committed ?? 0n;
+      if (committed > channel.unanswered.committed) channel.unanswered.committed = committed;
+      if (error.transient) channel.delivery.answered(error, span.problem?.electingMs);
+      this.setBack(channel, error);
+      return;
+    }
+    channel.appeal.succeeded();
+    channel.delivery.answered();
+    channel.read.through = Number(span.through);
+    follower.takeSpan(span);
+    if (follower.catchUp) {
+      const { from, through } = follower.catchUp;
+      const at = span.resetTo ? from : Math.max(channel.progress?.at ?? from, from);
+      channel.progress = { from, at: Math.min(at, through), through };
+    } else if (channel.progress) {
+      channel.progress.through = Math.max(Math.min(channel.progress.through, follower.seq), channel.progress.at);
+    }
+    this.freeIfServed(channel);
+  }
+
+  private takePage(channel: Channel | undefined, run: Run, othersWait: boolean): Promise<void> | undefined {
+    if (!channel) return undefined;
+    const paged = { reader: channel.read?.reader };
+    channel.paged = paged;
+    try {
+      channel.follower.takePage(run);
+    } catch (thrown) {
+      channel.delivery.fail(thrown);
+    }
+    this.freeIfServed(channel);
+    return (othersWait ? channel.delivery.turn() : channel.delivery.settled).then(() => {
+      paged.reader = undefined;
+    });
+  }
+
+  /** A club that has had its pages need not wait for the end of a read that it shares with the town square. */
+  private freeIfServed(channel: Channel): void {
+    if (!channel.read || channel.follower.seq < channel.read.through) return;
+    channel.read = undefined;
+    channel.backoff.reset();
+  }
+
+  private stored(channel: Channel, seq: number): void {
+    channel.follower.release();
+    const { progress } = channel;
+    if (progress && progress.at < progress.through) {
+      progress.at = Math.min(Math.max(seq, progress.at), progress.through);
+      this.reportProgress();
+    }
+    this.client.wake();
+  }
+
+  private reportProgress(): void {
+    let [done, total] = [0, 0];
+    for (const { progress } of this.channels.values()) {
+      done += progress ? progress.at - progress.from : 0;
+      total += progress ? progress.through - progress.from : 0;
+    }
+    if (done === total) for (const channel of this.channels.values()) channel.progress = undefined;
+    this.client.progress({ done, total });
+  }
+}

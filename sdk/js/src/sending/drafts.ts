@@ -1,0 +1,37 @@
+// How an unsent post is stored: as its Send, with a checksum in the signature's place. Chromium keeps a
+// value of over 64 KiB in a file that has no checksum of its own, and a changed post would be signed anew.
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { damagedError, ifSound } from "../errors.js";
+import { SendSchema } from "../gen/wire_pb.js";
+import { exactText } from "../protocol/frames.js";
+import { sha256 } from "../protocol/sha256.js";
+import type { Draft } from "../protocol/statements.js";
+import { type KeyRange, sortable } from "../storage/storage.js";
+import { equal, utf8 } from "../util/bytes.js";
+
+const PREFIX = "outbox/";
+
+/** Posts are numbered in the order of the calls. */
+export const draftKey = (number: number): string => PREFIX + sortable(number);
+export const draftNumber = (key: string): number => Number(key.slice(PREFIX.length));
+export const draftsIn = (after: number, through = Number.MAX_SAFE_INTEGER - 1): KeyRange => ({
+  from: draftKey(after + 1),
+  to: draftKey(through + 1),
+});
+
+const checksum = ({ channel, key, salt, payload, deletion }: Draft) =>
+  sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : ""));
+
+export function encodeDraft(draft: Draft): Uint8Array {
+  const { deletion: deletes, ...fields } = draft;
+  return toBinary(SendSchema, create(SendSchema, { ...fields, deletes, signature: checksum(draft) }));
+}
+
+export function decodeDraft(stored: Uint8Array): Draft {
+  const send = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
+  const draft = send && { ...send, deletion: send.deletes };
+  // The checksum is optional in format 1.
+  if (!draft || (draft.signature.length > 0 && !equal(draft.signature, checksum(draft))))
+    throw damagedError("an unsent post");
+  return draft;
+}

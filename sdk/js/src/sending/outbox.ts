@@ -1,0 +1,350 @@
+import { base64url } from "jose";
+import { Appeal, type Review } from "../access/appeal.js";
+import type { Link } from "../connection/link.js";
+import type { Uplink } from "../connection/uplink.js";
+import type { Writer } from "../device/writer.js";
+import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
+import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
+import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
+import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
+import type { Identity, PublicKey } from "../protocol/identity.js";
+import { sha256 } from "../protocol/sha256.js";
+import { type Draft, sendStatement } from "../protocol/statements.js";
+import { randomBytes, utf8, view } from "../util/bytes.js";
+import { Deferred } from "../util/deferred.js";
+import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
+import { type Decisions, type Moment, Sender, type Terms } from "./sender.js";
+
+const MAX_POSTS = 10_000;
+const MAX_BYTES = 64 << 20;
+/** How often a denied post is tried while the backend is asked for a new grant. */
+const APPEAL_MS = 250;
+
+/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
+export interface Receipt {
+  readonly id: string;
+  readonly seq: number;
+  readonly epoch: number;
+  readonly time: number;
+  readonly savedBy: readonly string[];
+}
+
+/** "queued" until the first attempt; "waiting" once it is refused or held back, until the next. */
+export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
+
+/** "cancelled": it will never be saved. "maybe-saved": it is not sent again, but an earlier attempt may get through. */
+export type Cancellation = "cancelled" | "maybe-saved" | "saved";
+
+export interface Post {
+  readonly channel: string;
+  /** The send key, which the saved message also carries. */
+  readonly key: string;
+  readonly payload: Uint8Array;
+  /** Set if it is no post, but the deletion of the message with this ID. */
+  readonly deletes?: string;
+  readonly state: PostState;
+  /** Why it waits or has failed. */
+  readonly error?: ShardlineError;
+  /** Set if it failed after an attempt whose answer was lost, so that it may be in the channel even so. */
+  readonly maybeSaved: boolean;
+  /** Rejects if the post fails, or if the client closes first. */
+  readonly saved: Promise<Receipt>;
+}
+
+class Entry implements Post, Draft {
+  readonly outcome = new Deferred<Receipt>();
+  readonly saved = this.outcome.promise;
+  readonly name: string;
+  readonly channel: string;
+  readonly key: string;
+  salt: Uint8Array;
+  readonly payload: Uint8Array;
+  readonly deletion?: boolean;
+  readonly deletes?: string;
+  state: PostState = "queued";
+  error?: ShardlineError;
+  maybeSaved = false;
+  signature?: Uint8Array;
+  /** Set while the signature is for an earlier salt. */
+  signsAnew = false;
+  /** Resolves when the entry is on disk and with the sender. */
+  admitted = Promise.resolve();
+
+  constructor(
+    readonly storedAs: string,
+    draft: Draft,
+    readonly appeal: Appeal,
+  ) {
+    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
+    this.name = nameOf(draft);
+    if (draft.deletion) this.deletes = formatId(draft.payload);
+  }
+}
+
+const randomKey = () => base64url.encode(randomBytes(16));
+/** The same on all of a user's devices, and nothing that an app would choose for a post. */
+const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline deletion key\0"), id).subarray(0, 16));
+/** Rivals for one key are both queued, since only the home knows which of them the key names. */
+const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
+  JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
+
+/** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
+export class Outbox implements Decisions<Entry, Link> {
+  private readonly entries = new Map<string, Entry>();
+  private readonly sender = new Sender(this, (channel) => this.homeOf(channel));
+  /** Settled posts that the storage has failed to remove. The next client would send them again. */
+  private leftovers: string[] = [];
+  private admitting: Promise<unknown> = Promise.resolve();
+  /** Set while attempts wait for a signature, since they must leave in the order in which they were made. */
+  private signing?: Promise<void>;
+  private signingBytes = 0;
+  private lastNumber = 0;
+  private readonly restored = new WeakSet<Entry>();
+  private bytes = 0;
+  private closed = false;
+
+  constructor(
+    private readonly uplink: Pick<Uplink, "primary" | "standby" | "map" | "steadyMs" | "grants">,
+    private readonly writer: Writer,
+    private readonly signer: { identity: Identity; network: PublicKey },
+    private readonly changed: (post: Post) => void,
+    private readonly leave?: () => Promise<void> | undefined,
+  ) {}
+
+  get posts(): Post[] {
+    return [...this.entries.values()];
+  }
+
+  /** Those that this client has made. */
+  get added(): Post[] {
+    return [...this.entries.values()].filter((entry) => !this.restored.has(entry));
+  }
+
+  /** Takes up the stored posts with these numbers. */
+  async restore(after = 0, through?: number): Promise<void> {
+    this.lastNumber = Math.max(this.lastNumber, after);
+    for (const [storedAs, stored] of await this.writer.storage.last(draftsIn(after, through), Infinity)) {
+      this.lastNumber = Math.max(this.lastNumber, draftNumber(storedAs));
+      const entry = new Entry(storedAs, decodeDraft(stored), new Appeal(this.uplink.grants));
+      this.restored.add(entry);
+      // The app may have used the key again while this post was unclaimed.
+      const twin = this.entries.get(entry.name);
+      const takeUp = () => this.entries.has(entry.name) || this.admit(entry, undefined);
+      if (!twin) takeUp();
+      else twin.saved.then(() => this.erase([storedAs], false), takeUp).catch(() => {});
+    }
+    await this.admitting;
+  }
+
+  async add(channel: string, content: Uint8Array | string, key = randomKey()): Promise<Post> {
+    checkKind(
+      "the payload",
+      typeof content === "string" || content?.[Symbol.toStringTag] === "Uint8Array",
+      "a string or a Uint8Array",
+    );
+    return this.enter({ channel, key, payload: typeof content === "string" ? utf8(content) : new Uint8Array(content) });
+  }
+
+  async addDeletion(channel: string, id: string): Promise<Post> {
+    checkKind("the ID", typeof id === "string", "a message's `id`");
+    const payload = parseId(id);
+    return this.enter({ channel, key: deletionKey(payload), payload, deletion: true });
+  }
+
+  private async enter(fields: Omit<Draft, "salt">): Promise<Post> {
+    const { channel, key, payload } = fields;
+    checkName("channel name", channel);
+    checkName("send key", key);
+    if (payload.length > MAX_PAYLOAD_BYTES)
+      throw new ShardlineError("too_large", "the payload is over the limit of 128 KiB");
+    let entry = this.entries.get(nameOf(fields));
+    if (!entry) {
+      if (this.entries.size >= MAX_POSTS || this.bytes + payload.length > MAX_BYTES) {
+        throw new ShardlineError("outbox_full", "the outbox is at its limit of 10,000 posts or 64 MiB");
+      }
+      const draft = {
+        ...fields,
+        salt: this.signer.identity.salts.for(fields, this.uplink.steadyMs(performance.now())),
+      };
+      entry = new Entry(draftKey(++this.lastNumber), draft, new Appeal(this.uplink.grants));
+      const change = { put: entry.storedAs, value: encodeDraft(draft) };
+      const write = () => this.writer.write([change], true);
+      this.admit(entry, this.leave?.()?.then(write) ?? write());
+    }
+    await entry.admitted.catch((error) => {
+      throw error.inDoubt ? maybeSavedError(error, key) : error;
+    });
+    return entry;
+  }
+
+  async cancel(post: Post): Promise<Cancellation> {
+    checkKind("the post", post instanceof Entry, "one from `send` or `outbox`");
+    const entry = post as Entry;
+    // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
+    if (!entry.signature) await entry.admitted;
+    if (this.closed) throw closedError();
+    this.sender.withdraw(entry, new ShardlineError("cancelled", "the post was cancelled"), performance.now());
+    return entry.saved.then(
+      () => "saved",
+      (error) => {
+        if (entry.state !== "failed") throw error;
+        return entry.maybeSaved ? "maybe-saved" : "cancelled";
+      },
+    );
+  }
+
+  tick(now: number): void {
+    const { grants, primary } = this.uplink;
+    // No bridge admits a user who is banned from all channels, so no attempt would bring the denial.
+    if (grants.ban?.whole && !primary?.welcomed) {
+      for (const entry of this.entries.values()) {
+        if (entry.appeal.banStands()) this.sender.withdraw(entry, new ShardlineError("denied", grants.ban.detail), now);
+      }
+    }
+    this.sender.tick(this.moment(now));
+  }
+
+  mapChanged(): void {
+    this.sender.moveLanes();
+  }
+
+  takeAck(ack: Ack): void {
+    this.sender.takeAck(ack, this.moment(performance.now()));
+  }
+
+  takeGoodbye(link: Link, { unpassedFrom }: Problem): void {
+    if (unpassedFrom > 0n) this.sender.unpassed(link, Number(unpassedFrom));
+  }
+
+  close(): void {
+    this.closed = true;
+    for (const entry of this.entries.values()) entry.outcome.reject(closedError());
+    if (this.leftovers.length > 0) void this.erase([], false);
+  }
+
+  attempt(entry: Entry, terms: Terms, link: Link): Review {
+    const review = entry.appeal.attempt();
+    if (entry.state !== "sending") this.update(entry, "sending");
+    this.transmit(entry, terms, link);
+    const { grants } = this.uplink;
+    const shown = grants.current;
+    const banned = () => shown?.token === grants.ban?.token && !grants.seemsOver(shown) && entry.appeal.banStands();
+    // With this code only its own channel waits for the backend.
+    return (problem) =>
+      review(problem) === problem || banned() ? problem : { ...problem, code: Code.OUT_OF_ORDER, retryMs: APPEAL_MS };
+  }
+
+  saved(entry: Entry, { id, savedBy }: Ack): void {
+    // If this write is lost the post is sent again, and its key gets the same answer.
+    void this.remove(entry);
+    const data = view(id);
+    entry.outcome.resolve({
+      id: formatId(id),
+      seq: seqAt(data, 0),
+      epoch: epochAt(data, 0),
+      time: timeAt(data, 0),
+      savedBy,
+    });
+    this.update(entry, "saved");
+  }
+
+  waiting(entry: Entry, error: ShardlineError): void {
+    this.update(entry, "waiting", error);
+  }
+
+  /** The app hears of it only once the post is off the disk, or a restart with a wider grant would save it. */
+  failed(entry: Entry, error: ShardlineError, maybeSaved: boolean): void {
+    const report = (stillStored: boolean) => {
+      entry.maybeSaved = maybeSaved || stillStored;
+      entry.outcome.reject(error);
+      this.update(entry, "failed", error);
+    };
+    this.remove(entry, true).then(
+      () => report(false),
+      () => report(true),
+    );
+  }
+
+  /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
+  private transmit(entry: Entry, terms: Terms, link: Link): void {
+    const { identity, network } = this.signer;
+    const renewed = identity.salts.renew(entry, Number(terms.madeMs));
+    if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
+    const { channel, key, salt, payload, signature, deletion: deletes } = entry;
+    const send = (signature?: Uint8Array) =>
+      link.send({ case: "send", value: { channel, key, salt, payload, signature, deletes, ...terms } });
+    if (!entry.signsAnew && !this.signing) {
+      send(signature);
+      return;
+    }
+    const signed = entry.signsAnew ? identity.sign(sendStatement(network, entry)) : Promise.resolve(signature);
+    this.signingBytes += payload.length;
+    const sent = Promise.allSettled([signed, this.signing])
+      .then(([result]) => {
+        this.signingBytes -= payload.length;
+        if (this.signing === sent) this.signing = undefined;
+        if (result.status === "rejected" || this.closed) return;
+        if (entry.salt === salt) [entry.signature, entry.signsAnew] = [result.value, false];
+        send(result.value);
+      })
+      // An attempt that cannot leave is as one that was lost.
+      .catch(() => {});
+    this.signing = sent;
+  }
+
+  /** Signing and storing run side by side, and posts still reach the sender in call order. */
+  private admit(entry: Entry, written: Promise<void> | undefined): void {
+    const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
+    this.entries.set(entry.name, entry);
+    this.bytes += entry.payload.length;
+    const earlier = this.admitting;
+    entry.admitted = earlier
+      .then(() => Promise.all([signed, written]))
+      .then(([signature]) => {
+        entry.signature = signature;
+        this.sender.push(entry, !written, performance.now());
+        this.changed(entry);
+      });
+    this.admitting = entry.admitted.catch(() => void this.remove(entry));
+  }
+
+  private remove(entry: Entry, sync = false): Promise<void> {
+    this.entries.delete(entry.name);
+    this.bytes -= entry.payload.length;
+    return this.erase([entry.storedAs], sync);
+  }
+
+  private erase(storedAs: string[], sync: boolean): Promise<void> {
+    const keys = [...this.leftovers.splice(0), ...storedAs];
+    const written = this.writer.write(
+      keys.map((remove) => ({ remove })),
+      sync,
+    );
+    written.catch(() => {
+      this.leftovers = this.leftovers.concat(keys).slice(0, MAX_POSTS);
+    });
+    return written;
+  }
+
+  private update(entry: Entry, state: PostState, error?: ShardlineError): void {
+    entry.state = state;
+    entry.error = error;
+    this.changed(entry);
+  }
+
+  private homeOf(channel: string): { shard: number; epoch: number } {
+    const { map } = this.uplink;
+    return { shard: map?.home(channel) ?? 0, epoch: map?.epochOf(channel) ?? 0 };
+  }
+
+  private moment(now: number): Moment<Link> {
+    const [primary, standby] = [this.uplink.primary, this.uplink.standby].map((link) =>
+      link?.welcomed ? link : undefined,
+    );
+    const uploadingUntil = Math.max(primary?.upload.slowUntil ?? -Infinity, standby?.upload.slowUntil ?? -Infinity);
+    const roomOn = (link: Link, paced: number) => link.upload.room(now, paced) - this.signingBytes;
+    const crossingMs = (link: Link, bytes: number) => link.upload.crossingMs(now, bytes);
+    const networkMs = this.uplink.steadyMs(now);
+    return { now, networkMs, rttMs: primary?.rttMs ?? 0, primary, standby, uploadingUntil, roomOn, crossingMs };
+  }
+}

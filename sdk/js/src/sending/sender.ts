@@ -1,0 +1,164 @@
+import type { Review } from "../access/appeal.js";
+import type { ShardlineError } from "../errors.js";
+import type { Ack } from "../gen/wire_pb.js";
+import type { Draft } from "../protocol/statements.js";
+import { randomBytes, view } from "../util/bytes.js";
+import { Home } from "./home.js";
+import { type Attempt, type Behind, Lane } from "./lane.js";
+import { bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
+
+/** Keeps the attempts to all homes inside a bridge's bound for a link. */
+const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
+
+/** The terms on which the home may save an attempt. */
+export interface Terms {
+  attempt: bigint;
+  epoch: number;
+  expiresMs: bigint;
+  inDoubt: boolean;
+  behind?: Behind;
+  /** With these the home keeps the attempts of the user's earlier runs from landing behind this run's posts. */
+  boot: bigint;
+  ageMs: bigint;
+  madeMs: bigint;
+}
+
+/** What a sender needs to know of the bridges at one moment. It only compares links. */
+export interface Moment<L> {
+  now: number;
+  networkMs: number;
+  rttMs: number;
+  primary?: L;
+  standby?: L;
+  /** Until when a large frame counts as still on its way to a bridge. */
+  uploadingUntil: number;
+  /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */
+  roomOn(link: L, paced: number): number;
+  /** How long further bytes would take to cross a link that has lately been slow, and else 0. */
+  crossingMs(link: L, bytes: number): number;
+}
+
+/** What a sender has decided. */
+export interface Decisions<T, L> {
+  /** Sends one attempt, and returns what its problems are to pass through. */
+  attempt(post: T, terms: Terms, link: L): Review;
+  saved(post: T, ack: Ack): void;
+  waiting(post: T, error: ShardlineError): void;
+  failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
+}
+
+export type HomeOf = (channel: string) => { shard: number; epoch: number };
+
+/**
+ * Makes attempts until each post is saved or fails. Each attempt names the post before it, so the home
+ * saves a channel's posts in order whatever is lost or repeated. It does no IO.
+ *
+ * The Go peer's outbox is the same machine, and both must replay its transcripts. They differ in how
+ * a post ends: where that one refuses a send or gives it up, this one tells the app and goes on.
+ */
+export class Sender<T extends Draft, L> {
+  /** Those that await an answer. */
+  readonly attempts = new Map<number, Attempt<T>>();
+  lastAttempt = 0;
+  /** Names this run of the program, whose first attempt was at `beganAt`. */
+  readonly boot = view(randomBytes(8)).getBigUint64(0);
+  beganAt?: number;
+  /** The bytes in flight to all homes. */
+  flying = 0;
+  private readonly homes = new Map<number, Home<T, L>>();
+  /** Counts the turns at the links, and whether a home has been denied one in this tick. */
+  private turns = 0;
+  private crowded = false;
+  /** The last large attempt of which there was word. Later ones may have been queued behind it. */
+  private passed = { number: 0, at: 0 };
+
+  constructor(
+    readonly out: Decisions<T, L>,
+    private readonly homeOf: HomeOf,
+  ) {}
+
+  /** `restored`: an earlier run of the program may have sent it. */
+  push(post: T, restored: boolean, now: number): void {
+    const home = this.homeFor(post.channel);
+    const lane = home.lanes.get(post.channel) ?? new Lane(post.channel);
+    lane.slots.push({ post, lane, addedAt: now, open: [], lost: false, restored, expiresMs: 0 });
+    home.adopt(lane);
+  }
+
+  withdraw(post: T, error: ShardlineError, now: number): void {
+    this.homeFor(post.channel).withdraw(post, error, now);
+  }
+
+  /** Follows a new map. A forced home may have lost what it had saved, so no answer from an earlier epoch settles anything. */
+  moveLanes(): void {
+    const lanes = [...this.homes.values()].flatMap((home) => [...home.lanes.values()].map((lane) => ({ home, lane })));
+    for (const { home, lane } of lanes) {
+      const next = this.homeFor(lane.channel);
+      if (next === home) continue;
+      home.release(lane);
+      next.adopt(lane);
+    }
+  }
+
+  tick(moment: Moment<L>): void {
+    const busy = [...this.homes.values()].filter((home) => home.lanes.size > 0);
+    this.crowded = false;
+    for (const home of busy.sort((a, b) => a.lastTurn - b.lastTurn)) home.tick(moment);
+  }
+
+  /**
+   * Whether a home may have more than a few posts in flight. What it has there already counts against
+   * it only while another waits or the upload is slow, since its own pace bounds that.
+   */
+  takeTurn(home: Home<T, L>, link: L, { roomOn }: Moment<L>): boolean {
+    const fits = this.flying < ALL_FLIGHT_BYTES || this.flying - this.scouting < ALL_FLIGHT_BYTES;
+    if (!fits || roomOn(link, this.crowded ? 0 : home.flying) <= 0) {
+      this.crowded = true;
+      return false;
+    }
+    home.lastTurn = ++this.turns;
+    return true;
+  }
+
+  /** Until when an attempt may have waited behind those to other homes. */
+  queuedUntil(made: Attempt<T>): number {
+    return made.number > this.passed.number ? this.passed.at : 0;
+  }
+
+  /** Takes the answer to an attempt, or the word that it is held. A tick must follow. */
+  takeAck(ack: Ack, moment: Moment<L>): void {
+    const made = this.attempts.get(Number(ack.attempt));
+    if (!made) return;
+    const { number, slot } = made;
+    if (bytesOf(slot.post) > LEAST_FLIGHT_BYTES && number > this.passed.number)
+      this.passed = { number, at: moment.now };
+    this.homeFor(slot.post.channel).take(made, ack, moment);
+  }
+
+  /** A bridge has ended a link, and says that it gave no home the attempts from this one on. */
+  unpassed(link: L, from: number): void {
+    for (const made of this.attempts.values()) if (made.link === link && made.number >= from) this.close(made, false);
+  }
+
+  /** The bytes in flight to the homes that are stalled. */
+  get scouting(): number {
+    return [...this.homes.values()].reduce((sum, home) => sum + home.scouting, 0);
+  }
+
+  /** Stops waiting for an attempt's answer. */
+  close(made: Attempt<T>, maybeSaved: boolean): void {
+    this.attempts.delete(made.number);
+    made.slot.open = made.slot.open.filter((other) => other !== made);
+    if (maybeSaved) [made.slot.lost, made.slot.expiresMs] = [true, Math.max(made.slot.expiresMs, made.expiresMs)];
+  }
+
+  private homeFor(channel: string): Home<T, L> {
+    const { shard, epoch } = this.homeOf(channel);
+    let home = this.homes.get(shard);
+    if (home?.epoch !== epoch) {
+      home = new Home(this, epoch);
+      this.homes.set(shard, home);
+    }
+    return home;
+  }
+}

@@ -1,0 +1,228 @@
+import { deleteDB, type IDBPDatabase, openDB } from "idb";
+import { damagedError, ShardlineError } from "../../errors.js";
+import { Deferred } from "../../util/deferred.js";
+import type { Change, Entry, KeyRange, Storage } from "../storage.js";
+import { bounds, isEmpty } from "./idb-range.js";
+import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
+import { extendTally, readTally, resetTally } from "./tally.js";
+import { Witness } from "./witness.js";
+
+const STORE = "entries";
+/** A page that is being reloaded lets go of its lock within this time. */
+const LOCK_WAIT_MS = 2000;
+
+/** Resolves to the function that releases the lock. */
+async function lock(database: string): Promise<() => void> {
+  const [name, waiting] = [`shardline ${database}`, new AbortController()];
+  const [granted, released] = [new Deferred<() => void>(), new Deferred<void>()];
+  navigator.locks
+    .request(name, { signal: waiting.signal }, () => {
+      granted.resolve(released.resolve);
+      return released.promise;
+    })
+    .catch(granted.reject);
+  // The wait also runs out while this page is too busy to take a free lock, so only the browser's queue shows a rival.
+  const timer = setTimeout(async () => {
+    const { pending } = await navigator.locks.query();
+    if (!pending?.some((request) => request.name === name)) return;
+    waiting.abort(new ShardlineError("locked", `the database ${JSON.stringify(database)} is open in another tab`));
+  }, LOCK_WAIT_MS);
+  return granted.promise.finally(() => clearTimeout(timer));
+}
+
+interface Connection {
+  readonly db: IDBPDatabase;
+  /** Chromium empties all of an origin's databases if one is corrupt, and tells only the next to be set up. */
+  readonly emptied: boolean;
+  readonly witness: Witness;
+  /** The number of the last synced write. */
+  count: number;
+  readonly lostWrites: boolean;
+  /** Nothing is left to show whether it has its newest writes. */
+  readonly lostWitness: boolean;
+}
+
+async function connect(name: string): Promise<Connection> {
+  let emptied = false;
+  const opening = openDB(name, 1, {
+    upgrade(empty, _from, _to, _transaction, event) {
+      emptied = "dataLoss" in event && event.dataLoss === "total";
+      empty.createObjectStore(STORE);
+    },
+  });
+  const [db, witness] = await Promise.all([opening, Witness.open(name)]);
+  try {
+    const { store } = db.transaction(STORE);
+    const [{ count, hasGap }, lostPosts] = await Promise.all([readTally(store), missesRoll(store)]);
+    const lostWitness = await witness.begin(count);
+    return { db, emptied, witness, count, lostWitness, lostWrites: hasGap || lostPosts || count < witness.count };
+  } catch (error) {
+    db.close();
+    throw error;
+  }
+}
+
+function disconnect({ db, witness }: Connection): Promise<void> {
+  db.close();
+  return witness.close();
+}
+
+/** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
+async function writeOff({ db, witness, count }: Connection): Promise<void> {
+  const { store, done } = db.transaction(STORE, "readwrite", { durability: "strict" });
+  await Promise.all([done, resetRoll(store), ...resetTally(store, Math.max(count, witness.count))]);
+}
+
+const begin = ({ db }: Connection, sync: boolean) =>
+  db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+
+async function apply(store: ReturnType<typeof begin>["store"], changes: readonly Change[]): Promise<unknown> {
+  const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
+  return Promise.all(
+    effective.map((change) =>
+      "put" in change
+        ? store.put(change.value, change.put)
+        : store.delete("clear" in change ? bounds(change.clear) : change.remove),
+    ),
+  );
+}
+
+async function transact(connection: Connection, changes: readonly Change[], sync: boolean, count?: number) {
+  const { store, done } = begin(connection, sync);
+  // A request can throw at once, which must leave no other's failure unheard.
+  const counted = async () => count && Promise.all(extendTally(store, count));
+  await Promise.all([done, amendRoll(store, changes, () => apply(store, changes)), counted()]);
+}
+
+/** A full quota refuses the puts of the tally and the roll, and must not refuse a write that only makes room. */
+async function makeRoom(connection: Connection, changes: readonly Change[], sync: boolean): Promise<void> {
+  const { store, done } = begin(connection, sync);
+  await Promise.all([done, apply(store, changes), dropRoll(store)]);
+}
+
+const emptiedError = () => damagedError("this site's databases, which the browser has emptied");
+
+/** Storage for browsers. One tab at a time can have a database open. */
+export class IndexedDbStorage implements Storage {
+  private reconnecting?: Promise<void>;
+  private closed = false;
+  private readonly retained: { put: string; value: Uint8Array }[] = [];
+
+  private constructor(
+    private connection: Connection,
+    private readonly unlock: () => void,
+  ) {}
+
+  /** Rejects with `damaged` if the browser has lost synced writes, or all that would show it. The next call goes on with what is left. */
+  static async open(name: string): Promise<IndexedDbStorage> {
+    const unlock = await lock(name);
+    try {
+      const connection = await connect(name);
+      const { emptied, lostWrites, lostWitness } = connection;
+      if (!emptied && !lostWrites && !lostWitness) return new IndexedDbStorage(connection, unlock);
+      // If this fails, the next call reports the loss again.
+      if (lostWrites) await writeOff(connection).catch(() => {});
+      await disconnect(connection);
+      const loss = lostWrites ? "has lost writes" : "has lost its witness, and perhaps writes";
+      throw emptied ? emptiedError() : damagedError(`the database ${JSON.stringify(name)}, which ${loss}`);
+    } catch (error) {
+      unlock();
+      throw error;
+    }
+  }
+
+  /** Deletes a storage that is not open. Deleting only its database would look like damage. */
+  static async delete(name: string): Promise<void> {
+    const unlock = await lock(name);
+    try {
+      await Witness.delete(name);
+      await deleteDB(name);
+    } finally {
+      unlock();
+    }
+  }
+
+  get(key: string): Promise<Uint8Array | undefined> {
+    return this.use(({ db }) => db.get(STORE, key));
+  }
+
+  last(range: KeyRange, limit: number): Promise<Entry[]> {
+    return this.use(async ({ db }) => {
+      const entries: Entry[] = [];
+      if (isEmpty(range)) return entries;
+      let cursor = await db.transaction(STORE).store.openCursor(bounds(range), "prev");
+      for (; cursor && entries.length < limit; cursor = await cursor.continue()) {
+        entries.push([cursor.key as string, cursor.value]);
+      }
+      return entries.reverse();
+    });
+  }
+
+  write(changes: readonly Change[], sync: boolean): Promise<void> {
+    return this.use(async (connection) => {
+      // Writes that overlap share a number, so one that fails leaves no gap.
+      const count = sync && !connection.lostWrites ? connection.count + 1 : undefined;
+      try {
+        await transact(connection, changes, sync, count);
+      } catch (error) {
+        if ((error as Error).name !== "QuotaExceededError" || changes.some((change) => "put" in change)) throw error;
+        return makeRoom(connection, changes, sync);
+      }
+      if (!count) return;
+      connection.count = count;
+      await connection.witness.record(count);
+    });
+  }
+
+  retain(put: string, value: Uint8Array): void {
+    this.retained.push({ put, value });
+  }
+
+  async close(): Promise<void> {
+    this.closed = true;
+    await this.reconnecting?.catch(() => {});
+    await disconnect(this.connection);
+    this.unlock();
+  }
+
+  /** A browser may close the connection, as when it loses its storage process. No transaction begins after that. */
+  private async use<T>(work: (connection: Connection) => Promise<T>): Promise<T> {
+    const { connection } = this;
+    try {
+      return await work(connection);
+    } catch (error) {
+      if (this.closed || (error as Error).name !== "InvalidStateError") throw error;
+    }
+    if (connection === this.connection) this.reconnecting ??= this.reconnect();
+    await this.reconnecting;
+    return work(this.connection);
+  }
+
+  /**
+   * A database that has lost writes goes on uncounted, which leaves the loss for the next `open` to report. Until then
+   * the client has its posts in memory, and the witness may yet go too, if the site's data is being cleared.
+   */
+  private async reconnect(): Promise<void> {
+    await disconnect(this.connection);
+    const connection = await connect(this.connection.db.name).catch((error) => {
+      this.reconnecting = undefined;
+      throw error;
+    });
+    if (connection.emptied) {
+      await disconnect(connection);
+      // `reconnecting` keeps the error, since a second try would find the emptied database sound.
+      throw emptiedError();
+    }
+    try {
+      // A database that still has them may be too full for a write.
+      const found = await Promise.all(this.retained.map(({ put }) => connection.db.count(STORE, put)));
+      if (found.includes(0)) await transact(connection, this.retained, true);
+      this.connection = connection;
+    } catch (error) {
+      await disconnect(connection);
+      throw error;
+    } finally {
+      this.reconnecting = undefined;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+// Node has no file locks, and a process ID means nothing in another container. These locks are the kernel's,
+// so each ends with its process, and with nothing else.
+import { createHash, randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { constants, existsSync } from "node:fs";
+import { open, readdir, readFile, rm, statfs } from "node:fs/promises";
+import { connect, createServer } from "node:net";
+import { hostname } from "node:os";
+import { join } from "node:path";
+import { ShardlineError } from "../../errors.js";
+
+type Unlock = () => Promise<void>;
+
+const PREFIX = "lock_";
+/** The flag with which `open` takes a file for itself: libuv's on Windows, and O_EXLOCK on macOS and the BSDs. */
+const EXCLUSIVE = process.platform === "win32" ? 0x1000_0000 : 0x20 | constants.O_NONBLOCK;
+
+/** Linux's numbers for NFS, SMB, CIFS, SMB2, FUSE, Ceph, 9P, GFS2, OCFS2 and Lustre, which several machines can mount. */
+const SHARED_FILE_SYSTEMS = [
+  0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0xc36400, 0x1021997, 0x1161970, 0x7461636f, 0xbd00bd0,
+];
+
+const textOf = (path: string) => readFile(path, "utf8").catch(() => "");
+
+/** Two marks of this machine: its containers share the first, and the second outlasts a restart. */
+async function machineMarks(): Promise<string[]> {
+  const names = [await textOf("/proc/sys/kernel/random/boot_id"), hostname()];
+  return names.map((name) => createHash("sha256").update(name).digest("hex").slice(0, 8));
+}
+
+/** A socket answers only on its own machine, so nothing tells whether another machine's holder still runs. */
+async function refuseOtherMachines(dir: string, marks: string[]): Promise<void> {
+  if (!SHARED_FILE_SYSTEMS.includes((await statfs(dir)).type)) return;
+  for (const name of await readdir(dir)) {
+    const theirs = /^lock_\d+_(\w{8})\.(\w{8})_/.exec(name)?.slice(1);
+    if (!theirs?.every((mark, i) => mark !== marks[i])) continue;
+    throw new ShardlineError("locked", `another machine holds ${join(dir, name)}: remove that if its client has ended`);
+  }
+}
+
+const lockedError = (dir: string) => new ShardlineError("locked", `${dir} is open elsewhere`);
+
+/** A frozen holder's socket still takes connections, or else has a full queue. */
+async function listens(path: string): Promise<boolean> {
+  const probe = connect(path);
+  try {
+    await once(probe, "connect");
+    return true;
+  } catch (error) {
+    return !["ECONNREFUSED", "ENOENT"].includes((error as NodeJS.ErrnoException).code ?? "");
+  } finally {
+    probe.destroy();
+  }
+}
+
+/** Release 0.1.0's lock is a plain file with its process's ID in the name. It holds that process's start, on Linux. */
+async function heldByFirstRelease(dir: string, name: string): Promise<boolean> {
+  const [, pid, origin] = name.split("_").map(Number);
+  if (!pid) return false;
+  if (pid === process.pid) return origin === performance.timeOrigin;
+  const [recorded, stat] = await Promise.all([textOf(join(dir, name)), textOf(`/proc/${pid}/stat`)]);
+  const started = stat.slice(stat.lastIndexOf(")")).split(" ")[20];
+  if (recorded && started) return recorded === started;
+  try {
+    return process.kill(pid, 0);
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code === "EPERM";
+  }
+}
+
+/** Removes the locks of the dead, and returns whether that was all but its own. */
+async function clearRivals(dir: string, own?: string): Promise<boolean> {
+  for (const entry of await readdir(dir, { withFileTypes: true })) {
+    if (!entry.name.startsWith(PREFIX) || entry.name === own) continue;
+    const path = join(dir, entry.name);
+    if (await (entry.isFile() ? heldByFirstRelease(dir, entry.name) : listens(path))) return false;
+    await rm(path, { force: true });
+  }
+  return true;
+}
+
+/**
+ * Each taker listens on a socket of its own in the folder, and then looks for another's.
+ * With one shared name, two could each replace a dead holder.
+ */
+async function lockBySocket(dir: string): Promise<Unlock> {
+  const marks = await machineMarks();
+  const folder = await open(dir);
+  // A socket's path may have only 107 bytes.
+  const shortDir = `/proc/self/fd/${folder.fd}`;
+  // Release 0.1.0 removes a lock that names no running process.
+  const own = `${PREFIX}${process.pid}_${marks.join(".")}_${randomUUID()}`;
+  const path = join(shortDir, own);
+  const server = createServer((probe) => probe.destroy()).unref();
+  const unlock = async () => {
+    await new Promise((resolve) => server.close(resolve));
+    await folder.close();
+  };
+  try {
+    await once(server.listen({ path, exclusive: true, writableAll: true }), "listening");
+    await refuseOtherMachines(dir, marks);
+    // A rival that came before this socket listened has taken it for a dead holder's.
+    if (!(await clearRivals(shortDir, own)) || !existsSync(path)) throw lockedError(dir);
+    return unlock;
+  } catch (error) {
+    await unlock();
+    throw error;
+  }
+}
+
+async function lockByFlag(dir: string): Promise<Unlock> {
+  const file = await open(join(dir, "lock"), constants.O_CREAT | constants.O_RDWR | EXCLUSIVE).catch((error) => {
+    throw ["EAGAIN", "EBUSY"].includes(error.code) ? lockedError(dir) : error;
+  });
+  try {
+    if (!(await clearRivals(dir))) throw lockedError(dir);
+    return () => file.close();
+  } catch (error) {
+    await file.close();
+    throw error;
+  }
+}
+
+/** Returns the function that unlocks. */
+export const lockFolder = process.platform === "linux" ? lockBySocket : lockByFlag;
