@@ -5,15 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // Format is the version of all that is stored: the keys in keys.go, their values, the log's entries and spares.
 // Any change of those raises it. Otherwise the older data would pass for damage, and be set aside.
-const Format = 5
+const Format = 6
 
 // labelKey holds the format (1), the network's key (32) and, from format 2, the number of shards (2).
 var labelKey = []byte("!shardline")
@@ -33,7 +31,7 @@ func (s *Store) claim(m *netmap.Map) error {
 		if err := s.wantNone(kindBaton, kindHard); err != nil {
 			return err
 		}
-		return s.label(s.db.NewBatch(), m)
+		return s.label(s.db.NewBatch(), Format, m)
 	case len(label) > 0 && label[0] > Format:
 		return fmt.Errorf("it has storage format %d, and this release reads up to format %d", label[0], Format)
 	case len(label) < shardsAt || label[0] > 1 && len(label) != shardsAt+2:
@@ -51,7 +49,7 @@ func (s *Store) claim(m *netmap.Map) error {
 		return s.upgrade(m)
 	case label[0] < Format:
 		// Format 4 only lets a channel's state be longer, and format 5 only adds spares.
-		return s.db.Set(labelKey, labelOf(Format, m), pebble.Sync)
+		return s.toFormat6(m)
 	}
 	return nil
 }

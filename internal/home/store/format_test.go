@@ -19,7 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "add a fixture for the current format")
+var writeFixture = flag.Bool("write-fixture", false, "write the current format's fixture afresh")
 
 func fixture(format int) string { return fmt.Sprint("testdata/format-", format) }
 
@@ -45,6 +45,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 // Each fixture is a data folder. Every later release must still read it.
 func TestEveryFormatStillOpens(t *testing.T) {
 	if *writeFixture {
+		ok(os.RemoveAll(fixture(Format)))
 		s := sample(t, vfs.Default, t.TempDir())
 		ok(s.store.Backup(fixture(Format)))
 		must(s.WriteSpare(t.Context()))

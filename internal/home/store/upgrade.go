@@ -37,13 +37,28 @@ func (s *Store) upgrade(m *netmap.Map) error {
 		return err
 	}
 	s.events.logger.Info("checked every message", "took", time.Since(began))
-	return s.label(batch, m)
+	if err := s.label(batch, 5, m); err != nil {
+		return err
+	}
+	return s.toFormat6(m)
 }
 
-// label commits a batch that makes the store one of the current format.
-func (s *Store) label(batch *pebble.Batch, m *netmap.Map) error {
+// stepsToFormat6 rewrite what formats 3 to 5 store differently. A step can be cut short, and then runs again at the next start.
+var stepsToFormat6 = []func(*Store) error{}
+
+func (s *Store) toFormat6(m *netmap.Map) error {
+	for _, step := range stepsToFormat6 {
+		if err := step(s); err != nil {
+			return err
+		}
+	}
+	return s.db.Set(labelKey, labelOf(6, m), pebble.Sync)
+}
+
+// label commits a batch that gives the store its first batons, and a format that has them.
+func (s *Store) label(batch *pebble.Batch, format byte, m *netmap.Map) error {
 	s.putFirstBatons(batch)
-	_ = batch.Set(labelKey, labelOf(Format, m), nil)
+	_ = batch.Set(labelKey, labelOf(format, m), nil)
 	return batch.Commit(pebble.Sync)
 }
 
