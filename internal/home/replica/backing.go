@@ -15,6 +15,10 @@ const proofLife = 2 * time.Second
 // backing keeps a leader that may have been replaced from logging sends. No follower would take them,
 // but a force could, from this disk, when their user has long been revoked and erased.
 type backing struct {
+	clock *clock
+	raft  *consensus
+	reads *reads
+
 	heardAt chain.Stamp
 	// A proof is due after each silence, since the word that ends one may have waited all through it.
 	// The one before serves while it is young, or a leader that keeps stalling would always be one short.
@@ -29,19 +33,19 @@ type proof struct {
 
 func (c *clock) sinceStart() chain.Stamp { return span(c.elapsed) + c.slept }
 
-func (r *Replica) unheard() bool { return r.clock.sinceStart()-r.backing.heardAt > span(backingTime) }
+func (b *backing) unheard() bool { return b.clock.sinceStart()-b.heardAt > span(backingTime) }
 
-func (r *Replica) noteWord() {
-	if r.unheard() && r.Leads() {
-		r.backing.earlier, r.backing.proof = r.backing.proof, proof{r.Confirm(), r.clock.sinceStart()}
+func (b *backing) noteWord() {
+	if b.unheard() && b.raft.leads() {
+		b.earlier, b.proof = b.proof, proof{b.reads.confirm(), b.clock.sinceStart()}
 	}
-	r.backing.heardAt = r.clock.sinceStart()
+	b.heardAt = b.clock.sinceStart()
 }
 
-func (r *Replica) unbacked() bool {
-	due := r.backing.proof
-	if earlier := r.backing.earlier; earlier.request > 0 && r.clock.sinceStart()-earlier.at <= span(proofLife) {
+func (b *backing) unbacked() bool {
+	due := b.proof
+	if earlier := b.earlier; earlier.request > 0 && b.clock.sinceStart()-earlier.at <= span(proofLife) {
 		due = earlier
 	}
-	return r.unheard() || r.reads.answered < due.request
+	return b.unheard() || b.reads.answered < due.request
 }

@@ -40,12 +40,26 @@ func decodeCopy(c *savepb.Copy) Copy {
 	return Copy{Epoch: c.GetEpoch(), Term: c.GetTerm(), Index: c.GetIndex(), Restored: c.GetRestored()}
 }
 
+// copies weighs the data from before a force, this seat's against the others'.
+type copies struct {
+	disk    *disk
+	peers   *peers
+	members *membership
+	roll    *rollCall
+
+	// spare is the copy from before a force that is kept until the seat has refilled, or zero.
+	spare Copy
+	// setAside is as in Saved, and withheld as in Withhold.
+	setAside bool
+	withheld string
+}
+
 // betterSeat returns the seat whose copy from an earlier epoch most outranks this one's, or Nobody.
-func (r *Replica) betterSeat() int {
-	own := CopyOf(r.hard, r.tail)
+func (cs *copies) betterSeat() int {
+	own := CopyOf(cs.disk.hard, cs.disk.tail)
 	seat, best := Nobody, own
-	for _, other := range r.others() {
-		if theirs := decodeCopy(r.roll.answers[other].Copy); (theirs.Outranks(own) || r.layout.Unseen[other]) && theirs.Later(best) {
+	for _, other := range cs.peers.others() {
+		if theirs := decodeCopy(cs.roll.answers[other].Copy); (theirs.Outranks(own) || cs.members.layout.Unseen[other]) && theirs.Later(best) {
 			seat, best = other, theirs
 		}
 	}
@@ -54,16 +68,16 @@ func (r *Replica) betterSeat() int {
 
 // refillsFirst returns a seat that has yet to get the epoch, and has a lesser copy of an earlier one than this seat, or
 // Nobody. While there is one, only the survivor has the epoch, and this seat's copy is the best beside it.
-func (r *Replica) refillsFirst() int {
-	own := CopyOf(r.hard, r.tail)
-	if r.OnlyInSpare() {
-		own = r.spare
+func (cs *copies) refillsFirst() int {
+	own := CopyOf(cs.disk.hard, cs.disk.tail)
+	if cs.onlyInSpare() {
+		own = cs.spare
 	}
-	for _, other := range r.others() {
-		answer := r.roll.answers[other]
+	for _, other := range cs.peers.others() {
+		answer := cs.roll.answers[other]
 		theirs := decodeCopy(answer.Copy)
-		lesser := own.Later(theirs) || !theirs.Later(own) && other < r.config.Seat
-		if own.Epoch < r.layout.Epoch && own.Index > 0 && answer.LastIndex == 0 && lesser {
+		lesser := own.Later(theirs) || !theirs.Later(own) && other < cs.peers.self
+		if own.Epoch < cs.members.layout.Epoch && own.Index > 0 && answer.LastIndex == 0 && lesser {
 			return other
 		}
 	}
@@ -73,45 +87,54 @@ func (r *Replica) refillsFirst() int {
 // SpareIsDue reports whether a force will have this seat discard a copy of which it has no spare. With one, it need not
 // wait for the other seat's refill.
 func (r *Replica) SpareIsDue() bool {
-	return r.layout.Survivor != r.config.Seat && r.hard.Epoch < r.layout.Epoch && r.tail.Index > 0 && r.spare.Index == 0
+	return r.members.layout.Survivor != r.peers.self && r.disk.hard.Epoch < r.members.layout.Epoch && r.disk.tail.Index > 0 && r.copies.spare.Index == 0
 }
 
 // SetSpare says what copy lies beside the seat's data, or that none does.
-func (r *Replica) SetSpare(spare Copy) { r.spare = spare }
+func (r *Replica) SetSpare(spare Copy) { r.copies.spare = spare }
 
 // OnlyInSpare reports whether the seat has a copy of which its database says nothing.
-func (r *Replica) OnlyInSpare() bool { return r.spare.Index > 0 && r.tail.Index == 0 }
+func (r *Replica) OnlyInSpare() bool { return r.copies.onlyInSpare() }
+
+func (cs *copies) onlyInSpare() bool { return cs.spare.Index > 0 && cs.disk.tail.Index == 0 }
 
 // NeedsSpareBack reports whether another force has overtaken the refill for which the seat gave its copy up.
-func (r *Replica) NeedsSpareBack() bool { return r.OnlyInSpare() && r.hard.Epoch < r.layout.Epoch }
+func (r *Replica) NeedsSpareBack() bool {
+	return r.OnlyInSpare() && r.disk.hard.Epoch < r.members.layout.Epoch
+}
 
 // SpareIsInTheWay reports whether a spare takes room that the disk is short of, and whether the seat would have
 // discarded that copy even without one.
 func (r *Replica) SpareIsInTheWay() (inTheWay, expendable bool) {
-	return r.spare.Index > 0 && r.space != savepb.Space_SPACE_AMPLE && !r.dormant, r.roll.copyExpendable
+	return r.copies.spare.Index > 0 && r.health.space != savepb.Space_SPACE_AMPLE && !r.members.dormant, r.roll.copyExpendable
 }
 
 // withSpare has a seat without a log answer for its spare, as it did for that copy before it entered the epoch.
-func (r *Replica) withSpare(answer *savepb.Answer) *savepb.Answer {
-	if r.OnlyInSpare() {
-		answer.Outdated, answer.Copy = true, r.spare.encode()
+func (cs *copies) withSpare(answer *savepb.Answer) *savepb.Answer {
+	if cs.onlyInSpare() {
+		answer.Outdated, answer.Copy = true, cs.spare.encode()
 	}
 	return answer
 }
 
 // DueEpoch returns the epoch that this seat is the survivor of and has yet to enter, or 0.
 func (r *Replica) DueEpoch() uint32 {
-	if r.layout.Survivor != r.config.Seat || r.hard.Epoch >= r.layout.Epoch {
+	if r.members.layout.Survivor != r.peers.self || r.disk.hard.Epoch >= r.members.layout.Epoch {
 		return 0
 	}
-	return r.layout.Epoch
+	return r.members.layout.Epoch
 }
 
 // Withhold says why no epoch can start from this seat's copy, or "" if one can. A survivor waits for that
 // before it begins one, and shows it afterwards until another seat has refilled.
-func (r *Replica) Withhold(reason string) { r.withheld = reason }
+func (r *Replica) Withhold(reason string) { r.copies.withheld = reason }
 
 // Rebuilding reports whether a Write with a Rebuild has yet to be done.
-func (r *Replica) Rebuilding() bool {
-	return slices.ContainsFunc(r.writing, func(w *Write) bool { return w.Rebuild != nil })
+func (r *Replica) Rebuilding() bool { return r.disk.rebuilding() }
+
+func (d *disk) rebuilding() bool {
+	return slices.ContainsFunc(d.writing, func(w *Write) bool { return w.Rebuild != nil })
 }
+
+// ForgetDamage ends Saved.SetAside, once that data has gone.
+func (r *Replica) ForgetDamage() { r.copies.setAside = false }

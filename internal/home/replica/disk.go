@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -43,175 +42,149 @@ type Rebuild struct {
 	Tail  []*raftpb.Entry
 }
 
-func (r *Replica) write(w *Write) {
-	w.Hard, w.issuedAt, w.began = proto.CloneOf(w.Hard), r.ticks, r.clock.elapsed
-	r.writing, r.out.Writes = append(r.writing, w), append(r.out.Writes, w)
+// disk is what the seat has stored, and the work that is on its way there.
+type disk struct {
+	clock *clock
+	pace  *pace
+	out   *Output
+
+	// hard and tail run ahead of the disk; log and progress follow it.
+	hard     *savepb.Hard
+	tail     Position
+	log      *log
+	progress *savepb.Progress
+	handed   uint64
+	writing  []*Write
+	applying []func()
+	backlog  backlog
+	// mostBytes is how far the log may grow for a seat that is behind.
+	mostBytes int
+}
+
+// backlog times how long the seat takes to apply what it knows to be committed.
+type backlog struct {
+	goal  uint64
+	setAt int
+	began time.Duration
+}
+
+func (d *disk) load(saved Saved) {
+	d.hard, d.progress, d.handed = saved.Hard, saved.Progress, saved.Progress.Index
+	d.log = &log{base: Position{d.hard.BaseTerm, d.hard.BaseIndex}}
+	d.log.append(saved.Entries)
+	d.tail = d.log.last()
+}
+
+func (d *disk) writeTakes(ticks int) bool {
+	if len(d.writing) == 0 {
+		return false
+	}
+	w := d.writing[0]
+	return d.pace.ticks-w.issuedAt >= ticks && !d.pace.excusesWrite(ticks, d.clock.elapsed-w.began)
+}
+
+func (d *disk) applyTakes(ticks int) bool {
+	b := d.backlog
+	return d.pace.ticks-b.setAt >= ticks*applySlack && !d.pace.excusesWrite(ticks*applySlack, d.clock.elapsed-b.began)
+}
+
+func (d *disk) takes(ticks int) bool { return d.writeTakes(ticks) || d.applyTakes(ticks) }
+
+func (d *disk) write(w *Write) {
+	w.Hard, w.issuedAt, w.began = proto.CloneOf(w.Hard), d.pace.ticks, d.clock.elapsed
+	d.writing, d.out.Writes = append(d.writing, w), append(d.out.Writes, w)
 }
 
 // afterWrites runs then once the writes so far are done.
-func (r *Replica) afterWrites(then func()) {
-	if len(r.writing) == 0 {
+func (d *disk) afterWrites(then func()) {
+	if len(d.writing) == 0 {
 		then()
 		return
 	}
-	last := r.writing[len(r.writing)-1]
+	last := d.writing[len(d.writing)-1]
 	last.then = append(last.then, then)
 }
 
 // Written reports the oldest Write done. For a Rebuild it gives the new progress, and else nil.
 func (r *Replica) Written(progress *savepb.Progress) {
-	w := r.writing[0]
+	w := r.disk.writing[0]
 	if w.Rebuild != nil {
-		r.log = &log{base: Position{w.Hard.BaseTerm, w.Hard.BaseIndex}}
-		r.progress, r.handed = progress, progress.Index
+		r.disk.log = &log{base: Position{w.Hard.BaseTerm, w.Hard.BaseIndex}}
+		r.disk.progress, r.disk.handed = progress, progress.Index
 	}
-	r.log.append(w.Entries)
+	r.disk.log.append(w.Entries)
 	// The write stays listed while these run, so that what they add keeps its place in line.
 	for ; len(w.then) > 0; w.then = w.then[1:] {
 		w.then[0]()
 	}
-	r.writing[0], r.writing = nil, r.writing[1:]
-	r.checkFloor()
+	r.disk.writing[0], r.disk.writing = nil, r.disk.writing[1:]
+	r.roll.checkFloor()
 }
 
 // Applied reports the oldest Apply done.
 func (r *Replica) Applied(progress *savepb.Progress) {
-	r.progress = progress
-	r.applying[0]()
-	r.applying[0], r.applying = nil, r.applying[1:]
+	r.disk.progress = progress
+	r.disk.applying[0]()
+	r.disk.applying[0], r.disk.applying = nil, r.disk.applying[1:]
 	r.trimLog()
 }
 
-// drain turns all that Raft has ready into output.
-func (r *Replica) drain() {
-	for r.node != nil && r.node.HasReady() {
-		ready := r.node.Ready()
-		r.noteReads(ready.ReadStates)
-		r.watchLeader()
-		if ready.SoftState != nil {
-			r.leaderChanged()
-		}
-		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				r.store(m)
-			case raft.LocalApplyThread:
-				r.handed = m.Entries[len(m.Entries)-1].GetIndex()
-				r.out.Applies = append(r.out.Applies, Apply{Epoch: r.hard.Epoch, Entries: m.Entries, Scarce: r.scarce()})
-				r.applying = append(r.applying, r.responder(m.Responses))
-			default:
-				r.sendRaft(m)
-			}
-		}
-	}
-}
-
-// store leaves the commit index out: the applied index stands in for it at the next start.
-func (r *Replica) store(m *raftpb.Message) {
-	w := &Write{Entries: m.Entries, Sync: true}
-	if m.Term != nil && (m.GetTerm() != r.hard.Term || m.GetVote() != r.hard.Vote) {
-		r.hard.Term, r.hard.Vote, w.Hard = m.GetTerm(), m.GetVote(), r.hard
-	}
-	if m.Snapshot != nil {
-		r.tail = Position{m.Snapshot.Metadata.GetTerm(), m.Snapshot.Metadata.GetIndex()}
-		r.hard.BaseTerm, r.hard.BaseIndex = r.tail.Term, r.tail.Index
-		w.Hard, w.Rebuild = r.hard, &Rebuild{Manifest: m.Snapshot.Data}
-	}
-	if n := len(m.Entries); n > 0 {
-		r.tail = Position{m.Entries[n-1].GetTerm(), m.Entries[n-1].GetIndex()}
-	}
-	if w.Hard != nil || len(w.Entries) > 0 {
-		r.write(w)
-	}
-	// A pre-vote binds nobody, so its answer need not wait behind a queue of writes as a vote does.
-	var preVotes []*raftpb.Message
-	for _, response := range m.Responses {
-		if answersPreVote(response) {
-			preVotes = append(preVotes, response)
-		}
-	}
-	r.afterWrites(r.responder(slices.DeleteFunc(m.Responses, answersPreVote)))
-	r.responder(preVotes)()
-}
-
-func answersPreVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVoteResp }
-
-// responder delivers what waited for some disk work, unless Raft has been restarted since.
-func (r *Replica) responder(responses []*raftpb.Message) func() {
-	node := r.node
-	return func() {
-		if node != r.node {
-			return
-		}
-		for _, response := range responses {
-			if response.GetTo() == raftID(r.config.Seat) {
-				r.stepRaft(response)
-			} else {
-				r.sendRaft(response)
-			}
-		}
-	}
-}
-
 // LogBytes is what the log takes in memory.
-func (r *Replica) LogBytes() int { return r.log.bytes }
+func (r *Replica) LogBytes() int { return r.disk.log.bytes }
 
 // ShareLog replaces KeepBytes, and says by how much the log may grow before its bridge's logs are over their budget.
 func (r *Replica) ShareLog(keep, spare int) {
-	r.config.KeepBytes, r.mostBytes = keep, min(max(r.log.bytes+spare, 4*keep), patience*MostKeepBytes)
+	r.config.KeepBytes, r.disk.mostBytes = keep, min(max(r.disk.log.bytes+spare, 4*keep), patience*MostKeepBytes)
 	r.trimLog()
 }
 
 // trimLog drops applied entries in steps of at least KeepBytes.
 func (r *Replica) trimLog() {
 	keep := r.config.KeepBytes
-	if r.node == nil || r.log.bytes < 2*keep || r.hard.BaseIndex != r.log.base.Index {
+	if r.raft.node == nil || r.disk.log.bytes < 2*keep || r.disk.hard.BaseIndex != r.disk.log.base.Index {
 		return
 	}
-	limit := r.progress.Index
-	if r.Leads() && r.log.bytes < r.mostBytes {
-		r.eachFollower(func(seat int, progress tracker.Progress) {
-			if r.inTouch(seat) {
+	limit := r.disk.progress.Index
+	if r.Leads() && r.disk.log.bytes < r.disk.mostBytes {
+		r.raft.eachFollower(func(seat int, progress tracker.Progress) {
+			if r.peers.inTouch(seat) {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
 			}
 		})
 	}
-	if limit <= r.log.base.Index {
+	if limit <= r.disk.log.base.Index {
 		return
 	}
-	through, dropped := r.log.base.Index, 0
-	for _, entry := range r.log.entries {
-		if entry.GetIndex() > limit || r.log.bytes-dropped <= keep {
+	through, dropped := r.disk.log.base.Index, 0
+	for _, entry := range r.disk.log.entries {
+		if entry.GetIndex() > limit || r.disk.log.bytes-dropped <= keep {
 			break
 		}
 		through, dropped = entry.GetIndex(), dropped+weigh(entry)
 	}
 	if dropped >= keep {
-		r.dropLog(through)
+		r.disk.dropLog(through)
 	}
 }
 
-func (r *Replica) dropLog(through uint64) {
-	r.log.dropThrough(through)
-	r.hard.BaseTerm, r.hard.BaseIndex = r.log.base.Term, r.log.base.Index
-	r.write(&Write{Hard: r.hard})
+func (d *disk) dropLog(through uint64) {
+	d.log.dropThrough(through)
+	d.hard.BaseTerm, d.hard.BaseIndex = d.log.base.Term, d.log.base.Index
+	d.write(&Write{Hard: d.hard})
 }
 
 // ForgetLog drops applied entries that hold deleted text, whoever still lacks them. It calls done
 // once the disk has that, or with false if it cannot yet.
 func (r *Replica) ForgetLog(through uint64, done func(bool)) {
-	if through > r.progress.Index || slices.ContainsFunc(r.writing, func(w *Write) bool { return w.Rebuild != nil }) {
+	if through > r.disk.progress.Index || slices.ContainsFunc(r.disk.writing, func(w *Write) bool { return w.Rebuild != nil }) {
 		done(false)
 		return
 	}
-	if through > r.log.base.Index {
-		r.dropLog(through)
+	if through > r.disk.log.base.Index {
+		r.disk.dropLog(through)
 	}
-	r.afterWrites(func() { done(true) })
+	r.disk.afterWrites(func() { done(true) })
 }
 
-// Ail makes the seat reluctant to lead, as a slow write does, while its state is being mended.
-func (r *Replica) Ail() { r.vote.slowUntil = r.clock.elapsed + reluctantTime }
-
 // Founding reports whether this seat began the epoch, and knows of no other that has its data.
-func (r *Replica) Founding() bool { return r.hard.Founding }
+func (r *Replica) Founding() bool { return r.disk.hard.Founding }

@@ -43,268 +43,225 @@ const (
 // election has the timers that Raft would otherwise draw from a global generator. Only a leader
 // ticks Raft. Both followers stand at once, and the rule in mayStep picks between them.
 type election struct {
+	config *Config
+	clock  *clock
+	pace   *pace
+	disk   *disk
+	peers  *peers
+	raft   *consensus
+	health *health
+	late   *lateWatch
+	reads  *reads
+	roll   *rollCall
+	sender *sender
+	strain *strain
+	out    *Output
+	drain  func()
+
 	// leaderAt is the last tick at which a leader was heard, or this seat led.
 	leaderAt int
-	// fitAt is the last at which this seat could have led.
-	fitAt int
 	// silentFor counts every tick since word from the leader, whatever the pace.
 	silentFor int
 	// Having voted, a seat backs no equal rival before countingUntil, and does not stand before quietUntil.
 	countingUntil, quietUntil int
 	votedAt                   int
-	slowUntil                 time.Duration
-	backlog                   backlog
-	draining                  bool
 	// committed is the leader's commit index a tick ago.
 	committed uint64
 	reign     reign
 }
 
-// backlog times how long the seat takes to apply what it knows to be committed.
-type backlog struct {
-	goal  uint64
-	setAt int
-	began time.Duration
-}
-
-// Drain makes the seat hand the lead over, and take it again only if no other can.
-func (r *Replica) Drain() {
-	r.vote.draining = true
-	if r.Leads() {
-		r.handOver()
-	}
-}
-
-// Doubt says what the seat's applied state must wait for before it counts, or "" if nothing. Until then the
-// seat logs and votes, but answers nothing, and leads only if no other can, without taking proposals.
-func (r *Replica) Doubt(waiting string) { r.doubt = waiting }
-
 // CameEmpty reports whether another seat had no log at the last roll call between the two.
-func (r *Replica) CameEmpty(seat int) bool { return r.peers[seat].cameEmpty }
+func (r *Replica) CameEmpty(seat int) bool { return r.peers.of[seat].cameEmpty }
 
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
-func (r *Replica) Disconnected(seat int) { r.endLease(seat, LinkClosed) }
+func (r *Replica) Disconnected(seat int) { r.vote.endLease(seat, LinkClosed) }
 
-func (r *Replica) endLease(seat int, reason Reason) {
-	if r.leader() == seat {
-		r.loseLeader(reason)
-		r.campaignIfDue()
+func (e *election) endLease(seat int, reason Reason) {
+	if e.raft.leader() == seat {
+		e.loseLeader(reason)
+		e.campaignIfDue()
 	}
 }
 
-func (r *Replica) loseLeader(reason Reason) {
-	r.noteLoss(reason)
-	_ = r.node.ForgetLeader()
-	r.vote.leaderAt = r.ticks
-	r.vote.settle()
+func (e *election) loseLeader(reason Reason) {
+	e.noteLoss(reason)
+	_ = e.raft.node.ForgetLeader()
+	e.leaderAt = e.pace.ticks
+	e.settle()
 }
 
-func (r *Replica) fitness() savepb.Fitness {
-	switch {
-	case !r.roll.cleared || r.doubt != "" || r.vote.draining || r.space == savepb.Space_SPACE_EXHAUSTED:
-		return savepb.Fitness_FITNESS_UNFIT
-	case r.clock.elapsed < r.vote.slowUntil || r.space != savepb.Space_SPACE_AMPLE:
-		return savepb.Fitness_FITNESS_RELUCTANT
-	}
-	return savepb.Fitness_FITNESS_WILLING
-}
-
-func (r *Replica) recovered() bool {
-	return r.fitness() == savepb.Fitness_FITNESS_RELUCTANT && r.space == savepb.Space_SPACE_AMPLE &&
-		r.clock.elapsed >= r.vote.slowUntil-reluctantTime+recoveredTime
-}
-
-func (r *Replica) inTouch(seat int) bool {
-	return r.peers[seat].last != nil && r.ticks-r.peers[seat].heardAt <= touchTicks
-}
-
-func (r *Replica) writeTakes(ticks int) bool {
-	if len(r.writing) == 0 {
-		return false
-	}
-	w := r.writing[0]
-	return r.ticks-w.issuedAt >= ticks && !r.pace.excusesWrite(ticks, r.clock.elapsed-w.began)
-}
-
-func (r *Replica) applyTakes(ticks int) bool {
-	b := r.vote.backlog
-	return r.ticks-b.setAt >= ticks*applySlack && !r.pace.excusesWrite(ticks*applySlack, r.clock.elapsed-b.began)
-}
-
-func (r *Replica) diskTakes(ticks int) bool { return r.writeTakes(ticks) || r.applyTakes(ticks) }
-
-func (r *Replica) tickElection() {
+func (e *election) tick() {
 	// A new epoch numbers its log afresh, so the goal can lie beyond it.
-	if committed := r.Committed(); r.progress.Index >= min(r.vote.backlog.goal, committed) {
-		r.vote.backlog = backlog{committed, r.ticks, r.clock.elapsed}
+	if committed := e.raft.committed(); e.disk.progress.Index >= min(e.disk.backlog.goal, committed) {
+		e.disk.backlog = backlog{committed, e.pace.ticks, e.clock.elapsed}
 	}
 	slow := slowFollowerTicks
-	if r.Leads() {
+	if e.raft.leads() {
 		slow = slowLeaderTicks
 	}
-	if r.diskTakes(slow) {
-		r.vote.slowUntil = r.clock.elapsed + reluctantTime
+	if e.disk.takes(slow) {
+		e.health.slowUntil = e.clock.elapsed + reluctantTime
 	}
-	r.tickLateness()
+	e.late.tick()
 	switch {
-	case r.Leads():
-		r.tickLeader()
-	case r.leader() != Nobody && r.ticks-r.vote.leaderAt > silenceTicks:
-		r.loseLeader(Silent)
-	case r.ticks <= r.vote.countingUntil && len(r.writing) > 0:
-		r.tellOfSlowVote()
+	case e.raft.leads():
+		e.tickLeader()
+	case e.raft.leader() != Nobody && e.pace.ticks-e.leaderAt > silenceTicks:
+		e.loseLeader(Silent)
+	case e.pace.ticks <= e.countingUntil && len(e.disk.writing) > 0:
+		e.tellOfSlowVote()
 	}
-	r.campaignIfDue()
+	e.campaignIfDue()
 }
 
-func (r *Replica) tickLeader() {
-	r.vote.leaderAt = r.ticks
+func (e *election) tickLeader() {
+	e.leaderAt = e.pace.ticks
 	heardAt, handing := 0, false
-	for _, seat := range r.others() {
-		p := &r.peers[seat]
+	for _, seat := range e.peers.others() {
+		p := &e.peers.of[seat]
 		heardAt = max(heardAt, p.heardAt)
-		if p.steady++; !r.inTouch(seat) || p.last.Fitness != savepb.Fitness_FITNESS_WILLING || r.wouldLeadLate(seat) {
+		if p.steady++; !e.peers.inTouch(seat) || p.last.Fitness != savepb.Fitness_FITNESS_WILLING || e.late.wouldLeadLate(seat) {
 			p.steady = min(p.steady, 0)
 		}
 		handing = handing || p.steady < 0
 	}
 	// An heir may still stand for a while after Raft has given the handover up.
 	if !handing {
-		r.vote.reign.Reason = LaterTerm
+		e.reign.Reason = LaterTerm
 	}
-	if r.ticks-heardAt >= quorumTicks {
-		r.resign(NoQuorum)
+	if e.pace.ticks-heardAt >= quorumTicks {
+		e.resign(NoQuorum)
 		return
 	}
-	r.tickChases()
-	r.handOver()
-	r.vote.committed = r.Committed()
-	r.node.Tick()
+	e.strain.tick()
+	e.handOver()
+	e.committed = e.raft.committed()
+	e.raft.node.Tick()
 }
 
 // handOver passes the lead to a fitter seat that has kept up, or back to the first seat when
 // all three are there.
-func (r *Replica) handOver() {
-	if r.node.BasicStatus().LeadTransferee != raft.None {
+func (e *election) handOver() {
+	if e.raft.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	heir, best := Nobody, r.fitness()
-	whole := r.inTouch(r.others()[0]) && r.inTouch(r.others()[1])
-	if !whole && r.whyHandOver() == SlowWrite {
+	heir, best := Nobody, e.health.fitness()
+	whole := e.peers.inTouch(e.peers.others()[0]) && e.peers.inTouch(e.peers.others()[1])
+	if !whole && e.health.whyHandOver() == SlowWrite {
 		// With two seats, every commit waits for this disk, whoever leads.
 		return
 	}
-	r.eachFollower(func(seat int, progress tracker.Progress) {
-		p := &r.peers[seat]
-		if !r.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
-			progress.Match < r.vote.committed || r.wouldLeadLate(seat) && !r.lastResort(seat) {
+	e.raft.eachFollower(func(seat int, progress tracker.Progress) {
+		p := &e.peers.of[seat]
+		if !e.peers.inTouch(seat) || progress.State != tracker.StateReplicate || p.steady < 0 ||
+			progress.Match < e.committed || e.late.wouldLeadLate(seat) && !e.late.lastResort(seat) {
 			return
 		}
-		relieves := heir == Nobody && p.last.Recovered && r.diskTakes(stuckTicks)
+		relieves := heir == Nobody && p.last.Recovered && e.disk.takes(stuckTicks)
 		if p.last.Fitness > best || relieves || seat == 0 && whole && p.steady >= steadyTicks {
 			heir, best = seat, p.last.Fitness
 		}
 	})
 	if heir != Nobody {
 		// Sends wait during a handover, so one that fails is not tried again soon.
-		r.peers[heir].steady = -retryTicks
-		r.watchLeader()
-		r.vote.reign.Reason = r.whyHandOver()
-		r.node.TransferLeader(raftID(heir))
+		e.peers.of[heir].steady = -retryTicks
+		e.watchLeader()
+		e.reign.Reason = e.health.whyHandOver()
+		e.raft.node.TransferLeader(raftID(heir))
 	}
 }
 
 // resign ends this leadership by moving to the next term, as word of that term would.
-func (r *Replica) resign(reason Reason) {
-	r.noteLoss(reason)
-	term := r.node.BasicStatus().GetTerm() + 1
-	_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(r.others()[0])), Term: &term})
-	r.vote.settle()
-	r.campaign()
+func (e *election) resign(reason Reason) {
+	e.noteLoss(reason)
+	term := e.raft.node.BasicStatus().GetTerm() + 1
+	_ = e.raft.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(e.peers.others()[0])), Term: &term})
+	e.settle()
+	e.campaign()
 }
 
-func (r *Replica) leaderChanged() {
-	if r.Leads() {
-		r.vote.settle()
+func (e *election) leaderChanged() {
+	if e.raft.leads() {
+		e.settle()
 	}
-	r.reads.asked = r.reads.answered
-	for seat := range r.peers {
-		r.peers[seat].steady, r.peers[seat].chase = 0, chase{setAt: r.ticks, levelAt: r.ticks}
+	e.reads.asked = e.reads.answered
+	for seat := range e.peers.of {
+		e.peers.of[seat].steady, e.peers.of[seat].chase = 0, chase{setAt: e.pace.ticks, levelAt: e.pace.ticks}
 	}
 }
 
-func (r *Replica) awaitElection() {
-	r.vote.votedAt, r.vote.countingUntil = r.ticks, r.ticks+electionTicks
-	r.vote.quietUntil = r.vote.countingUntil + r.config.Rand.IntN(electionTicks)
+func (e *election) awaitElection() {
+	e.votedAt, e.countingUntil = e.pace.ticks, e.pace.ticks+electionTicks
+	e.quietUntil = e.countingUntil + e.config.Rand.IntN(electionTicks)
 }
 
 // settle ends the wait for an election.
 func (e *election) settle() { e.countingUntil, e.quietUntil = 0, 0 }
 
 // renewLease takes word from the leader.
-func (r *Replica) renewLease() {
-	r.vote.leaderAt, r.vote.silentFor = r.ticks, 0
-	r.vote.settle()
+func (e *election) renewLease() {
+	e.leaderAt, e.silentFor = e.pace.ticks, 0
+	e.settle()
 }
 
 // eager reports whether the seat has left fitter ones enough time to stand.
-func (r *Replica) eager() bool {
+func (e *election) eager() bool {
 	wait := map[savepb.Fitness]int{savepb.Fitness_FITNESS_UNFIT: 20, savepb.Fitness_FITNESS_RELUCTANT: 2}
-	return r.ticks-r.vote.leaderAt >= wait[r.fitness()]
+	return e.pace.ticks-e.leaderAt >= wait[e.health.fitness()]
 }
 
-func (r *Replica) campaignIfDue() {
-	if r.eager() {
-		r.campaign()
+func (e *election) campaignIfDue() {
+	if e.eager() {
+		e.campaign()
 	}
 }
 
 // campaign starts a pre-vote, which disturbs nobody and so is repeated at every tick.
-func (r *Replica) campaign() {
-	if r.roll.cleared && r.leader() == Nobody && r.ticks >= r.vote.quietUntil {
-		_ = r.node.Campaign()
+func (e *election) campaign() {
+	if e.roll.cleared && e.raft.leader() == Nobody && e.pace.ticks >= e.quietUntil {
+		_ = e.raft.node.Campaign()
 	}
 }
 
 // mayStep applies the floor to elections, and keeps two candidates from splitting the vote: the
 // one with the longer log, or else the lower seat, stands itself instead of backing the other.
-func (r *Replica) mayStep(from int, m *raftpb.Message) bool {
+func (e *election) mayStep(from int, m *raftpb.Message) bool {
 	kind, theirs := m.GetType(), Position{m.GetLogTerm(), m.GetIndex()}
 	if kind == raftpb.MsgTimeoutNow {
-		return r.roll.cleared
+		return e.roll.cleared
 	}
 	if kind == raftpb.MsgPreVoteResp && !m.GetReject() {
 		// Raft would count backing for an earlier term toward the next.
-		return m.GetTerm() > r.node.BasicStatus().GetTerm()
+		return m.GetTerm() > e.raft.node.BasicStatus().GetTerm()
 	}
 	if kind != raftpb.MsgPreVote && kind != raftpb.MsgVote {
 		return true
 	}
-	term := r.node.BasicStatus().GetTerm()
-	if leader := r.leader(); leader != Nobody && !r.Leads() && m.GetTerm() > term {
+	term := e.raft.node.BasicStatus().GetTerm()
+	if leader := e.raft.leader(); leader != Nobody && !e.raft.leads() && m.GetTerm() > term {
 		if from == leader {
-			r.loseLeader(Resigned)
-		} else if r.vote.silentFor > silenceTicks {
+			e.loseLeader(Resigned)
+		} else if e.silentFor > silenceTicks {
 			// The other follower misses the leader too, so a starved seat need not wait its longer time.
-			r.loseLeader(Silent)
+			e.loseLeader(Silent)
 		}
 	}
-	if !r.roll.cleared {
-		return theirs.compare(r.roll.floor) >= 0
+	if !e.roll.cleared {
+		return theirs.compare(e.roll.floor) >= 0
 	}
-	if kind == raftpb.MsgVote || r.leader() != Nobody {
+	if kind == raftpb.MsgVote || e.raft.leader() != Nobody {
 		return true
 	}
-	counting := r.ticks < r.vote.countingUntil
+	counting := e.pace.ticks < e.countingUntil
 	if m.GetTerm() <= term {
 		// A refusal would tell it of this term, and it would stand for the next before this one is won.
 		return !counting
 	}
-	r.drain()
-	order := r.tail.compare(theirs)
-	if order > 0 || order == 0 && counting || r.eager() && cmp.Or(order, from-r.config.Seat) > 0 {
-		r.campaign()
-		r.takeAsBacking(from, m)
+	e.drain()
+	order := e.disk.tail.compare(theirs)
+	if order > 0 || order == 0 && counting || e.eager() && cmp.Or(order, from-e.peers.self) > 0 {
+		e.campaign()
+		e.takeAsBacking(from, m)
 		return false
 	}
 	return true
@@ -312,16 +269,8 @@ func (r *Replica) mayStep(from int, m *raftpb.Message) bool {
 
 // takeAsBacking counts a weaker rival's pre-vote for this seat. It shows that the rival has no leader
 // either, which is all that its answer would, half a round trip later.
-func (r *Replica) takeAsBacking(rival int, m *raftpb.Message) {
-	if status := r.node.BasicStatus(); status.RaftState == raft.StatePreCandidate && m.GetTerm() == status.GetTerm()+1 {
-		r.stepRaft(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(rival)), Term: m.Term})
+func (e *election) takeAsBacking(rival int, m *raftpb.Message) {
+	if status := e.raft.node.BasicStatus(); status.RaftState == raft.StatePreCandidate && m.GetTerm() == status.GetTerm()+1 {
+		e.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(rival)), Term: m.Term})
 	}
-}
-
-func (r *Replica) eachFollower(visit func(seat int, progress tracker.Progress)) {
-	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if seatOf(id) != r.config.Seat {
-			visit(seatOf(id), progress)
-		}
-	})
 }

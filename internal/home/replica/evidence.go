@@ -41,24 +41,37 @@ func (w Witnessed) in(epoch uint32) Position {
 	return Position{w.Term, w.Index}
 }
 
+// evidence keeps those two records.
+type evidence struct {
+	pace  *pace
+	disk  *disk
+	peers *peers
+	raft  *consensus
+	vote  *election
+
+	witnessed Witnessed
+	// everywhere runs ahead of hard.Everywhere.
+	everywhere uint64
+}
+
 // scarce reports whether this seat leads, and one of the others does not keep up.
-func (r *Replica) scarce() (lags bool) {
-	if r.Leads() {
-		r.eachFollower(func(seat int, progress tracker.Progress) {
-			lags = lags || !r.inTouch(seat) || progress.Match < r.vote.committed
+func (ev *evidence) scarce() (lags bool) {
+	if ev.raft.leads() {
+		ev.raft.eachFollower(func(seat int, progress tracker.Progress) {
+			lags = lags || !ev.peers.inTouch(seat) || progress.Match < ev.vote.committed
 		})
 	}
 	return lags
 }
 
-func (r *Replica) tickEverywhere() {
-	if r.Leads() {
-		least := min(r.Committed(), r.log.last().Index)
-		r.eachFollower(func(_ int, progress tracker.Progress) { least = min(least, progress.Match) })
-		r.everywhere = max(r.everywhere, least)
+func (ev *evidence) tick() {
+	if ev.raft.leads() {
+		least := min(ev.raft.committed(), ev.disk.log.last().Index)
+		ev.raft.eachFollower(func(_ int, progress tracker.Progress) { least = min(least, progress.Match) })
+		ev.everywhere = max(ev.everywhere, least)
 	}
-	if r.ticks%everywhereTicks == 0 && r.everywhere > r.hard.Everywhere {
-		r.hard.Everywhere = r.everywhere
-		r.write(&Write{Hard: r.hard})
+	if ev.pace.ticks%everywhereTicks == 0 && ev.everywhere > ev.disk.hard.Everywhere {
+		ev.disk.hard.Everywhere = ev.everywhere
+		ev.disk.write(&Write{Hard: ev.disk.hard})
 	}
 }

@@ -38,79 +38,93 @@ type lateness struct {
 	probationUntil time.Duration
 }
 
-func (r *Replica) late(seat int) bool {
-	return r.clock.samples[seat].roundTrip >= span(r.Stretch(lateTime))
+// lateWatch finds a late leader, and keeps the lead away from it.
+type lateWatch struct {
+	clock  *clock
+	pace   *pace
+	peers  *peers
+	raft   *consensus
+	health *health
+	sender *sender
+	vote   *election
+
+	// fitAt is the last tick at which this seat could have led.
+	fitAt int
 }
 
-func (r *Replica) shuns(seat int) bool {
-	l := r.peers[seat].lateness
-	return r.clock.elapsed < l.shunnedAt+l.shunnedFor
+func (w *lateWatch) isLate(seat int) bool {
+	return w.clock.samples[seat].roundTrip >= span(w.pace.stretched(lateTime))
 }
 
-func (r *Replica) wouldLeadLate(seat int) bool { return r.late(seat) || r.shuns(seat) }
+func (w *lateWatch) shuns(seat int) bool {
+	l := w.peers.of[seat].lateness
+	return w.clock.elapsed < l.shunnedAt+l.shunnedFor
+}
+
+func (w *lateWatch) wouldLeadLate(seat int) bool { return w.isLate(seat) || w.shuns(seat) }
 
 // lastResort reports whether a leader must go, and has found no heir but this seat.
-func (r *Replica) lastResort(seat int) bool {
-	return r.fitness() == savepb.Fitness_FITNESS_UNFIT && (!r.inTouch(r.third(seat)) || r.ticks-r.vote.fitAt > heirTicks)
+func (w *lateWatch) lastResort(seat int) bool {
+	return w.health.fitness() == savepb.Fitness_FITNESS_UNFIT && (!w.peers.inTouch(w.peers.third(seat)) || w.pace.ticks-w.fitAt > heirTicks)
 }
 
-func (r *Replica) shun(seat int) {
-	l := &r.peers[seat].lateness
-	if r.clock.elapsed > l.shunnedAt+2*l.shunnedFor+leastShun {
+func (w *lateWatch) shun(seat int) {
+	l := &w.peers.of[seat].lateness
+	if w.clock.elapsed > l.shunnedAt+2*l.shunnedFor+leastShun {
 		l.shunnedFor = 0
 	}
-	l.shunnedAt, l.shunnedFor = r.clock.elapsed, min(max(4*l.shunnedFor, leastShun), mostShun)
+	l.shunnedAt, l.shunnedFor = w.clock.elapsed, min(max(4*l.shunnedFor, leastShun), mostShun)
 }
 
 // watchFirstSeat shuns one that keeps losing the lead that it is handed back. Behind a narrow link it can go as silent before it is late.
-func (r *Replica) watchFirstSeat() {
-	l, leader := &r.peers[0].lateness, r.leader()
-	if r.config.Seat == 0 || leader == Nobody {
+func (w *lateWatch) watchFirstSeat() {
+	l, leader := &w.peers.of[0].lateness, w.raft.leader()
+	if w.peers.self == 0 || leader == Nobody {
 		return
 	}
 	if l.led && leader != 0 {
-		if r.clock.elapsed < l.probationUntil && !r.shuns(0) {
-			r.shun(0)
+		if w.clock.elapsed < l.probationUntil && !w.shuns(0) {
+			w.shun(0)
 		}
-		l.probationUntil = max(r.clock.elapsed, l.shunnedAt+l.shunnedFor) + leastShun
+		l.probationUntil = max(w.clock.elapsed, l.shunnedAt+l.shunnedFor) + leastShun
 	}
 	l.led = leader == 0
 }
 
-func (r *Replica) ignores(seat int, term uint64) bool {
-	l := r.peers[seat].lateness
-	return r.ticks < l.deafUntil && term <= l.term
+func (w *lateWatch) ignores(seat int, term uint64) bool {
+	l := w.peers.of[seat].lateness
+	return w.pace.ticks < l.deafUntil && term <= l.term
 }
 
-func (r *Replica) tickLateness() {
-	if r.fitness() != savepb.Fitness_FITNESS_UNFIT {
-		r.vote.fitAt = r.ticks
+func (w *lateWatch) tick() {
+	if w.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
+		w.fitAt = w.pace.ticks
 	}
-	r.watchFirstSeat()
-	for _, seat := range r.others() {
-		l := &r.peers[seat].lateness
-		if l.ticks++; r.leader() != seat || !r.late(seat) {
+	w.watchFirstSeat()
+	for _, seat := range w.peers.others() {
+		l := &w.peers.of[seat].lateness
+		if l.ticks++; w.raft.leader() != seat || !w.isLate(seat) {
 			l.ticks = 0
 		}
-		if l.ticks >= overdueTicks && r.fitness() != savepb.Fitness_FITNESS_UNFIT {
-			r.seekFellow(seat)
+		if l.ticks >= overdueTicks && w.health.fitness() != savepb.Fitness_FITNESS_UNFIT {
+			w.seekFellow(seat)
 		}
 	}
 }
 
 // seekFellow gives a late leader up once the other follower wants that too. Followers have nothing else to tell each other.
-func (r *Replica) seekFellow(leader int) {
-	fellow := r.third(leader)
-	p := &r.peers[fellow]
-	if p.boot == 0 || r.shuns(fellow) {
+func (w *lateWatch) seekFellow(leader int) {
+	fellow := w.peers.third(leader)
+	p := &w.peers.of[fellow]
+	if p.boot == 0 || w.shuns(fellow) {
 		return
 	}
-	r.send(fellow, p.boot, &savepb.Envelope{})
-	if !r.inTouch(fellow) || p.last.Fitness == savepb.Fitness_FITNESS_UNFIT || r.clock.samples[fellow].roundTrip >= span(promptTime) {
+	w.sender.send(fellow, p.boot, &savepb.Envelope{})
+	if !w.peers.inTouch(fellow) || p.last.Fitness == savepb.Fitness_FITNESS_UNFIT || w.clock.samples[fellow].roundTrip >= span(promptTime) {
 		return
 	}
-	r.shun(leader)
-	l := &r.peers[leader].lateness
-	l.term, l.deafUntil = r.node.BasicStatus().GetTerm(), r.ticks+deafTicks
-	r.loseLeader(Late)
+	w.shun(leader)
+	l := &w.peers.of[leader].lateness
+	l.term, l.deafUntil = w.raft.node.BasicStatus().GetTerm(), w.pace.ticks+deafTicks
+	w.vote.loseLeader(Late)
 }

@@ -39,21 +39,21 @@ func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
 			Boot: s.Boot, AgeMs: s.AgeMs, MadeMs: s.MadeMs,
 		})
 	}
-	r.clock.date(batch, r.retention())
-	if err := r.node.Propose(savepb.Encode(batch)); err != nil {
+	r.clock.date(batch, r.peers.longestRetention(r.members.layout.Retention))
+	if err := r.raft.node.Propose(savepb.Encode(batch)); err != nil {
 		return 0, err
 	}
 	r.clock.proposed = stamp
 	r.drain()
-	return r.tail.Index, nil
+	return r.disk.tail.Index, nil
 }
 
 // WantTime asks for committed group time to reach ms. The caller repeats it until that has happened.
 func (r *Replica) WantTime(ms int64) {
-	switch leader := r.leader(); {
+	switch leader := r.raft.leader(); {
 	case leader == Nobody:
-	case leader != r.config.Seat:
-		r.send(leader, r.peers[leader].boot, &savepb.Envelope{Kind: &savepb.Envelope_WantTimeMs{WantTimeMs: ms}})
+	case leader != r.peers.self:
+		r.sender.send(leader, r.peers.of[leader].boot, &savepb.Envelope{Kind: &savepb.Envelope_WantTimeMs{WantTimeMs: ms}})
 	case r.Status().Open && r.Now().UnixMilli() >= ms && r.latestStamp().UnixMilli() < ms:
 		_, _ = r.Propose(nil)
 	}
@@ -61,10 +61,10 @@ func (r *Replica) WantTime(ms int64) {
 
 // latestStamp is the newest stamp that is committed, or on its way to that.
 func (r *Replica) latestStamp() chain.Stamp {
-	if r.tail.Index > r.progress.Index {
-		return max(r.clock.proposed, chain.Stamp(r.progress.Stamp))
+	if r.disk.tail.Index > r.disk.progress.Index {
+		return max(r.clock.proposed, chain.Stamp(r.disk.progress.Stamp))
 	}
-	return chain.Stamp(r.progress.Stamp)
+	return chain.Stamp(r.disk.progress.Stamp)
 }
 
 // SweepInterval is how often expired messages are looked for.
@@ -74,16 +74,16 @@ func SweepInterval(retention time.Duration) time.Duration {
 
 // tickRetention keeps the cutoff moving on an idle shard.
 func (r *Replica) tickRetention() {
-	if r.layout.Retention > 0 && r.Leads() {
-		r.WantTime(r.Now().UnixMilli() - SweepInterval(r.layout.Retention).Milliseconds())
+	if r.members.layout.Retention > 0 && r.Leads() {
+		r.WantTime(r.Now().UnixMilli() - SweepInterval(r.members.layout.Retention).Milliseconds())
 	}
 }
 
 // Holders returns the seats that have synced a committed entry, if this settled leader has.
 // There are at least two.
 func (r *Replica) Holders(index uint64) []int {
-	holders := []int{r.config.Seat}
-	r.eachFollower(func(seat int, progress tracker.Progress) {
+	holders := []int{r.peers.self}
+	r.raft.eachFollower(func(seat int, progress tracker.Progress) {
 		if progress.Match >= index {
 			holders = append(holders, seat)
 		}
@@ -91,30 +91,5 @@ func (r *Replica) Holders(index uint64) []int {
 	return holders
 }
 
-// SetSpace reports how full this seat's disk is.
-func (r *Replica) SetSpace(space savepb.Space) {
-	if r.space = space; r.Leads() {
-		r.handOver()
-	}
-}
-
-// Full reports whether a shortage of disk leaves fewer than two seats with room. A leader that is
-// short by itself goes on until it has handed over.
-func (r *Replica) Full() bool {
-	short, roomy := r.space != savepb.Space_SPACE_AMPLE, 0
-	if !short {
-		roomy++
-	}
-	for _, seat := range r.others() {
-		switch {
-		case r.peers[seat].last.GetSpace() != savepb.Space_SPACE_AMPLE:
-			short = true
-		case r.ticks-r.peers[seat].heardAt < quorumTicks:
-			roomy++
-		}
-	}
-	return short && roomy < 2
-}
-
 // Committed returns the leader's commit index.
-func (r *Replica) Committed() uint64 { return r.node.BasicStatus().GetCommit() }
+func (r *Replica) Committed() uint64 { return r.raft.committed() }

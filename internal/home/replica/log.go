@@ -62,8 +62,8 @@ func (l *log) dropThrough(index uint64) {
 	l.bytes = weigh(l.entries...)
 }
 
-// storage is a Replica as Raft reads it.
-type storage struct{ *Replica }
+// storage is the disk as Raft reads it.
+type storage struct{ *disk }
 
 func voters() *raftpb.ConfState {
 	return &raftpb.ConfState{Voters: []uint64{raftID(0), raftID(1), raftID(2)}}

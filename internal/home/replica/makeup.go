@@ -33,26 +33,26 @@ type hearsay struct {
 }
 
 // awaitedBeforeFounding says what a seat that could begin the epoch must hear first, or "".
-func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
-	if !t.blank || r.layout.Epoch == 0 {
+func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
+	if !t.blank || rc.members.layout.Epoch == 0 {
 		return ""
 	}
-	own, heard := CopyOf(r.hard, r.tail), &r.roll.hearsay
-	for _, seat := range r.others() {
-		answer := r.roll.answers[seat]
+	own, heard := CopyOf(rc.disk.hard, rc.disk.tail), &rc.hearsay
+	for _, seat := range rc.peers.others() {
+		answer := rc.answers[seat]
 		// An earlier epoch's copy may go on past where this one left that epoch.
 		theirs := decodeCopy(answer.Copy)
 		beyond := theirs.Later(own) || theirs.Index > 0 && theirs.Epoch < own.Epoch
 		heard.owed[seat] = own.Index > 0 && answer.TellsDeletions && beyond && !heard.told[seat]
-		heard.after[seat] = r.sharedThrough(theirs.Epoch)
+		heard.after[seat] = rc.sharedThrough(theirs.Epoch)
 		if heard.owed[seat] {
-			awaited = r.layout.Names[seat] + " to tell the deletions in its later copy"
-		} else if r.layout.ForcedAt != 0 && r.peers[seat].last == nil {
+			awaited = rc.members.layout.Names[seat] + " to tell the deletions in its later copy"
+		} else if rc.members.layout.ForcedAt != 0 && rc.peers.of[seat].last == nil {
 			// Its clock and its retention are taken in after its answer.
 			awaited = cmp.Or(awaited, WaitingForAnswers)
 		}
 	}
-	if awaited != "" || r.layout.Empty || r.layout.Unseated == (netmap.Unseated{}) {
+	if awaited != "" || rc.members.layout.Empty || rc.members.layout.Unseated == (netmap.Unseated{}) {
 		return awaited
 	}
 	if heard.asksUnseated = heard.unseated == nil; heard.asksUnseated {
@@ -60,7 +60,7 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 	}
 	for seat, theirs := range heard.unseated {
 		if decodeCopy(theirs).Later(own) {
-			return WaitingForOperator + r.layout.Unseated[seat] + " has lost its seat and holds a later copy than the survivor, " +
+			return WaitingForOperator + rc.members.layout.Unseated[seat] + " has lost its seat and holds a later copy than the survivor, " +
 				"so force this shard again with it as --survivor, seating it with --move, or give that copy up with --empty"
 		}
 	}
@@ -68,11 +68,11 @@ func (r *Replica) awaitedBeforeFounding(t tally) (awaited string) {
 }
 
 // sharedThrough returns the stamp up to which this seat may have all that a copy of some epoch has.
-func (r *Replica) sharedThrough(epoch uint32) chain.Stamp {
-	if epoch >= r.hard.Epoch {
-		return chain.Stamp(r.progress.Stamp)
+func (rc *rollCall) sharedThrough(epoch uint32) chain.Stamp {
+	if epoch >= rc.disk.hard.Epoch {
+		return chain.Stamp(rc.disk.progress.Stamp)
 	}
-	for _, end := range slices.Backward(r.progress.Ends) {
+	for _, end := range slices.Backward(rc.disk.progress.Ends) {
 		if end.Epoch == epoch {
 			return chain.Stamp(end.Stamp)
 		}
@@ -111,8 +111,8 @@ func (r *Replica) WantedDeletions() (seat int, after chain.Stamp, take func([]De
 }
 
 // makeUp adds to the rest of the log, from which the epoch begins.
-func (r *Replica) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
-	end, last := r.endOfLog(), r.log.last()
+func (rc *rollCall) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
+	end, last := rc.endOfLog(), rc.disk.log.last()
 	if end.Stamp == 0 {
 		return tail
 	}
@@ -123,8 +123,8 @@ func (r *Replica) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
 		last.Index++
 		tail = append(tail, &raftpb.Entry{Index: new(last.Index), Term: new(last.Term), Data: savepb.Encode(batch)})
 	}
-	deletions := r.roll.hearsay.deletions
-	r.roll.hearsay = hearsay{}
+	deletions := rc.hearsay.deletions
+	rc.hearsay = hearsay{}
 	slices.SortFunc(deletions, func(a, b Deletion) int { return a.Record.ID().Compare(b.Record.ID()) })
 	for _, d := range slices.CompactFunc(deletions, func(a, b Deletion) bool { return a.Record.ID() == b.Record.ID() }) {
 		if uint64(d.Record.Deletes().Stamp()) <= end.Stamp {
@@ -133,7 +133,7 @@ func (r *Replica) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
 			add(&savepb.Batch{Sends: [][]byte{savepb.Encode(d.Again(chain.Stamp(stamp + 1).UnixMilli()))}})
 		}
 	}
-	if aged, cutoff := r.ageAtForce(end); aged != 0 {
+	if aged, cutoff := rc.ageAtForce(end); aged != 0 {
 		// Whatever the clocks do next, the epoch's own messages are stamped after the cutoff.
 		add(&savepb.Batch{Aged: uint64(aged), Cutoff: min(uint64(cutoff), stamp+1)})
 	}
@@ -152,10 +152,10 @@ func (d Deletion) Again(expiresMs int64) *wire.Send {
 }
 
 // endOfLog returns the times that the whole log leads to. The stamp is as if all its sends were saved.
-func (r *Replica) endOfLog() *savepb.Progress {
-	p := r.progress
+func (rc *rollCall) endOfLog() *savepb.Progress {
+	p := rc.disk.progress
 	end := &savepb.Progress{Stamp: p.Stamp, Aged: p.Aged, SlowSince: p.SlowSince, Lag: p.Lag, LagSince: p.LagSince}
-	for _, entry := range r.log.after(p.Index) {
+	for _, entry := range rc.disk.log.after(p.Index) {
 		if b := new(savepb.Batch); b.UnmarshalVTUnsafe(entry.Data) == nil && b.Stamp != 0 {
 			end.Stamp = max(end.Stamp, b.Stamp) + uint64(len(b.Sends))
 			end.Aged, end.SlowSince, end.Lag, end.LagSince = b.Aged, b.SlowSince, b.Lag, b.LagSince
@@ -166,14 +166,14 @@ func (r *Replica) endOfLog() *savepb.Progress {
 
 // ageAtForce counts the time from the end of the log to the force as passed. The seats' clocks cannot prove that, nor can
 // the operator's, so it goes by the earlier. It returns zeros if this seat has itself seen that time pass.
-func (r *Replica) ageAtForce(end *savepb.Progress) (aged, cutoff chain.Stamp) {
-	wall, _ := r.clock.agreed(r.clock.walls())
-	until, since, keep := min(r.layout.ForcedAt, wall), chain.Stamp(end.Stamp), span(r.retention())
+func (rc *rollCall) ageAtForce(end *savepb.Progress) (aged, cutoff chain.Stamp) {
+	wall, _ := rc.clock.agreed(rc.clock.walls())
+	until, since, keep := min(rc.members.layout.ForcedAt, wall), chain.Stamp(end.Stamp), span(rc.peers.longestRetention(rc.members.layout.Retention))
 	// Group time that ran at half speed does not say when the log ended.
 	if keep == 0 || until <= since || end.SlowSince != 0 {
 		return 0, 0
 	}
-	if aged = cmp.Or(chain.Stamp(end.Aged), since) + until - since; aged <= r.clock.aged {
+	if aged = cmp.Or(chain.Stamp(end.Aged), since) + until - since; aged <= rc.clock.aged {
 		return 0, 0
 	}
 	reached := min(aged, until)

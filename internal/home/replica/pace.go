@@ -16,6 +16,8 @@ const (
 // not been read, or a write not begun. The ticks alone do not show that: Go runs a goroutine that a
 // timer wakes ahead of those that the network has woken.
 type pace struct {
+	// ticks is the time by which the timers go.
+	ticks    int
 	tickedAt time.Duration
 	reported time.Duration
 	// lag is the longest recent wait for a processor. It fades by half in five ticks.
@@ -28,8 +30,10 @@ type pace struct {
 func (r *Replica) SetLag(lag time.Duration) { r.pace.reported = lag }
 
 // Stretch returns what a driver's own timeout comes to at the seat's pace.
-func (r *Replica) Stretch(timeout time.Duration) time.Duration {
-	return timeout * time.Duration(r.pace.stretch())
+func (r *Replica) Stretch(timeout time.Duration) time.Duration { return r.pace.stretched(timeout) }
+
+func (p *pace) stretched(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(p.stretch())
 }
 
 // counts takes a tick, and reports whether it moves the timers.
@@ -42,6 +46,7 @@ func (p *pace) counts(now time.Duration) bool {
 		return false
 	}
 	p.skipped = 0
+	p.ticks++
 	return true
 }
 

@@ -8,42 +8,44 @@ import (
 
 // Pulses returns what a driver may send for a leader whose next Tick is late. They put off an
 // election, and do nothing else.
-func (r *Replica) Pulses() (pulses []Message) {
-	for _, seat := range r.others() {
-		if r.peers[seat].boot != 0 && r.Leads() {
-			pulses = append(pulses, r.pulse(seat))
+func (r *Replica) Pulses() []Message { return r.sender.pulses() }
+
+func (s *sender) pulses() (pulses []Message) {
+	for _, seat := range s.peers.others() {
+		if s.peers.of[seat].boot != 0 && s.raft.leads() {
+			pulses = append(pulses, s.pulse(seat))
 		}
 	}
 	return pulses
 }
 
-func (r *Replica) pulse(seat int) Message {
-	return r.address(seat, r.peers[seat].boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: r.node.BasicStatus().GetTerm()}})
+func (s *sender) pulse(seat int) Message {
+	return s.address(seat, s.peers.of[seat].boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: s.raft.node.BasicStatus().GetTerm()}})
 }
 
-func (r *Replica) takePulse(from int, term uint64) {
-	if r.node == nil {
+func (e *election) takePulse(from int, term uint64) {
+	if e.raft.node == nil {
 		return
 	}
-	switch status := r.node.BasicStatus(); {
+	switch status := e.raft.node.BasicStatus(); {
 	case status.GetTerm() != term:
-	case r.leader() == from:
-		r.renewLease()
+	case e.raft.leader() == from:
+		e.renewLease()
 	case status.RaftState == raft.StateCandidate:
-		r.prolongElection()
+		e.prolongElection()
 	}
 }
 
 // tellOfSlowVote keeps both this seat and its candidate from giving up an election that only waits for the disk.
-func (r *Replica) tellOfSlowVote() {
-	r.prolongElection()
-	if candidate := seatOf(r.node.BasicStatus().GetVote()); candidate != Nobody && candidate != r.config.Seat {
-		r.out.Messages = append(r.out.Messages, r.pulse(candidate))
+func (e *election) tellOfSlowVote() {
+	e.prolongElection()
+	if candidate := seatOf(e.raft.node.BasicStatus().GetVote()); candidate != Nobody && candidate != e.peers.self {
+		e.out.Messages = append(e.out.Messages, e.sender.pulse(candidate))
 	}
 }
 
-func (r *Replica) prolongElection() {
-	if more := min(r.ticks, r.vote.votedAt+syncingTicks) + electionTicks - r.vote.countingUntil; more > 0 {
-		r.vote.countingUntil, r.vote.quietUntil = r.vote.countingUntil+more, r.vote.quietUntil+more
+func (e *election) prolongElection() {
+	if more := min(e.pace.ticks, e.votedAt+syncingTicks) + electionTicks - e.countingUntil; more > 0 {
+		e.countingUntil, e.quietUntil = e.countingUntil+more, e.quietUntil+more
 	}
 }

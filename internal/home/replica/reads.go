@@ -8,6 +8,10 @@ import (
 
 // reads batches Raft's ReadIndex. Requests are numbered, and an answer to one covers all before it.
 type reads struct {
+	disk *disk
+	raft *consensus
+	roll *rollCall
+
 	requested, asked, answered, confirmed uint64
 	// applying are answers whose index has not been applied yet.
 	applying []read
@@ -16,46 +20,50 @@ type reads struct {
 type read struct{ request, index uint64 }
 
 // forget drops answers, since a new epoch numbers its log afresh.
-func (r *reads) forget() {
-	r.asked, r.answered, r.applying = r.confirmed, r.confirmed, nil
+func (rs *reads) forget() {
+	rs.asked, rs.answered, rs.applying = rs.confirmed, rs.confirmed, nil
 }
 
 // Confirm asks for proof that this seat has applied all that its group has committed by now.
 // It has come once Confirmed reaches the number returned.
-func (r *Replica) Confirm() uint64 {
-	r.reads.requested++
-	return r.reads.requested
+func (r *Replica) Confirm() uint64 { return r.reads.confirm() }
+
+func (rs *reads) confirm() uint64 {
+	rs.requested++
+	return rs.requested
 }
 
 // Confirmed returns the newest request that has been met.
-func (r *Replica) Confirmed() uint64 {
-	for len(r.reads.applying) > 0 && r.reads.applying[0].index <= r.progress.Index {
-		r.reads.confirmed, r.reads.applying = r.reads.applying[0].request, r.reads.applying[1:]
+func (r *Replica) Confirmed() uint64 { return r.reads.newestConfirmed() }
+
+func (rs *reads) newestConfirmed() uint64 {
+	for len(rs.applying) > 0 && rs.applying[0].index <= rs.disk.progress.Index {
+		rs.confirmed, rs.applying = rs.applying[0].request, rs.applying[1:]
 	}
-	return r.reads.confirmed
+	return rs.confirmed
 }
 
-func (r *Replica) askToRead() {
-	if r.reads.asked == r.reads.requested || !r.roll.cleared || r.leader() == Nobody {
+func (rs *reads) ask() {
+	if rs.asked == rs.requested || !rs.roll.cleared || rs.raft.leader() == Nobody {
 		return
 	}
-	r.reads.asked = r.reads.requested
+	rs.asked = rs.requested
 	// The boot keeps an answer to an earlier process from passing for this one's.
-	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.roll.boot), r.reads.asked))
+	rs.raft.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rs.roll.boot), rs.asked))
 }
 
-func (r *Replica) noteReads(states []raft.ReadState) {
+func (rs *reads) note(states []raft.ReadState) {
 	const maxApplying = 1024
 	for _, state := range states {
 		context := state.RequestCtx
-		if len(context) != 16 || binary.BigEndian.Uint64(context) != r.roll.boot {
+		if len(context) != 16 || binary.BigEndian.Uint64(context) != rs.roll.boot {
 			continue
 		}
 		request := binary.BigEndian.Uint64(context[8:])
-		if request <= r.reads.answered {
+		if request <= rs.answered {
 			continue
 		}
-		r.reads.answered = request
-		r.reads.applying = append(r.reads.applying[:min(len(r.reads.applying), maxApplying)], read{request, state.Index})
+		rs.answered = request
+		rs.applying = append(rs.applying[:min(len(rs.applying), maxApplying)], read{request, state.Index})
 	}
 }

@@ -1,7 +1,5 @@
 package replica
 
-import "github.com/shardline/shardline/internal/home/replica/savepb"
-
 // Loss says why a seat stopped taking another, or itself, for the leader.
 type Loss struct {
 	Term   uint64
@@ -39,50 +37,34 @@ type reign struct {
 }
 
 // noteLoss reports that this seat is about to end the leadership that it knows of, if there is one.
-func (r *Replica) noteLoss(reason Reason) {
-	r.watchLeader()
-	r.endReign(reason)
+func (e *election) noteLoss(reason Reason) {
+	e.watchLeader()
+	e.endReign(reason)
 }
 
 // watchLeader notes who leads now, and the losses that Raft has decided on by itself.
-func (r *Replica) watchLeader() {
-	if r.node == nil {
+func (e *election) watchLeader() {
+	if e.raft.node == nil {
 		return
 	}
-	status, known := r.node.BasicStatus(), r.vote.reign
+	status, known := e.raft.node.BasicStatus(), e.reign
 	leader, term := seatOf(status.Lead), status.GetTerm()
 	switch {
 	case term != known.Term:
-		r.endReign(known.Reason)
+		e.endReign(known.Reason)
 	case leader != known.leader:
-		r.endReign(NoQuorum)
+		e.endReign(NoQuorum)
 	default:
 		return
 	}
 	if leader != Nobody {
-		r.vote.reign = reign{leader, Loss{term, LaterTerm}}
+		e.reign = reign{leader, Loss{term, LaterTerm}}
 	}
 }
 
-func (r *Replica) endReign(reason Reason) {
-	if term := r.vote.reign.Term; term != 0 {
-		r.out.Losses = append(r.out.Losses, Loss{term, reason})
+func (e *election) endReign(reason Reason) {
+	if term := e.reign.Term; term != 0 {
+		e.out.Losses = append(e.out.Losses, Loss{term, reason})
 	}
-	r.vote.reign = reign{}
-}
-
-func (r *Replica) whyHandOver() Reason {
-	switch {
-	case r.vote.draining:
-		return Draining
-	case r.doubt != "":
-		return InDoubt
-	case r.space != savepb.Space_SPACE_AMPLE:
-		return LowDisk
-	case r.applyTakes(slowLeaderTicks) && !r.writeTakes(slowLeaderTicks):
-		return SlowApply
-	case r.clock.elapsed < r.vote.slowUntil:
-		return SlowWrite
-	}
-	return HandedBack
+	e.reign = reign{}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -71,9 +72,11 @@ type Apply struct {
 
 // Status is a Replica as seen from outside.
 type Status struct {
-	Epoch   uint32
-	Term    uint64
-	Leader  int
+	Epoch  uint32
+	Term   uint64
+	Leader int
+	// Holders are the bridges in the seats. A vacant seat has the zero key.
+	Holders [netmap.Seats]identity.Key
 	Cleared bool
 	// Waiting says what keeps the seat from being cleared.
 	Waiting string
@@ -90,85 +93,71 @@ type Status struct {
 	Unbacked bool
 }
 
-// peer is what a seat knows of another.
-type peer struct {
-	// boot names the one process whose Raft traffic counts.
-	boot uint64
-	// called is set once that process has echoed nonce, which then changes.
-	called bool
-	nonce  uint64
-	// cameEmpty is set if that process has said that it has no log.
-	cameEmpty bool
-
-	heardAt int
-	last    *savepb.Envelope
-	// steady counts the ticks for which it has been in touch and willing to lead.
-	steady                     int
-	snapshotting               bool
-	offerAt                    int
-	appended, probed, answered appended
-	chase                      chase
-	lateness                   lateness
-}
-
-// Replica is one seat. Its methods are for one goroutine.
+// Replica is one seat. Its methods are for one goroutine. Each of its parts has one job, and lists the parts that it uses.
 type Replica struct {
-	config     Config
-	layout     Layout
-	assignment uint64
-	// dormant is set while the disk knows of a later assignment than the map does.
-	dormant   bool
-	setAside  bool
-	witnessed Witnessed
-	// spare is the copy from before a force that is kept until the seat has refilled, or zero.
-	spare Copy
-	// blankTerm is the highest term heard of while no seat had a log. A seat that takes its spare back no longer tells
-	// of it, and an epoch that is begun again must not use it twice.
-	blankTerm uint64
-	// everywhere runs ahead of hard.Everywhere.
-	everywhere uint64
+	config Config
+	out    Output
 
-	// hard and tail run ahead of the disk; log and progress follow it.
-	hard     *savepb.Hard
-	tail     Position
-	log      *log
-	progress *savepb.Progress
-	handed   uint64
-	writing  []*Write
-	applying []func()
-	// mostBytes is how far the log may grow for a seat that is behind.
-	mostBytes int
-
-	// node is nil until the roll call has been answered.
-	node  *raft.RawNode
-	peers [netmap.Seats]peer
-	roll  rollCall
-	vote  election
-	reads reads
-	clock clock
-	pace  pace
-
-	backing backing
-
-	ticks  int
-	space  savepb.Space
-	strain strain
-	doubt  string
-	// withheld is as in Withhold.
-	withheld string
-	out      Output
+	clock    clock
+	pace     pace
+	peers    peers
+	raft     consensus
+	disk     disk
+	health   health
+	vote     election
+	late     lateWatch
+	strain   strain
+	reads    reads
+	backing  backing
+	roll     rollCall
+	members  membership
+	copies   copies
+	evidence evidence
+	sender   sender
 }
 
 // New starts a seat, which is suspect until its roll call clears it.
 func New(config Config, layout Layout, saved Saved) *Replica {
-	r := &Replica{config: config, hard: saved.Hard, progress: saved.Progress, handed: saved.Progress.Index, setAside: saved.SetAside}
-	r.mostBytes = patience * config.KeepBytes
-	r.witnessed, r.everywhere = saved.Witnessed, r.hard.Everywhere
-	r.log = &log{base: Position{r.hard.BaseTerm, r.hard.BaseIndex}}
-	r.log.append(saved.Entries)
-	r.tail = r.log.last()
+	r := &Replica{config: config}
+	r.connectParts()
+	r.peers.self, r.copies.setAside = config.Seat, saved.SetAside
+	r.disk.load(saved)
+	r.disk.mostBytes = patience * config.KeepBytes
+	r.evidence.witnessed, r.evidence.everywhere = saved.Witnessed, saved.Hard.Everywhere
 	r.SetLayout(layout)
 	return r
+}
+
+func (r *Replica) connectParts() {
+	r.peers = peers{pace: &r.pace}
+	r.raft = consensus{peers: &r.peers}
+	r.disk = disk{clock: &r.clock, pace: &r.pace, out: &r.out}
+	r.health = health{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, roll: &r.roll}
+	r.vote = election{
+		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,
+		raft: &r.raft, health: &r.health, late: &r.late, reads: &r.reads, roll: &r.roll,
+		sender: &r.sender, strain: &r.strain, out: &r.out, drain: r.drain,
+	}
+	r.late = lateWatch{
+		clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft, health: &r.health,
+		sender: &r.sender, vote: &r.vote,
+	}
+	r.strain = strain{clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft}
+	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
+	r.backing = backing{clock: &r.clock, raft: &r.raft, reads: &r.reads}
+	r.roll = rollCall{
+		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,
+		raft: &r.raft, members: &r.members, copies: &r.copies, evidence: &r.evidence, reads: &r.reads,
+		sender: &r.sender, vote: &r.vote, drain: r.drain,
+	}
+	r.members = membership{disk: &r.disk, peers: &r.peers}
+	r.copies = copies{disk: &r.disk, peers: &r.peers, members: &r.members, roll: &r.roll}
+	r.evidence = evidence{pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft, vote: &r.vote}
+	r.sender = sender{
+		clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft,
+		members: &r.members, evidence: &r.evidence, health: &r.health, roll: &r.roll, strain: &r.strain,
+		out: &r.out,
+	}
 }
 
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
@@ -181,8 +170,8 @@ func (r *Replica) SetTime(elapsed time.Duration, wall time.Time) {
 func (r *Replica) SetSleep(slept time.Duration) { r.clock.wake(span(slept)) }
 
 func (r *Replica) learnTimeFromLog() {
-	r.clock.passed(r.progress)
-	r.clock.prepareAging(r.progress, r.layout.Retention)
+	r.clock.passed(r.disk.progress)
+	r.clock.prepareAging(r.disk.progress, r.members.layout.Retention)
 }
 
 // Tick marks the passing of TickInterval.
@@ -193,12 +182,11 @@ func (r *Replica) Tick() {
 		r.out.Messages = append(r.out.Messages, r.Pulses()...)
 		return
 	}
-	r.ticks++
-	r.tickRollCall()
-	if r.node != nil {
-		r.tickElection()
+	r.roll.tick()
+	if r.raft.node != nil {
+		r.vote.tick()
 		r.tickRetention()
-		r.tickEverywhere()
+		r.evidence.tick()
 		r.reads.asked = r.reads.answered
 	}
 }
@@ -206,7 +194,7 @@ func (r *Replica) Tick() {
 // Take returns the work that the events so far have caused.
 func (r *Replica) Take() Output {
 	r.drain()
-	r.askToRead()
+	r.reads.ask()
 	r.drain()
 	out := r.out
 	r.out = Output{}
@@ -215,47 +203,30 @@ func (r *Replica) Take() Output {
 
 // Status describes the seat.
 func (r *Replica) Status() Status {
-	status := Status{Epoch: r.layout.Epoch, Term: r.hard.Term, Leader: Nobody, Cleared: r.roll.cleared, Waiting: r.roll.waiting, Space: r.space}
-	status.Newcomer = r.roll.calling && r.mayBeNewcomer()
-	if status.Cleared && r.doubt != "" {
-		status.Cleared, status.Waiting = false, r.doubt
-	} else if status.Cleared && r.hard.Founding && r.withheld != "" {
-		status.Cleared, status.Waiting = false, r.withheld
+	status := Status{Epoch: r.members.layout.Epoch, Term: r.disk.hard.Term, Leader: Nobody, Cleared: r.roll.cleared, Waiting: r.roll.waiting, Space: r.health.space}
+	status.Holders = r.members.holders()
+	status.Newcomer = r.roll.calling && r.roll.mayBeNewcomer()
+	if status.Cleared && r.health.doubt != "" {
+		status.Cleared, status.Waiting = false, r.health.doubt
+	} else if status.Cleared && r.disk.hard.Founding && r.copies.withheld != "" {
+		status.Cleared, status.Waiting = false, r.copies.withheld
 	}
-	if r.node != nil {
-		raftStatus := r.node.BasicStatus()
+	if r.raft.node != nil {
+		raftStatus := r.raft.node.BasicStatus()
 		status.Term, status.Leader = raftStatus.GetTerm(), seatOf(raftStatus.Lead)
-		status.Settled = status.Leader == r.config.Seat && r.progress.Term == status.Term
-		status.Untimed = status.Leader == r.config.Seat && r.clock.unsure()
-		status.Open = status.Settled && !status.Untimed && raftStatus.LeadTransferee == raft.None && r.doubt == ""
-		status.Unbacked = status.Leader == r.config.Seat && r.unbacked()
+		status.Settled = status.Leader == r.peers.self && r.disk.progress.Term == status.Term
+		status.Untimed = status.Leader == r.peers.self && r.clock.unsure()
+		status.Open = status.Settled && !status.Untimed && raftStatus.LeadTransferee == raft.None && r.health.doubt == ""
+		status.Unbacked = status.Leader == r.peers.self && r.backing.unbacked()
 	}
 	return status
 }
 
 // Progress returns how far the log has been applied.
-func (r *Replica) Progress() *savepb.Progress { return r.progress }
-
-func (r *Replica) leader() int {
-	if r.node == nil {
-		return Nobody
-	}
-	return seatOf(r.node.BasicStatus().Lead)
-}
+func (r *Replica) Progress() *savepb.Progress { return r.disk.progress }
 
 // Leads reports whether this seat takes itself for the leader.
-func (r *Replica) Leads() bool { return r.leader() == r.config.Seat }
-
-// others returns the other two seats.
-func (r *Replica) others() [netmap.Seats - 1]int {
-	return [...]int{(r.config.Seat + 1) % netmap.Seats, (r.config.Seat + 2) % netmap.Seats}
-}
-
-// third returns the seat that is neither this one nor another.
-func (r *Replica) third(other int) int { return r.others()[0] + r.others()[1] - other }
-
-func raftID(seat int) uint64 { return uint64(seat + 1) }
-func seatOf(id uint64) int   { return int(id) - 1 }
+func (r *Replica) Leads() bool { return r.raft.leads() }
 
 // nonce is never zero, which stands for none.
-func (r *Replica) nonce() uint64 { return r.config.Rand.Uint64() | 1 }
+func (c *Config) nonce() uint64 { return c.Rand.Uint64() | 1 }

@@ -43,13 +43,13 @@ func FuzzReceive(f *testing.F) {
 		}
 		layout := Layout{Version: 1, Keys: [3]identity.Key{{1}, {2}, {3}}, Survivor: Nobody}
 		r := New(Config{Rand: rand.New(rand.NewPCG(1, 2))}, layout, Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)})
-		e.Assignment, e.ToBoot = r.assignment, r.roll.boot
+		e.Assignment, e.ToBoot = r.members.assignment, r.roll.boot
 		for range 3 {
 			for range r.Take().Writes {
 				r.Written(nil)
 			}
 			if call := e.GetCall(); call != nil {
-				call.Echo = r.peers[1].nonce
+				call.Echo = r.peers.of[1].nonce
 			}
 			r.Receive(1, &e)
 			r.Tick()

@@ -14,16 +14,16 @@ const (
 	keepsAll = -1
 )
 
-// retention is the longest in the maps of this seat and those in touch. These differ while the map
+// longestRetention is the longest in the maps of this seat and those in touch. These differ while the map
 // has forked or is on its way, and every seat deletes by the leader's cutoff.
-func (r *Replica) retention() time.Duration {
-	if r.layout.Retention == 0 {
+func (ps *peers) longestRetention(own time.Duration) time.Duration {
+	if own == 0 {
 		return 0
 	}
 	var longest int64
 	inTouch := false
-	for _, seat := range r.others() {
-		if p := r.peers[seat]; p.last != nil && r.ticks-p.heardAt < quorumTicks {
+	for _, seat := range ps.others() {
+		if p := ps.of[seat]; p.last != nil && ps.pace.ticks-p.heardAt < quorumTicks {
 			if longest, inTouch = max(longest, p.last.RetentionSeconds), true; p.last.RetentionSeconds == keepsAll {
 				longest = century
 			}
@@ -32,7 +32,7 @@ func (r *Replica) retention() time.Duration {
 	if !inTouch {
 		longest = century
 	}
-	return max(r.layout.Retention, time.Duration(min(longest, century))*time.Second)
+	return max(own, time.Duration(min(longest, century))*time.Second)
 }
 
 // aging is the time that retention goes by. Whatever the wall clocks do, no message expires early:

@@ -35,6 +35,28 @@ const (
 // Whatever it voted for or acknowledged involved one of the other two. So it asks both, spends
 // the highest term, and neither stands nor votes for a log below the higher of theirs: its floor.
 type rollCall struct {
+	config   *Config
+	clock    *clock
+	pace     *pace
+	disk     *disk
+	peers    *peers
+	raft     *consensus
+	members  *membership
+	copies   *copies
+	evidence *evidence
+	reads    *reads
+	sender   *sender
+	vote     *election
+	drain    func()
+
+	attempt
+	// blankTerm is the highest term heard of while no seat had a log. A seat that takes its spare back no longer tells
+	// of it, and an epoch that is begun again must not use it twice.
+	blankTerm uint64
+}
+
+// attempt is one roll call, from its first call until the seat is cleared.
+type attempt struct {
 	boot    uint64
 	calling bool
 	// claiming is set for the second round, which a seat's new holder needs.
@@ -57,96 +79,96 @@ type rollCall struct {
 	copyExpendable bool
 }
 
-func (r *Replica) beginRollCall() {
-	r.drain()
-	r.noteLoss(RollCall)
-	r.node, r.roll = nil, rollCall{boot: r.nonce(), waiting: WaitingForAnswers}
-	r.reads.forget()
-	for seat := range r.peers {
-		r.peers[seat] = peer{nonce: r.nonce()}
+func (rc *rollCall) begin() {
+	rc.drain()
+	rc.vote.noteLoss(RollCall)
+	rc.raft.node, rc.attempt = nil, attempt{boot: rc.config.nonce(), waiting: WaitingForAnswers}
+	rc.reads.forget()
+	for seat := range rc.peers.of {
+		rc.peers.of[seat] = peer{nonce: rc.config.nonce()}
 	}
-	r.thenInThisBoot(func() {
-		r.roll.calling = true
-		r.tickRollCall()
+	rc.thenInThisBoot(func() {
+		rc.calling = true
+		rc.tick()
 	})
 }
 
-func (r *Replica) thenInThisBoot(then func()) {
-	boot := r.roll.boot
-	r.afterWrites(func() {
-		if r.roll.boot == boot {
+func (rc *rollCall) thenInThisBoot(then func()) {
+	boot := rc.boot
+	rc.disk.afterWrites(func() {
+		if rc.boot == boot {
 			then()
 		}
 	})
 }
 
-func (r *Replica) tickRollCall() {
-	if r.node != nil && !r.roll.reached && r.ticks-max(r.vote.leaderAt, r.roll.heldUpAt) > recallTicks {
-		r.beginRollCall()
+func (rc *rollCall) tick() {
+	if rc.raft.node != nil && !rc.reached && rc.pace.ticks-max(rc.vote.leaderAt, rc.heldUpAt) > recallTicks {
+		rc.begin()
 		return
 	}
-	for _, seat := range r.others() {
-		r.call(seat)
+	for _, seat := range rc.peers.others() {
+		rc.call(seat)
 	}
 }
 
 // HeldUp reports that a seat's link is bringing data, with more queued behind it. A new roll call would void all that.
-func (r *Replica) HeldUp(int) { r.roll.heldUpAt = r.ticks }
+func (r *Replica) HeldUp(int) { r.roll.heldUpAt = r.pace.ticks }
 
-func (r *Replica) call(seat int) {
-	if r.roll.calling && r.roll.answers[seat] == nil {
-		own := r.ownAnswer()
-		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: r.roll.echoes[seat], Claim: r.roll.claiming}
-		r.send(seat, 0, &savepb.Envelope{Kind: &savepb.Envelope_Call{Call: call}})
+func (rc *rollCall) call(seat int) {
+	if rc.calling && rc.answers[seat] == nil {
+		own := rc.ownAnswer()
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Claim: rc.claiming}
+		rc.sender.send(seat, 0, &savepb.Envelope{Kind: &savepb.Envelope_Call{Call: call}})
 	}
 }
 
 // ownAnswer is true of the disk once the writes so far are done.
-func (r *Replica) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: r.hard.Version, Seats: proto.CloneOf(r.hard).Seats, Damaged: r.setAside, TellsDeletions: true}
-	witnessed := r.witnessed.in(r.layout.Epoch)
+func (rc *rollCall) ownAnswer() *savepb.Answer {
+	answer := &savepb.Answer{Version: rc.disk.hard.Version, Seats: proto.CloneOf(rc.disk.hard).Seats, Damaged: rc.copies.setAside, TellsDeletions: true}
+	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
-	if r.hard.Epoch != r.layout.Epoch {
-		answer.Outdated, answer.Copy = r.tail.Index > 0, CopyOf(r.hard, r.tail).encode()
-		return r.withSpare(answer)
+	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
+		answer.Outdated, answer.Copy = rc.disk.tail.Index > 0, CopyOf(rc.disk.hard, rc.disk.tail).encode()
+		return rc.copies.withSpare(answer)
 	}
-	answer.Term, answer.LastTerm, answer.LastIndex = r.hard.Term, r.tail.Term, r.tail.Index
-	answer.ClearedAt, answer.Founding, answer.Everywhere = r.hard.ClearedAt, r.hard.Founding, r.everywhere
-	return r.withSpare(answer)
+	answer.Term, answer.LastTerm, answer.LastIndex = rc.disk.hard.Term, rc.disk.tail.Term, rc.disk.tail.Index
+	answer.ClearedAt, answer.Founding, answer.Everywhere = rc.disk.hard.ClearedAt, rc.disk.hard.Founding, rc.evidence.everywhere
+	return rc.copies.withSpare(answer)
 }
 
 // answerCall fences the caller's earlier process before it answers. Only a live process can echo
 // the current nonce, so a late call from a dead one cannot undo that.
-func (r *Replica) answerCall(from int, boot uint64, call *savepb.Call) {
-	p := &r.peers[from]
+func (rc *rollCall) answerCall(from int, boot uint64, call *savepb.Call) {
+	p := &rc.peers.of[from]
 	if p.boot != boot || !p.called {
 		if call.Echo != p.nonce {
-			r.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Challenge{Challenge: p.nonce}})
+			rc.sender.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Challenge{Challenge: p.nonce}})
 			return
 		}
-		*p = peer{boot: boot, called: true, nonce: r.nonce(), heardAt: r.ticks, snapshotting: p.snapshotting}
-		if r.Leads() && r.countsOnMore(from, call) {
-			r.resign(FollowerLost)
+		*p = peer{boot: boot, called: true, nonce: rc.config.nonce(), heardAt: rc.pace.ticks, snapshotting: p.snapshotting}
+		if rc.raft.leads() && rc.countsOnMore(from, call) {
+			rc.vote.resign(FollowerLost)
 		}
-		r.endLease(from, Restarted)
+		rc.vote.endLease(from, Restarted)
 	}
-	if call.Claim && r.noteActive(from) {
-		r.write(&Write{Hard: r.hard, Sync: true})
+	if call.Claim && rc.members.noteActive(from) {
+		rc.disk.write(&Write{Hard: rc.disk.hard, Sync: true})
 	}
-	r.drain()
-	answer, assignment := r.ownAnswer(), r.assignment
-	r.thenInThisBoot(func() {
-		if r.assignment == assignment && p.boot == boot {
-			r.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
+	rc.drain()
+	answer, assignment := rc.ownAnswer(), rc.members.assignment
+	rc.thenInThisBoot(func() {
+		if rc.members.assignment == assignment && p.boot == boot {
+			rc.sender.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Answer{Answer: answer}})
 		}
 	})
 }
 
 // countsOnMore reports whether the caller may lack something that it acknowledged to this leader.
 // Raft never lowers that record within a term.
-func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
-	term := r.node.BasicStatus().GetTerm()
-	r.eachFollower(func(seat int, progress tracker.Progress) {
+func (rc *rollCall) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
+	term := rc.raft.node.BasicStatus().GetTerm()
+	rc.raft.eachFollower(func(seat int, progress tracker.Progress) {
 		if seat == caller && progress.Match > 0 {
 			lacks = call.LastTerm != term || call.LastIndex < progress.Match
 		}
@@ -154,59 +176,59 @@ func (r *Replica) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 	return lacks
 }
 
-func (r *Replica) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
-	p := &r.peers[from]
+func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
+	p := &rc.peers.of[from]
 	// A seat whose map is from before this one's tenure may yet take part with an earlier holder.
-	if !r.roll.calling || len(answer.Seats) != netmap.Seats || answer.Version < r.layout.Since[r.config.Seat] {
+	if !rc.calling || len(answer.Seats) != netmap.Seats || answer.Version < rc.members.layout.Since[rc.peers.self] {
 		return
 	}
 	if p.boot != 0 && p.boot != boot {
 		// Either process could be the live one, if it started while another bridge had this seat.
 		// Only the live one can answer a new call.
-		r.beginRollCall()
+		rc.begin()
 		return
 	}
-	p.boot, r.roll.answers[from] = boot, answer
-	if others := r.others(); r.roll.answers[others[0]] == nil || r.roll.answers[others[1]] == nil {
+	p.boot, rc.answers[from] = boot, answer
+	if others := rc.peers.others(); rc.answers[others[0]] == nil || rc.answers[others[1]] == nil {
 		return
 	}
-	r.roll.answers[r.config.Seat] = r.ownAnswer()
-	tally := r.tally()
-	if tally.blank && r.layout.Epoch > 0 {
-		r.blankTerm = max(r.blankTerm, tally.term)
-		tally.term = r.blankTerm
+	rc.answers[rc.peers.self] = rc.ownAnswer()
+	tally := rc.tally()
+	if tally.blank && rc.members.layout.Epoch > 0 {
+		rc.blankTerm = max(rc.blankTerm, tally.term)
+		tally.term = rc.blankTerm
 	}
-	if obstacle := r.obstacle(tally); obstacle != "" || !tally.onRecord {
-		r.roll.claiming, r.roll.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
-		r.roll.waiting = cmp.Or(obstacle, WaitingForAnswers)
+	if obstacle := rc.obstacle(tally); obstacle != "" || !tally.onRecord {
+		rc.claiming, rc.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
+		rc.waiting = cmp.Or(obstacle, WaitingForAnswers)
 		return
 	}
-	if awaited := r.awaitedBeforeFounding(tally); awaited != "" {
-		r.roll.answers, r.roll.waiting = [netmap.Seats]*savepb.Answer{}, awaited
+	if awaited := rc.awaitedBeforeFounding(tally); awaited != "" {
+		rc.answers, rc.waiting = [netmap.Seats]*savepb.Answer{}, awaited
 		return
 	}
 	for seat, established := range tally.established {
 		if established {
-			r.noteActive(seat)
+			rc.members.noteActive(seat)
 		}
 	}
-	r.roll.calling, r.roll.version, r.roll.floor = false, tally.version, tally.floor
-	r.roll.waiting = WaitingForLog
-	r.roll.laterTerm = tally.term > r.hard.Term
-	r.hard.Term, r.hard.Vote = tally.term, raftID(r.config.Seat)
-	r.roll.copyExpendable = !tally.blank && r.refillsFirst() == Nobody
-	rebuild := r.enterEpoch(tally)
+	rc.calling, rc.version, rc.floor = false, tally.version, tally.floor
+	rc.waiting = WaitingForLog
+	rc.laterTerm = tally.term > rc.disk.hard.Term
+	rc.disk.hard.Term, rc.disk.hard.Vote = tally.term, raftID(rc.peers.self)
+	rc.copyExpendable = !tally.blank && rc.copies.refillsFirst() == Nobody
+	rebuild := rc.enterEpoch(tally)
 	if rebuild != nil && rebuild.Found {
-		rebuild.Tail = r.makeUp(rebuild.Tail)
+		rebuild.Tail = rc.makeUp(rebuild.Tail)
 	}
-	r.reachFloor(r.tail)
-	r.write(&Write{Rebuild: rebuild, Hard: r.hard, Sync: true})
-	r.thenInThisBoot(r.startRaft)
+	rc.reachFloor(rc.disk.tail)
+	rc.disk.write(&Write{Rebuild: rebuild, Hard: rc.disk.hard, Sync: true})
+	rc.thenInThisBoot(rc.startRaft)
 }
 
-func (r *Replica) startRaft() {
+func (rc *rollCall) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: raftID(r.config.Seat), Storage: storage{r}, Applied: r.handed, Logger: r.config.Logger,
+		ID: raftID(rc.peers.self), Storage: storage{rc.disk}, Applied: rc.disk.handed, Logger: rc.config.Logger,
 		HeartbeatTick: 1, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
@@ -215,33 +237,33 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(err) // The settings are constants.
 	}
-	r.node = node
-	r.vote.leaderAt = r.ticks
-	if r.vote.settle(); r.roll.laterTerm {
+	rc.raft.node = node
+	rc.vote.leaderAt = rc.pace.ticks
+	if rc.vote.settle(); rc.laterTerm {
 		// The other two may be in the middle of that term's election.
-		r.vote.quietUntil = r.ticks + electionTicks
+		rc.vote.quietUntil = rc.pace.ticks + electionTicks
 	}
-	if r.roll.reached {
-		r.clear()
+	if rc.reached {
+		rc.clear()
 	}
 }
 
 // reachFloor notes in hard, which the caller then writes, that a log has reached the floor.
-func (r *Replica) reachFloor(last Position) bool {
-	if last.compare(r.roll.floor) >= 0 {
-		r.roll.reached, r.hard.ClearedAt, r.hard.Leftover = true, r.roll.version, false
+func (rc *rollCall) reachFloor(last Position) bool {
+	if last.compare(rc.floor) >= 0 {
+		rc.reached, rc.disk.hard.ClearedAt, rc.disk.hard.Leftover = true, rc.version, false
 	}
-	return r.roll.reached
+	return rc.reached
 }
 
-func (r *Replica) checkFloor() {
-	if r.node != nil && !r.roll.reached && r.reachFloor(r.log.last()) {
-		r.write(&Write{Hard: r.hard, Sync: true})
-		r.thenInThisBoot(r.clear)
+func (rc *rollCall) checkFloor() {
+	if rc.raft.node != nil && !rc.reached && rc.reachFloor(rc.disk.log.last()) {
+		rc.disk.write(&Write{Hard: rc.disk.hard, Sync: true})
+		rc.thenInThisBoot(rc.clear)
 	}
 }
 
-func (r *Replica) clear() {
-	r.roll.cleared, r.roll.waiting = true, ""
-	r.campaignIfDue()
+func (rc *rollCall) clear() {
+	rc.cleared, rc.waiting = true, ""
+	rc.vote.campaignIfDue()
 }

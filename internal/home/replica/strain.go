@@ -18,6 +18,11 @@ const (
 
 // strain is the leader's budget for the log, which it tells the other seats.
 type strain struct {
+	clock *clock
+	pace  *pace
+	peers *peers
+	raft  *consensus
+
 	budget   int
 	budgetAt time.Duration
 }
@@ -34,40 +39,46 @@ type chase struct {
 }
 
 // SetBudget takes the leader's bound on the log, or 0 in calm. Followers keep it for its successor.
-func (r *Replica) SetBudget(bytes int) { r.strain = strain{bytes, r.clock.elapsed} }
+func (r *Replica) SetBudget(bytes int) { r.strain.setBudget(bytes) }
+
+func (s *strain) setBudget(bytes int) { s.budget, s.budgetAt = bytes, s.clock.elapsed }
 
 // Budget returns what this seat or its leader has lately set, or 0.
-func (r *Replica) Budget() int {
-	if r.clock.elapsed-r.strain.budgetAt > budgetTime {
+func (r *Replica) Budget() int { return r.strain.currentBudget() }
+
+func (s *strain) currentBudget() int {
+	if s.clock.elapsed-s.budgetAt > budgetTime {
 		return 0
 	}
-	return r.strain.budget
+	return s.budget
 }
 
-func (r *Replica) tickChases() {
-	r.eachFollower(func(seat int, progress tracker.Progress) {
-		c := &r.peers[seat].chase
+func (s *strain) tick() {
+	s.raft.eachFollower(func(seat int, progress tracker.Progress) {
+		c := &s.peers.of[seat].chase
 		if progress.Match != c.match {
-			c.match, c.movedAt = progress.Match, r.ticks
+			c.match, c.movedAt = progress.Match, s.pace.ticks
 		}
 		switch {
-		case r.ticks-r.peers[seat].heardAt >= quorumTicks || progress.State == tracker.StateSnapshot:
-			c.levelAt = r.ticks
+		case s.pace.ticks-s.peers.of[seat].heardAt >= quorumTicks || progress.State == tracker.StateSnapshot:
+			c.levelAt = s.pace.ticks
 		case progress.Match < c.goal:
 			return
-		case r.ticks-c.setAt < trailTicks:
-			c.levelAt = r.ticks
+		case s.pace.ticks-c.setAt < trailTicks:
+			c.levelAt = s.pace.ticks
 		}
-		c.goal, c.setAt = r.Committed(), r.ticks
+		c.goal, c.setAt = s.raft.committed(), s.pace.ticks
 	})
 }
 
 // Trailing reports whether this leader has a follower that is working off a lag. Were the other
 // follower or the leader to fail, no send would be saved until it had.
-func (r *Replica) Trailing() bool {
-	for _, seat := range r.others() {
-		c := r.peers[seat].chase
-		if behind := r.ticks - c.levelAt; behind >= trailTicks && behind < chaseTicks && r.ticks-max(c.movedAt, c.levelAt) < stillTicks {
+func (r *Replica) Trailing() bool { return r.strain.trailing() }
+
+func (s *strain) trailing() bool {
+	for _, seat := range s.peers.others() {
+		c := s.peers.of[seat].chase
+		if behind := s.pace.ticks - c.levelAt; behind >= trailTicks && behind < chaseTicks && s.pace.ticks-max(c.movedAt, c.levelAt) < stillTicks {
 			return true
 		}
 	}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// peer is what a seat knows of another.
+type peer struct {
+	// boot names the one process whose Raft traffic counts.
+	boot uint64
+	// called is set once that process has echoed nonce, which then changes.
+	called bool
+	nonce  uint64
+	// cameEmpty is set if that process has said that it has no log.
+	cameEmpty bool
+
+	heardAt int
+	last    *savepb.Envelope
+	// steady counts the ticks for which it has been in touch and willing to lead.
+	steady                     int
+	snapshotting               bool
+	offerAt                    int
+	appended, probed, answered appended
+	chase                      chase
+	lateness                   lateness
+}
+
+// peers is what a seat knows of the other two.
+type peers struct {
+	pace *pace
+
+	self int
+	of   [netmap.Seats]peer
+}
+
+// others returns the other two seats.
+func (ps *peers) others() [netmap.Seats - 1]int {
+	return [...]int{(ps.self + 1) % netmap.Seats, (ps.self + 2) % netmap.Seats}
+}
+
+// third returns the seat that is neither this one nor another.
+func (ps *peers) third(other int) int { return ps.others()[0] + ps.others()[1] - other }
+
+func (ps *peers) inTouch(seat int) bool {
+	return ps.of[seat].last != nil && ps.pace.ticks-ps.of[seat].heardAt <= touchTicks
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+)
+
+// sender puts what a seat has to say in envelopes, and leaves out what would be wasted.
+type sender struct {
+	clock    *clock
+	pace     *pace
+	disk     *disk
+	peers    *peers
+	raft     *consensus
+	members  *membership
+	evidence *evidence
+	health   *health
+	roll     *rollCall
+	strain   *strain
+	out      *Output
+}
+
+func (s *sender) address(to int, boot uint64, e *savepb.Envelope) Message {
+	e.Assignment, e.Boot, e.ToBoot, e.Displaced = s.members.assignment, s.roll.boot, boot, s.disk.hard.Seats[to].Displaced
+	s.clock.tell(to, e)
+	e.RetentionSeconds = cmp.Or(int64(s.members.layout.Retention/time.Second), keepsAll)
+	e.Cleared, e.Fitness, e.Space = s.roll.cleared, s.health.fitness(), s.health.space
+	e.Recovered, e.Budget = s.health.recovered(), uint32(s.strain.currentBudget())
+	if s.raft.leads() {
+		e.Everywhere = s.evidence.everywhere
+	}
+	return Message{to, e}
+}
+
+func (s *sender) send(to int, boot uint64, e *savepb.Envelope) {
+	s.out.Messages = append(s.out.Messages, s.address(to, boot, e))
+}
+
+// largeProbeBytes is where a probe's repeats cost more than the round trip that they may save.
+const largeProbeBytes = 64 << 10
+
+// appended is where the last entries sent to a seat began, and when.
+type appended struct {
+	term, after uint64
+	tick        int
+}
+
+// fullOfferTicks lie between the snapshots for a full disk, which may well turn each down.
+const fullOfferTicks = 50
+
+func (s *sender) sendRaft(m *raftpb.Message) {
+	to := seatOf(m.GetTo())
+	p := &s.peers.of[to]
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
+		// Raft repeats a probe for each heartbeat that is answered, and a seat that thaws answers thousands at once.
+		this := appended{m.GetTerm(), m.GetIndex(), s.pace.ticks}
+		if this == p.appended {
+			return
+		}
+		if this.term == p.appended.term && this.after == p.appended.after && proto.Size(m) > largeProbeBytes && s.raft.probes(to) {
+			// The first may still be crossing a narrow link. If it was lost, the answer to this brings the entries again.
+			if this == p.probed {
+				return
+			}
+			p.probed = this
+			m = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
+		} else {
+			p.appended = this
+		}
+	}
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		// An append that only tells of a commit gets the same answer as the last, which tells the leader nothing.
+		this := appended{m.GetTerm(), m.GetIndex(), s.pace.ticks}
+		if this == p.answered {
+			return
+		}
+		p.answered = this
+	}
+	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // Raft's messages have no field that can be invalid.
+	}
+	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
+	switch {
+	case m.GetType() != raftpb.MsgSnap:
+		if p.boot != 0 && (!full || len(m.Entries) == 0 || s.needsToCommit(to, m.GetIndex())) {
+			s.send(to, p.boot, e)
+		}
+	case p.boot == 0 || full && (s.pace.ticks < p.offerAt || !s.needsToCommit(to, 0)):
+		s.raft.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case !p.snapshotting:
+		// If one is under way, its end frees Raft to ask again.
+		p.snapshotting, p.offerAt = true, s.pace.ticks+fullOfferTicks
+		s.out.Snapshots = append(s.out.Snapshots, s.address(to, p.boot, e))
+	}
+}
+
+// needsToCommit reports whether a seat must have the entries after an index although its disk is full. A term confirms no
+// read before it has a commit. No new send enters the log meanwhile, and one follower always has all that is committed.
+func (s *sender) needsToCommit(seat int, after uint64) bool {
+	return s.health.full() && (after >= s.raft.committed() || s.pace.ticks-s.peers.of[s.peers.third(seat)].heardAt >= quorumTicks)
+}
