@@ -1,6 +1,3 @@
-import { Code, type Problem } from "./gen/wire_pb.js";
-import { formatId } from "./protocol/id.js";
-
 export type ErrorCode =
   | "invalid"
   | "too_large"
@@ -35,21 +32,6 @@ export class ShardlineError extends Error {
   get transient(): boolean {
     return this.code === "overloaded" || this.code === "unavailable";
   }
-}
-
-const codes: Partial<Record<Code, ErrorCode>> = {
-  [Code.INVALID]: "invalid",
-  [Code.DENIED]: "denied",
-  [Code.KEY_REUSED]: "key_reused",
-  [Code.INCOMPATIBLE]: "incompatible",
-  [Code.OVERLOADED]: "overloaded",
-  [Code.DISK_FULL]: "overloaded",
-};
-
-export function fromProblem(problem: Problem): ShardlineError {
-  if (problem.deleted.length > 0)
-    return new ShardlineError("key_deleted", problem.detail, 0, formatId(problem.deleted));
-  return new ShardlineError(codes[problem.code] ?? "unavailable", problem.detail, problem.retryMs);
 }
 
 export function asError(thrown: unknown): Error {

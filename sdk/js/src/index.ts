@@ -3,7 +3,7 @@ export type { Socket, SocketClass } from "./connection/link.js";
 export { type ErrorCode, ShardlineError } from "./errors.js";
 export type { Options, State, Status } from "./options.js";
 export type { Message } from "./protocol/chain.js";
-export type { Bound, Cursor } from "./protocol/id.js";
+export type { Bound, Cursor } from "./protocol/cursor.js";
 export type { Start } from "./reading/follower.js";
 export type { HistoryPage } from "./reading/gathering.js";
 export { type HistoryOptions, PartialHistoryError } from "./reading/history.js";
@@ -11,4 +11,5 @@ export type { ChannelEvent, Handler, SubscribeOptions, Subscription } from "./re
 export type { Progress } from "./reading/subscriptions.js";
 export type { Cancellation, Post, PostState, Receipt } from "./sending/outbox.js";
 export { IndexedDbStorage } from "./storage/browser/indexeddb.js";
-export { type Change, type Entry, type KeyRange, MemoryStorage, type Storage } from "./storage/storage.js";
+export { MemoryStorage } from "./storage/memory.js";
+export type { Change, Entry, KeyRange, Storage } from "./storage/storage.js";

@@ -1,8 +1,9 @@
 import type { SocketClass } from "./connection/link.js";
 import { ShardlineError } from "./errors.js";
 import { checkCount, checkKind, checkName } from "./limits.js";
-import { PublicKey } from "./protocol/identity.js";
-import { MemoryStorage, type Storage } from "./storage/storage.js";
+import { PublicKey } from "./protocol/public-key.js";
+import { MemoryStorage } from "./storage/memory.js";
+import type { Storage } from "./storage/storage.js";
 
 export interface Options {
   /** The network's public key. */

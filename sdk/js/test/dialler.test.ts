@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Dialler } from "../src/connection/dialler.js";
-import type { PublicKey } from "../src/protocol/identity.js";
 import type { NetworkMap } from "../src/protocol/netmap.js";
+import type { PublicKey } from "../src/protocol/public-key.js";
 import { seeded } from "./support/talk.js";
 
 const TICK_MS = 100;

@@ -2,7 +2,8 @@ import { readdirSync, readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import { FileStorage } from "../src/node.js";
 import { HEAP_AT } from "../src/storage/folder/log-format.js";
-import { type Change, MemoryStorage, type Storage, sortable, under } from "../src/storage/storage.js";
+import { MemoryStorage } from "../src/storage/memory.js";
+import { type Change, type Storage, sortable, under } from "../src/storage/storage.js";
 import { type Files, ForgetfulDisk } from "./support/forgetful-disk.js";
 import { seeded } from "./support/talk.js";
 

@@ -1,8 +1,8 @@
 import { readFileSync } from "node:fs";
 import { decodeJwt } from "jose";
 import { expect, test } from "vitest";
-import { PublicKey } from "../src/protocol/identity.js";
 import { NetworkMap } from "../src/protocol/netmap.js";
+import { PublicKey } from "../src/protocol/public-key.js";
 
 function read(name: string): Promise<NetworkMap> {
   const file = new URL(`../../../internal/proto/netmap/testdata/${name}`, import.meta.url);

@@ -7,7 +7,7 @@ import { SpansSchema } from "../src/gen/wire_pb.js";
 import type { NetworkMap } from "../src/protocol/netmap.js";
 import { Reads } from "../src/reading/reads.js";
 import { type Progress, Subscriptions } from "../src/reading/subscriptions.js";
-import { MemoryStorage } from "../src/storage/storage.js";
+import { MemoryStorage } from "../src/storage/memory.js";
 
 const mapOf = (epoch: number) => ({ epochOf: () => epoch }) as unknown as NetworkMap;
 

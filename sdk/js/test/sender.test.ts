@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { ShardlineError } from "../src/errors.js";
 import { Code } from "../src/gen/wire_pb.js";
-import type { Terms } from "../src/sending/sender.js";
+import type { Terms } from "../src/sending/decisions.js";
 import { Sending } from "./support/sending.js";
 import { numbered, seeded } from "./support/talk.js";
 

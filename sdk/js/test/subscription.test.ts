@@ -2,7 +2,7 @@ import { expect, test } from "vitest";
 import { Archive } from "../src/device/archive.js";
 import { Writer } from "../src/device/writer.js";
 import { Delivery } from "../src/reading/subscription.js";
-import { MemoryStorage } from "../src/storage/storage.js";
+import { MemoryStorage } from "../src/storage/memory.js";
 
 test("a handler may wait for its own subscription to be ready", async () => {
   const heard: string[] = [];

@@ -1,6 +1,6 @@
 import { ifSound, ShardlineError } from "../errors.js";
-import type { PublicKey } from "../protocol/identity.js";
 import type { NetworkMap } from "../protocol/netmap.js";
+import type { PublicKey } from "../protocol/public-key.js";
 import { Backoff, RETRY_MS } from "../util/backoff.js";
 import type { Link, Target } from "./link.js";
 import { LEAST_HOLD_MS, LONGEST_HOLD_MS, Throttle } from "./throttle.js";

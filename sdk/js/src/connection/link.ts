@@ -1,7 +1,8 @@
 import type { Grant } from "../access/grants.js";
 import { asError, ShardlineError } from "../errors.js";
 import { encodeFrame, FrameReader, type Incoming, type Outgoing } from "../protocol/frames.js";
-import type { Identity, PublicKey } from "../protocol/identity.js";
+import type { Identity } from "../protocol/identity.js";
+import type { PublicKey } from "../protocol/public-key.js";
 import { proofStatement } from "../protocol/statements.js";
 import { type Bytes, equal } from "../util/bytes.js";
 import { Upload } from "./upload.js";

@@ -1,12 +1,13 @@
 import { Grants } from "../access/grants.js";
 import type { Profile } from "../device/profile.js";
-import { asError, fromProblem, ShardlineError } from "../errors.js";
+import { asError, ShardlineError } from "../errors.js";
 import { type Beat, Code, type Problem, type Rejected, Role, type Welcome } from "../gen/wire_pb.js";
 import { PROTOCOL_VERSION } from "../limits.js";
 import type { Settings, State } from "../options.js";
 import type { Incoming } from "../protocol/frames.js";
 import type { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
+import { fromProblem } from "../protocol/problem.js";
 import { view } from "../util/bytes.js";
 import { Dialler } from "./dialler.js";
 import { Link, type LinkOwner } from "./link.js";

@@ -1,7 +1,8 @@
 import { base64url } from "jose";
 import { damagedError, ifSound, isDamage } from "../errors.js";
 import { HASH_BYTES, type Message, Records } from "../protocol/chain.js";
-import { type Cursor, parseId, seqAt } from "../protocol/id.js";
+import type { Place } from "../protocol/cursor.js";
+import { parseId, seqAt } from "../protocol/id.js";
 import { type Change, type Entry, getSpare, type KeyRange, sortable, under } from "../storage/storage.js";
 import { bigEndian, concat, equal, fromUtf8, view } from "../util/bytes.js";
 import { Purger } from "./purger.js";
@@ -19,11 +20,6 @@ const ENTRY_BYTES = 60_000;
 /** More than fit in an entry. */
 const ENTRY_RECORDS = 1024;
 const SEARCHED_MESSAGES = 1000;
-
-/** A cursor, with the chain hash there if it is known. */
-export interface Place extends Cursor {
-  readonly hash?: Uint8Array;
-}
 
 /** What "now" means in a channel that gave no answer, until it has a cursor: all that is stamped from then on. */
 export interface Anchor {

@@ -1,8 +1,9 @@
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { damagedError, ifSound, ShardlineError } from "../errors.js";
 import { type Ticket, TicketSchema } from "../gen/wire_pb.js";
-import { Identity, KEY_BYTES, type PublicKey } from "../protocol/identity.js";
+import { Identity } from "../protocol/identity.js";
 import { NetworkMap } from "../protocol/netmap.js";
+import { KEY_BYTES, type PublicKey } from "../protocol/public-key.js";
 import { getSpare, under } from "../storage/storage.js";
 import { bigEndian, concat, equal, fromUtf8, randomBytes, utf8, view } from "../util/bytes.js";
 import type { Writer } from "./writer.js";

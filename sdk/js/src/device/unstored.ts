@@ -1,5 +1,5 @@
 import type { Records } from "../protocol/chain.js";
-import type { Place } from "./archive.js";
+import type { Place } from "../protocol/cursor.js";
 
 /** One move of a channel's cursor: over the records that follow `after`, or else a jump. */
 export interface Step {

@@ -1,8 +1,9 @@
 import { base64url } from "jose";
 import { SALT_BYTES } from "../limits.js";
 import { bigEndian, concat, fromUtf8, view } from "../util/bytes.js";
-import { type Cursor, epochAt, formatId, ID_BYTES, seqAt, timeAt } from "./id.js";
-import { KEY_BYTES } from "./identity.js";
+import type { Cursor } from "./cursor.js";
+import { epochAt, formatId, ID_BYTES, seqAt, timeAt } from "./id.js";
+import { KEY_BYTES } from "./public-key.js";
 import { sha256 } from "./sha256.js";
 
 // A record is: length of the rest (4) | kind (1) | ID | sender | user's length (1) | user |

@@ -1,42 +1,10 @@
 import { ShardlineError } from "../errors.js";
-import type { Cursor as CursorFrame } from "../gen/wire_pb.js";
-import { checkCount, checkKind } from "../limits.js";
 import { type Bytes, view } from "../util/bytes.js";
 
 // An ID is: Unix milliseconds (48 bits), their fraction (16), home shard (12), epoch (12), seq (40).
 export const ID_BYTES = 16;
 const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const LETTERS = 26;
-
-/** A place in a channel: just after message `seq`. The start is `{ seq: 0, epoch: 0 }`. */
-export interface Cursor {
-  readonly seq: number;
-  readonly epoch: number;
-  /** That message's `time`. It tells the message from one that took its number after a rollback. Only the start has none. */
-  readonly time?: number;
-}
-
-/** The end of a range: it has only lower numbers, and no later time. A rollback gives numbers again, but not times. */
-export interface Bound {
-  readonly seq: number;
-  readonly time?: number;
-}
-
-export function checkCursor({ seq, epoch, time = 0 }: Cursor): void {
-  checkCount("the cursor's seq", seq);
-  checkCount("the cursor's epoch", epoch, 2 ** 32 - 1);
-  checkCount("the cursor's time", time);
-  checkKind("the cursor's time", seq === 0 || time > 0, "its message's, or a rollback could make it skip messages");
-}
-
-/** A cursor as a bridge gave it. */
-export const toCursor = (frame?: CursorFrame): Cursor => ({
-  seq: Number(frame?.seq ?? 0),
-  epoch: frame?.epoch ?? 0,
-  time: Number(frame?.timeMs ?? 0) || undefined,
-});
-
-export const cursorFrame = ({ seq, epoch, time = 0 }: Cursor) => ({ seq: BigInt(seq), epoch, timeMs: BigInt(time) });
 
 export const timeAt = (data: DataView, id: number) => data.getUint32(id) * 2 ** 16 + data.getUint16(id + 4);
 export const shardAt = (data: DataView, id: number) => data.getUint16(id + 8) >> 4;

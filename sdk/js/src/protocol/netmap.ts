@@ -3,7 +3,7 @@ import { ifSound, ShardlineError } from "../errors.js";
 import type { Run as RunFrame, Seal } from "../gen/wire_pb.js";
 import { bigEndian, concat, equal, utf8, view } from "../util/bytes.js";
 import { Run } from "./chain.js";
-import { PublicKey } from "./identity.js";
+import { PublicKey } from "./public-key.js";
 import { sha256 } from "./sha256.js";
 import { provedStatement, sealStatement } from "./statements.js";
 

@@ -1,7 +1,7 @@
 // What keys sign. Each statement begins with its own label, so that a signature serves one purpose.
 import { type Bytes, bigEndian, concat, utf8 } from "../util/bytes.js";
 import type { Run } from "./chain.js";
-import type { PublicKey } from "./identity.js";
+import type { PublicKey } from "./public-key.js";
 import { sha256 } from "./sha256.js";
 
 /** What a sender signs. It is the same in every attempt. */

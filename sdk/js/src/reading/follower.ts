@@ -1,8 +1,10 @@
-import type { Anchor, Place } from "../device/archive.js";
+import type { Anchor } from "../device/archive.js";
 import { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import type { Message, Run } from "../protocol/chain.js";
-import { type Cursor, cursorFrame, firstIdOf, seqAt, toCursor } from "../protocol/id.js";
+import type { Place } from "../protocol/cursor.js";
+import { type Cursor, cursorFrame, toCursor } from "../protocol/cursor.js";
+import { firstIdOf, seqAt } from "../protocol/id.js";
 import { equal, view } from "../util/bytes.js";
 import type { Query } from "./reads.js";
 

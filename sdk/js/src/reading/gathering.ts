@@ -1,7 +1,8 @@
 import type { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import type { Message, Run } from "../protocol/chain.js";
-import { type Cursor, cursorFrame, epochAt, formatId, rehome, seqAt, shardAt, toCursor } from "../protocol/id.js";
+import { type Cursor, cursorFrame, toCursor } from "../protocol/cursor.js";
+import { epochAt, formatId, rehome, seqAt, shardAt } from "../protocol/id.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { equal, view } from "../util/bytes.js";
 import type { Query } from "./reads.js";

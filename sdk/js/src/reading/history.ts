@@ -1,12 +1,14 @@
 import type { Appeal, Review } from "../access/appeal.js";
 import type { Link } from "../connection/link.js";
 import type { Uplink } from "../connection/uplink.js";
-import { fromProblem, ShardlineError } from "../errors.js";
+import { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
-import { type Bound, type Cursor, checkCursor, cursorFrame, firstIdAt, parseId } from "../protocol/id.js";
+import { type Bound, type Cursor, checkCursor, cursorFrame } from "../protocol/cursor.js";
+import { firstIdAt, parseId } from "../protocol/id.js";
 import type { NetworkMap } from "../protocol/netmap.js";
+import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { Deferred } from "../util/deferred.js";
 import { Gathering, type HistoryPage } from "./gathering.js";

@@ -1,9 +1,10 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Link } from "../connection/link.js";
-import { fromProblem, ShardlineError } from "../errors.js";
+import { ShardlineError } from "../errors.js";
 import type { Page, QuerySchema, ReadEnd, Span, Spans } from "../gen/wire_pb.js";
 import type { Run } from "../protocol/chain.js";
 import type { NetworkMap } from "../protocol/netmap.js";
+import { fromProblem } from "../protocol/problem.js";
 import { CreditWindow } from "./window.js";
 
 /** A bridge allows 32 on a link. Each kind gets its own share, so that neither starves the other. */

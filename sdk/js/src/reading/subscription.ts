@@ -1,9 +1,9 @@
-import type { Anchor, Archive, Place } from "../device/archive.js";
+import type { Anchor, Archive } from "../device/archive.js";
 import type { Step } from "../device/unstored.js";
 import type { Series } from "../device/writer.js";
 import { asError, type ShardlineError } from "../errors.js";
 import type { Message, Run } from "../protocol/chain.js";
-import type { Bound, Cursor } from "../protocol/id.js";
+import type { Bound, Cursor, Place } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
 import type { Sink, Start } from "./follower.js";
 

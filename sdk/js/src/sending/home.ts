@@ -1,15 +1,30 @@
-import { fromProblem, ShardlineError } from "../errors.js";
+import { ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
+import { fromProblem } from "../protocol/problem.js";
 import type { Draft } from "../protocol/statements.js";
+import type { Decisions, Moment } from "./decisions.js";
 import { type Attempt, inDoubt, type Lane, oldest, type Slot, settled } from "./lane.js";
 import { ACK_ROUND_TRIPS, bytesOf, FARTHEST_MS, LEAST_FLIGHT_BYTES, Pace } from "./pace.js";
-import type { Moment, Sender } from "./sender.js";
 
 const ATTEMPT_LIFE_MS = 15_000;
 /** For a post that its link may not carry in that time. A home allows 30 s. */
 const LONGEST_LIFE_MS = 28_000;
 /** A post's oldest unanswered attempts are forgotten beyond this many. */
 const MAX_OPEN_ATTEMPTS = 32;
+
+/** What the homes share: the numbering of attempts, and the room on the links. */
+export interface Traffic<T extends Draft, L> {
+  readonly out: Decisions<T, L>;
+  readonly attempts: Map<number, Attempt<T>>;
+  readonly boot: bigint;
+  readonly scouting: number;
+  lastAttempt: number;
+  beganAt?: number;
+  flying: number;
+  takeTurn(home: Home<T, L>, link: L, moment: Moment<L>): boolean;
+  queuedUntil(made: Attempt<T>): number;
+  close(made: Attempt<T>, maybeSaved: boolean): void;
+}
 /**
  * A stalled home has one post in flight, since the silence may be a queue that repeats would lengthen.
  * A far client has up to this, since the others would lose a round trip of up to FARTHEST_MS.
@@ -72,7 +87,7 @@ export class Home<T extends Draft, L> {
   private clockMs = Infinity;
 
   constructor(
-    private readonly sender: Sender<T, L>,
+    private readonly sender: Traffic<T, L>,
     readonly epoch: number,
   ) {}
 

@@ -7,13 +7,15 @@ import { closedError, maybeSavedError, ShardlineError } from "../errors.js";
 import { type Ack, Code, type Problem } from "../gen/wire_pb.js";
 import { checkKind, checkName, MAX_PAYLOAD_BYTES } from "../limits.js";
 import { epochAt, formatId, parseId, seqAt, timeAt } from "../protocol/id.js";
-import type { Identity, PublicKey } from "../protocol/identity.js";
+import type { Identity } from "../protocol/identity.js";
+import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { Deferred } from "../util/deferred.js";
+import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
-import { type Decisions, type Moment, Sender, type Terms } from "./sender.js";
+import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
 const MAX_BYTES = 64 << 20;

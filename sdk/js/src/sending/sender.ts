@@ -1,51 +1,14 @@
-import type { Review } from "../access/appeal.js";
 import type { ShardlineError } from "../errors.js";
 import type { Ack } from "../gen/wire_pb.js";
 import type { Draft } from "../protocol/statements.js";
 import { randomBytes, view } from "../util/bytes.js";
-import { Home } from "./home.js";
-import { type Attempt, type Behind, Lane } from "./lane.js";
+import type { Decisions, Moment } from "./decisions.js";
+import { Home, type Traffic } from "./home.js";
+import { type Attempt, Lane } from "./lane.js";
 import { bytesOf, LEAST_FLIGHT_BYTES, MAX_WINDOW_BYTES } from "./pace.js";
 
 /** Keeps the attempts to all homes inside a bridge's bound for a link. */
 const ALL_FLIGHT_BYTES = 2 * MAX_WINDOW_BYTES;
-
-/** The terms on which the home may save an attempt. */
-export interface Terms {
-  attempt: bigint;
-  epoch: number;
-  expiresMs: bigint;
-  inDoubt: boolean;
-  behind?: Behind;
-  /** With these the home keeps the attempts of the user's earlier runs from landing behind this run's posts. */
-  boot: bigint;
-  ageMs: bigint;
-  madeMs: bigint;
-}
-
-/** What a sender needs to know of the bridges at one moment. It only compares links. */
-export interface Moment<L> {
-  now: number;
-  networkMs: number;
-  rttMs: number;
-  primary?: L;
-  standby?: L;
-  /** Until when a large frame counts as still on its way to a bridge. */
-  uploadingUntil: number;
-  /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */
-  roomOn(link: L, paced: number): number;
-  /** How long further bytes would take to cross a link that has lately been slow, and else 0. */
-  crossingMs(link: L, bytes: number): number;
-}
-
-/** What a sender has decided. */
-export interface Decisions<T, L> {
-  /** Sends one attempt, and returns what its problems are to pass through. */
-  attempt(post: T, terms: Terms, link: L): Review;
-  saved(post: T, ack: Ack): void;
-  waiting(post: T, error: ShardlineError): void;
-  failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
-}
 
 export type HomeOf = (channel: string) => { shard: number; epoch: number };
 
@@ -56,7 +19,7 @@ export type HomeOf = (channel: string) => { shard: number; epoch: number };
  * The Go peer's outbox is the same machine, and both must replay its transcripts. They differ in how
  * a post ends: where that one refuses a send or gives it up, this one tells the app and goes on.
  */
-export class Sender<T extends Draft, L> {
+export class Sender<T extends Draft, L> implements Traffic<T, L> {
   /** Those that await an answer. */
   readonly attempts = new Map<number, Attempt<T>>();
   lastAttempt = 0;

@@ -1,5 +1,4 @@
 import { isDamage } from "../errors.js";
-import { SortedMap } from "./sorted-map.js";
 
 /** Keys from `from` up to but not including `to`. Keys are ASCII. */
 export interface KeyRange {
@@ -45,25 +44,3 @@ export const sortable = (count: number): string => String(count).padStart(16, "0
 /** The keys that a change takes out. */
 export const clearedBy = (change: Exclude<Change, { put: string }>): KeyRange =>
   "clear" in change ? change.clear : { from: change.remove, to: `${change.remove}\0` };
-
-/** Storage that lasts as long as the object does. */
-export class MemoryStorage implements Storage {
-  private readonly values = new SortedMap<Uint8Array>();
-
-  async get(key: string): Promise<Uint8Array | undefined> {
-    return this.values.get(key);
-  }
-
-  async last(range: KeyRange, limit: number): Promise<Entry[]> {
-    return this.values.last(range, limit);
-  }
-
-  async write(changes: readonly Change[], _sync?: boolean): Promise<void> {
-    for (const change of changes) {
-      if ("put" in change) this.values.set(change.put, change.value);
-      else this.values.clear(clearedBy(change));
-    }
-  }
-
-  async close(): Promise<void> {}
-}

@@ -1,6 +1,7 @@
 import type { Query, Send } from "../../src/gen/wire_pb.js";
 import { Run } from "../../src/protocol/chain.js";
-import { type Cursor, cursorFrame, formatId, seqAt, shardAt, timeAt, toCursor } from "../../src/protocol/id.js";
+import { type Cursor, cursorFrame, toCursor } from "../../src/protocol/cursor.js";
+import { formatId, seqAt, shardAt, timeAt } from "../../src/protocol/id.js";
 import { bigEndian, concat, utf8, view } from "../../src/util/bytes.js";
 
 interface Saved extends Required<Cursor> {

@@ -4,13 +4,14 @@ import type { Send } from "../../src/gen/wire_pb.js";
 import { Client, type Options, type SocketClass } from "../../src/index.js";
 import { SALT_BYTES } from "../../src/limits.js";
 import type { Run } from "../../src/protocol/chain.js";
-import { PublicKey } from "../../src/protocol/identity.js";
 import { NetworkMap } from "../../src/protocol/netmap.js";
+import { PublicKey } from "../../src/protocol/public-key.js";
 import { sealStatement } from "../../src/protocol/statements.js";
 import { utf8, view } from "../../src/util/bytes.js";
 import type { Fault, Stage } from "../support/one-fault.js";
 import { Log } from "./log.js";
 import { BRIDGES, outageMs, SEATS } from "./outages.js";
+// biome-ignore lint/suspicious/noImportCycles: only the model's type goes the other way.
 import { Session } from "./session.js";
 import { ModelSocket, Way } from "./socket.js";
 import { inVirtualTime } from "./time.js";

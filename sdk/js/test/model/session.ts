@@ -1,6 +1,7 @@
 import { decodeJwt } from "jose";
 import { Code, type Read, Role, type Send } from "../../src/gen/wire_pb.js";
 import type { Incoming } from "../../src/protocol/frames.js";
+// biome-ignore lint/suspicious/noImportCycles: a session is a part of the model, and sees all of it.
 import type { Model } from "./model.js";
 import { SEATS } from "./outages.js";
 import type { FarEnd, ModelSocket } from "./socket.js";

@@ -2,7 +2,8 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { create } from "@bufbuild/protobuf";
 import { AckSchema } from "../../src/gen/wire_pb.js";
 import type { Draft } from "../../src/protocol/statements.js";
-import { type Decisions, type Moment, Sender, type Terms } from "../../src/sending/sender.js";
+import type { Decisions, Moment, Terms } from "../../src/sending/decisions.js";
+import { Sender } from "../../src/sending/sender.js";
 
 type Hooks = Partial<Omit<Decisions<Draft, number>, "attempt">> & {
   attempt(post: Draft, terms: Terms, link: number): void;

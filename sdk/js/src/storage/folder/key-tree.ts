@@ -1,6 +1,7 @@
 import { rank } from "../sorted-map.js";
 import type { KeyRange } from "../storage.js";
-import { byKey, type Item, type LogIndex, oldestOf, type Spot, weightOf } from "./log-index.js";
+import { byKey, type LogIndex, oldestOf, weightOf } from "./log-index.js";
+import type { Item, Page, Spot } from "./log-item.js";
 import type { RangeSet } from "./range-set.js";
 
 /** Above every key, since keys are ASCII. */
@@ -9,9 +10,6 @@ const END = "\uffff";
 const SMALL_BYTES = 4096;
 /** A change of head reads at most this many pages for values to move. */
 const MOVE_PAGES = 1024;
-
-/** Items in the order of their keys: all values, or all pages. */
-export type Page = readonly Item[];
 
 type Save = (page: Page) => Promise<Spot>;
 

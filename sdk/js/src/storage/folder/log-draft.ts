@@ -1,9 +1,8 @@
 import { type FileHandle, open } from "node:fs/promises";
 import { crc32 } from "node:zlib";
-import type { Page } from "./key-tree.js";
 import { LogFile, withFile, writeAt } from "./log-file.js";
 import { encodeFrame, encodePage, HEAP_AT, type Lineage } from "./log-format.js";
-import type { Spot } from "./log-index.js";
+import type { Page, Spot } from "./log-item.js";
 
 const BUFFER_BYTES = 1 << 20;
 

@@ -2,11 +2,12 @@ import { open, readdir, rename, rm, statfs } from "node:fs/promises";
 import { join } from "node:path";
 import { damagedError, isDamage } from "../../errors.js";
 import type { Change, Entry, KeyRange } from "../storage.js";
-import { KeyTree, type Page } from "./key-tree.js";
+import { KeyTree } from "./key-tree.js";
 import { LogDraft } from "./log-draft.js";
 import { LogFile, sourceOf, syncFolder, withFile } from "./log-file.js";
 import { type Batch, LogDecoder, type Sealed } from "./log-format.js";
-import { CHANGE_BYTES, type Item, LogIndex, oldestOf, weightOf } from "./log-index.js";
+import { CHANGE_BYTES, LogIndex, oldestOf, weightOf } from "./log-index.js";
+import type { Item, Page } from "./log-item.js";
 import { LogReader } from "./log-reader.js";
 
 const HEAD = "log";

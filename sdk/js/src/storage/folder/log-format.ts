@@ -3,7 +3,7 @@ import { crc32, deflateRawSync, inflateRawSync } from "node:zlib";
 import { damagedError, ShardlineError } from "../../errors.js";
 import { bigEndian, concat, equal, randomBytes, utf8 } from "../../util/bytes.js";
 import type { Change } from "../storage.js";
-import type { Page } from "./key-tree.js";
+import type { Page } from "./log-item.js";
 
 // log:   signature (8) | salt (4) | mark | the heap's end (8) | heap | batches
 // mark:  the log's length at its last sync (8) | CRC-32 (4)

@@ -2,25 +2,11 @@ import { crc32 } from "node:zlib";
 import { SortedMap } from "../sorted-map.js";
 import { clearedBy } from "../storage.js";
 import type { Batch } from "./log-format.js";
+import type { Item } from "./log-item.js";
 import { RangeSet } from "./range-set.js";
 
 /** About what a batch spends on a change, besides its key and value. */
 export const CHANGE_BYTES = 32;
-
-/** Where some bytes lie. */
-export interface Spot {
-  readonly log: number;
-  readonly at: number;
-  readonly length: number;
-  readonly crc: number;
-}
-
-/** A key's value, or a page of the `KeyTree` under its first key. */
-export interface Item extends Spot {
-  readonly key: string;
-  /** Set for a page: the weight of the values below it, and the oldest log that holds one. No page below it is older. */
-  readonly below?: { readonly weight: number; readonly oldest: number };
-}
 
 export const byKey = (a: Item, b: Item) => (a.key < b.key ? -1 : 1);
 

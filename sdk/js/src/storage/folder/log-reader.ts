@@ -1,10 +1,9 @@
 import { type FileHandle, open } from "node:fs/promises";
 import { crc32 } from "node:zlib";
 import { damagedError } from "../../errors.js";
-import type { Page } from "./key-tree.js";
 import { READ_AHEAD_BYTES, readAt } from "./log-file.js";
 import { decodePage } from "./log-format.js";
-import type { Spot } from "./log-index.js";
+import type { Page, Spot } from "./log-item.js";
 
 const OPEN_FILES = 16;
 const CACHED_PAGES = 256;

@@ -1,0 +1,41 @@
+import type { Review } from "../access/appeal.js";
+import type { ShardlineError } from "../errors.js";
+import type { Ack } from "../gen/wire_pb.js";
+import type { Behind } from "./lane.js";
+
+/** The terms on which the home may save an attempt. */
+export interface Terms {
+  attempt: bigint;
+  epoch: number;
+  expiresMs: bigint;
+  inDoubt: boolean;
+  behind?: Behind;
+  /** With these the home keeps the attempts of the user's earlier runs from landing behind this run's posts. */
+  boot: bigint;
+  ageMs: bigint;
+  madeMs: bigint;
+}
+
+/** What a sender needs to know of the bridges at one moment. It only compares links. */
+export interface Moment<L> {
+  now: number;
+  networkMs: number;
+  rttMs: number;
+  primary?: L;
+  standby?: L;
+  /** Until when a large frame counts as still on its way to a bridge. */
+  uploadingUntil: number;
+  /** The bytes that may still be written to a link, where a home's own pace bounds `paced` of those that wait. */
+  roomOn(link: L, paced: number): number;
+  /** How long further bytes would take to cross a link that has lately been slow, and else 0. */
+  crossingMs(link: L, bytes: number): number;
+}
+
+/** What a sender has decided. */
+export interface Decisions<T, L> {
+  /** Sends one attempt, and returns what its problems are to pass through. */
+  attempt(post: T, terms: Terms, link: L): Review;
+  saved(post: T, ack: Ack): void;
+  waiting(post: T, error: ShardlineError): void;
+  failed(post: T, error: ShardlineError, maybeSaved: boolean): void;
+}
