@@ -136,10 +136,12 @@ type Batch struct {
 	// Set only in entries of releases up to 0.3.0, where it keeps every seat from looking the send keys up.
 	KeysUnused bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
 	// As in Progress, while retention is on.
-	Aged          uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
-	SlowSince     uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
-	Lag           uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
-	LagSince      uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
+	Aged      uint64 `protobuf:"fixed64,5,opt,name=aged,proto3" json:"aged,omitempty"`
+	SlowSince uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
+	Lag       uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
+	LagSince  uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
+	// The places of the sends whose text a former seat has purged. Their payloads are erased records.
+	Erased        []uint32 `protobuf:"varint,70,rep,packed,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *Batch) GetLagSince() uint64 {
 		return x.LagSince
 	}
 	return 0
+}
+
+func (x *Batch) GetErased() []uint32 {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
 }
 
 // How far the log has been applied.
@@ -608,6 +617,111 @@ func (x *Tenure) GetSuperseded() uint64 {
 	return 0
 }
 
+// One member of a shard's set of deletions. See apply.Tombstone.
+type Tombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Deletion      []byte                 `protobuf:"bytes,3,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tombstone) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Tombstone) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *Tombstone) GetDeletion() []byte {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+type Tombstones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Tombstone           `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstones) Reset() {
+	*x = Tombstones{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstones) ProtoMessage() {}
+
+func (x *Tombstones) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
+func (*Tombstones) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Tombstones) GetAll() []*Tombstone {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
 type Packet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -621,6 +735,7 @@ type Packet struct {
 	//	*Packet_Stored
 	//	*Packet_Mend
 	//	*Packet_Pairs
+	//	*Packet_Merge
 	//	*Packet_Copy
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -629,7 +744,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +756,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +769,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -743,6 +858,15 @@ func (x *Packet) GetPairs() *Pairs {
 	return nil
 }
 
+func (x *Packet) GetMerge() *Merge {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Merge); ok {
+			return x.Merge
+		}
+	}
+	return nil
+}
+
 func (x *Packet) GetCopy() *Copy {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Copy); ok {
@@ -793,6 +917,11 @@ type Packet_Pairs struct {
 	Pairs *Pairs `protobuf:"bytes,9,opt,name=pairs,proto3,oneof"`
 }
 
+type Packet_Merge struct {
+	// Between any two bridges, on a link of its own. Each is answered by another.
+	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
+}
+
 type Packet_Copy struct {
 	// Answers Mend.only_copy.
 	Copy *Copy `protobuf:"bytes,20,opt,name=copy,proto3,oneof"`
@@ -813,6 +942,8 @@ func (*Packet_Stored) isPacket_Kind() {}
 func (*Packet_Mend) isPacket_Kind() {}
 
 func (*Packet_Pairs) isPacket_Kind() {}
+
+func (*Packet_Merge) isPacket_Kind() {}
 
 func (*Packet_Copy) isPacket_Kind() {}
 
@@ -840,7 +971,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +983,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +996,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -942,7 +1073,7 @@ type Returned struct {
 
 func (x *Returned) Reset() {
 	*x = Returned{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1085,7 @@ func (x *Returned) String() string {
 func (*Returned) ProtoMessage() {}
 
 func (x *Returned) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1098,7 @@ func (x *Returned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Returned.ProtoReflect.Descriptor instead.
 func (*Returned) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Returned) GetEpoch() uint32 {
@@ -984,6 +1115,87 @@ func (x *Returned) GetDeletions() *Pairs {
 	return nil
 }
 
+// One turn in the merging of two bridges' sets of deletions. Each bridge keeps its set in the order in which it learnt them.
+type Merge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's epoch in the sender's map.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// That epoch's cutoff, if the sender has a seat in it.
+	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// The place in the receiver's set through which the sender has it all.
+	Have []byte `protobuf:"bytes,3,opt,name=have,proto3" json:"have,omitempty"`
+	// The next of the sender's set, and the place that they reach. Without a place there are no more.
+	Tombstones    *Tombstones `protobuf:"bytes,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Through       []byte      `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Merge) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Merge) GetCutoff() uint64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Merge) GetHave() []byte {
+	if x != nil {
+		return x.Have
+	}
+	return nil
+}
+
+func (x *Merge) GetTombstones() *Tombstones {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *Merge) GetThrough() []byte {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
 // Keys of the store in order, and their values.
 type Pairs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -995,7 +1207,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1219,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1232,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1078,7 +1290,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1302,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1315,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1329,7 +1541,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1553,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1566,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1414,7 +1626,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1638,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1651,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1553,7 +1765,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1777,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1790,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -1625,7 +1837,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1849,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1862,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1697,7 +1909,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1921,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1934,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1743,7 +1955,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1967,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1980,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -1789,7 +2001,7 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xce\x01\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xe6\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
@@ -1801,7 +2013,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12\x10\n" +
 	"\x03lag\x18\n" +
 	" \x01(\x06R\x03lag\x12\x1b\n" +
-	"\tlag_since\x18\v \x01(\x06R\blagSince\"\xf0\x01\n" +
+	"\tlag_since\x18\v \x01(\x06R\blagSince\x12\x16\n" +
+	"\x06erased\x18F \x03(\rR\x06erased\"\xf0\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1841,7 +2054,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\factive_since\x18\x04 \x01(\x04R\vactiveSince\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\x04R\n" +
-	"superseded\"\xb7\x03\n" +
+	"superseded\"[\n" +
+	"\tTombstone\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1a\n" +
+	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
+	"\n" +
+	"Tombstones\x12.\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xe9\x03\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -1851,7 +2071,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03end\x12\x18\n" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
-	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12-\n" +
+	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x120\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12-\n" +
 	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
 	"\x04kind\"\xb5\x02\n" +
 	"\x04Mend\x12\x14\n" +
@@ -1868,7 +2089,15 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x10_deletions_after\"X\n" +
 	"\bReturned\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x126\n" +
-	"\tdeletions\x18\x02 \x01(\v2\x18.shardline.save.v1.PairsR\tdeletions\"3\n" +
+	"\tdeletions\x18\x02 \x01(\v2\x18.shardline.save.v1.PairsR\tdeletions\"\xa2\x01\n" +
+	"\x05Merge\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
+	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
+	"\x04have\x18\x03 \x01(\fR\x04have\x12=\n" +
+	"\n" +
+	"tombstones\x18\x04 \x01(\v2\x1d.shardline.save.v1.TombstonesR\n" +
+	"tombstones\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\"\xca\x05\n" +
@@ -1967,53 +2196,59 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),     // 0: shardline.save.v1.Fitness
-	(Space)(0),       // 1: shardline.save.v1.Space
-	(*Batch)(nil),    // 2: shardline.save.v1.Batch
-	(*Progress)(nil), // 3: shardline.save.v1.Progress
-	(*End)(nil),      // 4: shardline.save.v1.End
-	(*Hard)(nil),     // 5: shardline.save.v1.Hard
-	(*Tenure)(nil),   // 6: shardline.save.v1.Tenure
-	(*Packet)(nil),   // 7: shardline.save.v1.Packet
-	(*Mend)(nil),     // 8: shardline.save.v1.Mend
-	(*Returned)(nil), // 9: shardline.save.v1.Returned
-	(*Pairs)(nil),    // 10: shardline.save.v1.Pairs
-	(*Envelope)(nil), // 11: shardline.save.v1.Envelope
-	(*Call)(nil),     // 12: shardline.save.v1.Call
-	(*Answer)(nil),   // 13: shardline.save.v1.Answer
-	(*Copy)(nil),     // 14: shardline.save.v1.Copy
-	(*Mark)(nil),     // 15: shardline.save.v1.Mark
-	(*Marks)(nil),    // 16: shardline.save.v1.Marks
-	(*Manifest)(nil), // 17: shardline.save.v1.Manifest
+	(Fitness)(0),       // 0: shardline.save.v1.Fitness
+	(Space)(0),         // 1: shardline.save.v1.Space
+	(*Batch)(nil),      // 2: shardline.save.v1.Batch
+	(*Progress)(nil),   // 3: shardline.save.v1.Progress
+	(*End)(nil),        // 4: shardline.save.v1.End
+	(*Hard)(nil),       // 5: shardline.save.v1.Hard
+	(*Tenure)(nil),     // 6: shardline.save.v1.Tenure
+	(*Tombstone)(nil),  // 7: shardline.save.v1.Tombstone
+	(*Tombstones)(nil), // 8: shardline.save.v1.Tombstones
+	(*Packet)(nil),     // 9: shardline.save.v1.Packet
+	(*Mend)(nil),       // 10: shardline.save.v1.Mend
+	(*Returned)(nil),   // 11: shardline.save.v1.Returned
+	(*Merge)(nil),      // 12: shardline.save.v1.Merge
+	(*Pairs)(nil),      // 13: shardline.save.v1.Pairs
+	(*Envelope)(nil),   // 14: shardline.save.v1.Envelope
+	(*Call)(nil),       // 15: shardline.save.v1.Call
+	(*Answer)(nil),     // 16: shardline.save.v1.Answer
+	(*Copy)(nil),       // 17: shardline.save.v1.Copy
+	(*Mark)(nil),       // 18: shardline.save.v1.Mark
+	(*Marks)(nil),      // 19: shardline.save.v1.Marks
+	(*Manifest)(nil),   // 20: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	4,  // 0: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
 	6,  // 1: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	11, // 2: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	11, // 3: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	16, // 4: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	3,  // 5: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	8,  // 6: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	10, // 7: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	14, // 8: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
-	9,  // 9: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
-	10, // 10: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
-	0,  // 11: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 12: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	12, // 13: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	13, // 14: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	6,  // 15: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	14, // 16: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	15, // 17: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 18: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	15, // 19: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 2: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
+	14, // 3: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	14, // 4: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	19, // 5: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	3,  // 6: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	10, // 7: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	13, // 8: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	12, // 9: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	17, // 10: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
+	11, // 11: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
+	13, // 12: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
+	8,  // 13: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 14: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 15: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	15, // 16: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	16, // 17: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	6,  // 18: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	17, // 19: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	18, // 20: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 21: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	18, // 22: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2021,7 +2256,7 @@ func file_home_replica_savepb_save_proto_init() {
 	if File_home_replica_savepb_save_proto != nil {
 		return
 	}
-	file_home_replica_savepb_save_proto_msgTypes[5].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[7].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
@@ -2030,10 +2265,11 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Stored)(nil),
 		(*Packet_Mend)(nil),
 		(*Packet_Pairs)(nil),
+		(*Packet_Merge)(nil),
 		(*Packet_Copy)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[6].OneofWrappers = []any{}
-	file_home_replica_savepb_save_proto_msgTypes[9].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[8].OneofWrappers = []any{}
+	file_home_replica_savepb_save_proto_msgTypes[12].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -2047,7 +2283,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
