@@ -2,14 +2,14 @@ package httpapi
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"os"
-	"regexp"
 	"time"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/shardline/shardline"
 )
@@ -59,21 +59,9 @@ func readJSON(w http.ResponseWriter, r *http.Request, into any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
+	// Unlike encoding/json, this refuses a name that repeats or has another case, and half of a character.
+	if err := json.Unmarshal(body, into, json.RejectUnknownMembers(true)); err != nil {
 		return problemf(CodeInvalid, "the body is not the JSON that this request takes: %.200v", err)
-	}
-	if decoder.InputOffset() != int64(len(body)) {
-		return problemf(CodeInvalid, "the body goes on after its JSON value")
-	}
-	for _, escape := range jsonEscape.FindAllSubmatch(body, -1) {
-		if half := escape[1]; half != nil {
-			return problemf(CodeInvalid, `the body has \%s, which is half of a character`, half)
-		}
 	}
 	return nil
 }
-
-// jsonEscape captures a lone surrogate, which encoding/json would turn into another name's U+FFFD.
-var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|\\)`)

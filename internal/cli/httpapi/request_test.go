@@ -60,7 +60,10 @@ func TestABodyIsNeverTakenToMeanSomethingElse(t *testing.T) {
 
 func TestHeadsNeedsItsList(t *testing.T) {
 	server := attachedServer(t)
-	for body, want := range map[string]int{`{}`: http.StatusBadRequest, `null`: http.StatusBadRequest, `{"channels":[]}`: http.StatusOK} {
+	for body, want := range map[string]int{
+		`{}`: http.StatusBadRequest, `null`: http.StatusBadRequest, `{"channels":[]}`: http.StatusOK,
+		`{"channels":["a"],"channels":[]}`: http.StatusBadRequest, `{"channels":["a"],"Channels":[]}`: http.StatusBadRequest,
+	} {
 		if answer := call(t, server, "POST /v1/heads", body); answer.Code != want {
 			t.Errorf("%s: %d %s", body, answer.Code, answer.Body)
 		}

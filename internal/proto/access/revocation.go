@@ -56,7 +56,7 @@ func (r revocation) sign(issuer ed25519.PrivateKey) (string, error) {
 // ParseRevocation checks that one of the map's issuers signed a revocation.
 func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, error) {
 	var claims revocation
-	_, err := verify(token, m, &claims, &claims.RegisteredClaims)
+	_, err := verify(token, m, &claims)
 	switch {
 	case err != nil:
 	case !claims.Revoke:

@@ -1,8 +1,6 @@
 package access
 
 import (
-	"encoding/json"
-	"errors"
 	"slices"
 	"strings"
 )
@@ -22,22 +20,6 @@ type Scope struct {
 
 // Names is a list in a scope.
 type Names []string
-
-// UnmarshalJSON refuses null as an entry, which would otherwise be read as the prefix of every channel.
-func (n *Names) UnmarshalJSON(text []byte) error {
-	var entries []*string
-	if err := json.Unmarshal(text, &entries); err != nil {
-		return err
-	}
-	*n = nil
-	for _, entry := range entries {
-		if entry == nil {
-			return errors.New("a list of channels, prefixes or members has a null in it")
-		}
-		*n = append(*n, *entry)
-	}
-	return nil
-}
 
 // Everything returns the scope of all channels.
 func Everything() Scope { return Scope{Prefixes: []string{""}} }

@@ -2,13 +2,14 @@ package access
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -32,17 +33,17 @@ func Tag(token string) string {
 }
 
 // verify finds a token's issuer, and only then decodes it.
-func verify(token string, m *netmap.Map, claims any, registered *jwt.RegisteredClaims) (issuer identity.Key, err error) {
+func verify(token string, m *netmap.Map, claims any) (issuer identity.Key, err error) {
 	token = strings.TrimSpace(token)
 	i := slices.IndexFunc(m.Issuers, func(issuer identity.Key) bool { return issuer.SignedToken(token) })
 	if i < 0 {
 		return issuer, ErrUnknownIssuer
 	}
 	var header struct {
-		Algorithm string          `json:"alg"`
-		Critical  json.RawMessage `json:"crit"`
+		Algorithm string         `json:"alg"`
+		Critical  jsontext.Value `json:"crit"`
 	}
-	switch err = decode(token, &header, claims, registered); {
+	switch err = decode(token, &header, claims); {
 	case err != nil:
 	case header.Algorithm != "EdDSA" && header.Algorithm != "Ed25519":
 		err = fmt.Errorf("its alg is %.20q, not EdDSA or Ed25519", header.Algorithm)
@@ -52,24 +53,22 @@ func verify(token string, m *netmap.Map, claims any, registered *jwt.RegisteredC
 	return m.Issuers[i], err
 }
 
-// decode reads a JWT's header and claims, of which registered is a part. The JWT library knows the name
+// decode reads a JWT's header and claims. The JWT library knows the name
 // Ed25519 only if told so for the whole process, which may be an app's.
-func decode(token string, header, claims any, registered *jwt.RegisteredClaims) error {
+func decode(token string, header, claims any) error {
 	parts := strings.SplitN(strings.TrimSpace(token), ".", 3)
 	if len(parts) < 3 {
 		return errors.New("it is not a JWT")
 	}
-	var lossy lossyClaims
-	for i, into := range []any{header, claims, &lossy} {
-		text, err := base64.RawURLEncoding.DecodeString(parts[min(i, 1)])
+	for i, into := range []any{header, claims} {
+		text, err := base64.RawURLEncoding.DecodeString(parts[i])
 		if err == nil {
-			err = json.Unmarshal(text, into)
+			err = json.Unmarshal(text, into, claimRules)
 		}
 		if err != nil {
 			return fmt.Errorf("it is malformed: %w", err)
 		}
 	}
-	lossy.correct(registered)
 	return nil
 }
 
