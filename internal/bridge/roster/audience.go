@@ -1,5 +1,7 @@
 package roster
 
+import "github.com/shardline/shardline/internal/proto/wire"
+
 // Peers returns how many have this bridge as their primary.
 func (r *Roster) Peers() (peers int) {
 	for _, count := range r.counts {
@@ -7,10 +9,6 @@ func (r *Roster) Peers() (peers int) {
 	}
 	return peers
 }
-
-// countedEach is how many memberships of one user, over all its devices, count in audiences. Homes throttle
-// by those, so a few accounts that join everything must not pass for a crowd.
-const countedEach = 64
 
 // Audience returns how many of the bridge's peers count as a channel's members.
 func (r *Roster) Audience(channel string) int {
@@ -20,19 +18,74 @@ func (r *Roster) Audience(channel string) int {
 	return 0
 }
 
-func (r *Roster) enterAudience(m *membership) {
-	counted := r.count(m.peer.Shard).counted
-	if m.counted = counted[m.peer.user] < countedEach; m.counted {
-		counted[m.peer.user]++
-		m.topic.audience++
-	}
+// mostDevices is the most that one user counts for in a channel. All its channels share what is over one.
+const mostDevices = 64
+
+// audiences counts the members by which homes throttle channels. A user counts once in each of its channels,
+// up to as many as one device may join. Its further devices count only a little, so that a few accounts
+// which join everything from everywhere do not pass for a crowd.
+type audiences struct {
+	users     map[string]*listener
+	presences map[presenceKey]presence
 }
 
-func (r *Roster) leaveAudience(m *membership) {
-	if counted := r.count(m.peer.Shard).counted; m.counted {
-		m.topic.audience--
-		if counted[m.peer.user]--; counted[m.peer.user] == 0 {
-			delete(counted, m.peer.user)
+// listener is a user that has memberships. It counts in so many channels, and so many extra times.
+type listener struct{ memberships, channels, extras int }
+
+type presenceKey struct {
+	user  *listener
+	topic *topic
+}
+
+// presence is a user's devices in a channel, and how many of them count.
+type presence struct{ devices, counted int32 }
+
+func newAudiences() audiences {
+	return audiences{users: map[string]*listener{}, presences: map[presenceKey]presence{}}
+}
+
+func (a *audiences) enter(name string, t *topic) {
+	user := a.users[name]
+	if user == nil {
+		user = &listener{}
+		a.users[name] = user
+	}
+	p := a.presences[presenceKey{user, t}]
+	user.memberships++
+	p.devices++
+	used, most := &user.extras, mostDevices-1
+	if p.counted == 0 {
+		used, most = &user.channels, wire.MaxChannels
+	}
+	if *used < most {
+		*used++
+		p.counted++
+		t.audience++
+	}
+	a.presences[presenceKey{user, t}] = p
+}
+
+// leave takes an uncounted device first, whichever has really left.
+func (a *audiences) leave(name string, t *topic) {
+	user := a.users[name]
+	key := presenceKey{user, t}
+	p := a.presences[key]
+	user.memberships--
+	p.devices--
+	if p.counted > p.devices {
+		p.counted--
+		t.audience--
+		if p.counted == 0 {
+			user.channels--
+		} else {
+			user.extras--
 		}
+	}
+	a.presences[key] = p
+	if p.devices == 0 {
+		delete(a.presences, key)
+	}
+	if user.memberships == 0 {
+		delete(a.users, name)
 	}
 }
