@@ -1,10 +1,7 @@
 package bridge
 
 import (
-	"cmp"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/bans"
@@ -23,8 +20,9 @@ const (
 // recallBans comes before any link, and returns for each file the bans that only the other has.
 func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 	b.bans.fetched, b.bans.vouching, b.bans.whole = access.Bridges{b.name: true}, access.Bridges{}, access.Bridges{}
-	if b.bans.files = []banfile.File{banfile.In(cmp.Or(b.config.FS, vfs.Default), b.config.Dir)}; b.config.BansFile.Path != "" {
-		b.bans.files = append(b.bans.files, b.config.BansFile)
+	b.bans.files = []banfile.File{banfile.In(b.notes.disk, b.config.Dir)}
+	if b.notes.outsidePath(banfile.Name) != "" {
+		b.bans.files = append(b.bans.files, banfile.Beside(b.notes.outside))
 	}
 	// Those releases marked no file as complete.
 	b.bans.vouching[b.name] = store.PredatesEpochs(b.bans.files[0].FS, b.config.Dir)
@@ -35,7 +33,8 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 		if err != nil {
 			b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
 		}
-		b.bans.vouching[b.name] = b.bans.vouching[b.name] || complete
+		// Its word counts for the newest map too.
+		b.bans.vouching[b.name] = b.bans.vouching[b.name] || complete && (b.recalled.inside || b.recalled.outside)
 		held[i].Add(stored, 0)
 		all = append(all, b.roster.Ban(0, stored)...)
 	}

@@ -50,6 +50,9 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 	var busy sync.Map
 	tend := sync.OnceFunc(func() { b.hub.Go(b.tendBanFiles) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {
+		if !b.caughtUp.Load() && b.heardFromMost() {
+			b.catchUp()
+		}
 		others, gap := b.nextToCompare(turn)
 		for _, other := range others {
 			if _, already := busy.LoadOrStore(other, true); !already && other != b.name {
@@ -105,7 +108,7 @@ func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 	// Its fellows may have missed what it has lost. But a new or forced shard may have nobody else to hear from.
 	anew := slices.ContainsFunc(m.ShardsOf(b.name), func(shard uint32) bool { return !m.Shards[shard].Begun() })
 	b.bans.vouching[b.name] = b.bans.vouching[b.name] || known && anew
-	b.bans.inStep.Store(known && (b.bans.vouching.Most(m) || b.bans.fetched.All(m)))
+	b.bans.inStep.Store(known && b.caughtUp.Load() && (b.bans.vouching.Most(m) || b.bans.fetched.All(m)))
 	b.bans.vouching[b.name] = b.bans.vouching[b.name] || b.bans.inStep.Load()
 	if len(others) == 0 || turn%20 == 19 {
 		others = append(others, m.Shards[someShard].Seats[:]...)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -39,7 +40,7 @@ func (b *Bridge) greet(l *link.Link) {
 		l.Trust()
 	}
 	if hello.Role == wire.Role_ROLE_GROUP && isBridge {
-		b.host.Accept(l, hello)
+		b.serveFellow(l, hello, m)
 		return
 	}
 	// A bridge that this map lacks may hold a rival of the same version, and answers with that.
@@ -55,6 +56,17 @@ func (b *Bridge) greet(l *link.Link) {
 		// That includes a bridge that only a newer map names. It passes the map on, and dials again.
 		b.serveGuest(l, hello)
 	}
+}
+
+// serveFellow keeps another bridge from the seats until this one has been shown its later map, which comes ahead of its bans.
+func (b *Bridge) serveFellow(l *link.Link, hello *wire.Hello, m *netmap.Map) {
+	if hello.MapVersion > b.knownVersion.Load() {
+		if fetched := b.fetchBans(m.WithKey(l.Remote).Name); !fetched {
+			l.Close()
+			return
+		}
+	}
+	b.host.Accept(l, hello)
 }
 
 // guestClock falls back on the bridge's own, since an operator must be able to look at a bridge that reaches no quorum.

@@ -39,34 +39,46 @@ func (b *Bridge) adopt(m *netmap.Map) error {
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", current.CheckSuccessor(m))
 	case !m.Replaces(current):
 		// The link stays: whoever showed it is not to blame, and may get by with its own map.
-		b.noteRival(current, m)
-		return nil
+		return b.noteRival(current, m)
 	}
-	if b.config.SaveMap != nil {
-		if err := b.config.SaveMap(m); err != nil {
-			// By the old map it would expire messages that are to be kept, and trust keys that have been dropped.
-			b.fail(fmt.Errorf("%s cannot store map version %d, and must not go on without it: %w", b.name, m.Version, err))
-			// The fault is this bridge's, and must not make a peer give up on the network.
-			return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot store the map: %v", b.name, err)
-		}
+	if err := b.goBy(m, slices.DeleteFunc(slices.Clone(b.rivals), m.Includes)); err != nil {
+		return err
 	}
 	b.config.Logger.Info("adopted a map", "version", m.Version)
-	b.signed.Store(m)
-	b.rivals = slices.DeleteFunc(b.rivals, m.Includes)
-	b.goBy(m.HeededBy(identity.Of(b.config.Key), b.rivals...))
-	b.keepMaps()
 	if self := m.WithKey(identity.Of(b.config.Key)); self == nil || self.Name != b.name {
 		b.fail(fmt.Errorf("map version %d has retired %s", m.Version, b.name))
 	}
 	return nil
 }
 
-// goBy needs adopting to be locked.
-func (b *Bridge) goBy(m *netmap.Map) {
+// goBy stores the maps, and then acts on them. It needs adopting to be locked.
+func (b *Bridge) goBy(own *netmap.Map, rivals []*netmap.Map) error {
+	if err := b.notes.write(mapsNote, mapsText(own, rivals)); err != nil {
+		// By the old map it would expire messages that are to be kept, and trust keys that have been dropped.
+		b.fail(fmt.Errorf("%s cannot store map version %d, and must not go on without it: %w", b.name, own.Version, err))
+		// The fault is this bridge's, and must not make a peer give up on the network.
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s cannot store the map: %v", b.name, err)
+	}
+	if own != b.signed.Load() {
+		b.replaceGivenMap(own)
+	}
+	b.setMaps(own, rivals)
+	m := own.HeededBy(identity.Of(b.config.Key), rivals...)
 	old := b.netmap.Swap(m)
-	b.host.SetMap(m)
+	b.host.SetMap(b.mapForSeats(m))
 	b.sources.setLimits(m.Limits)
 	b.spread(m, old)
+	return nil
+}
+
+func (b *Bridge) setMaps(own *netmap.Map, rivals []*netmap.Map) {
+	b.signed.Store(own)
+	b.rivals = rivals
+	highest := max(own.Version, b.knownVersion.Load())
+	for _, rival := range rivals {
+		highest = max(highest, rival.Version)
+	}
+	b.knownVersion.Store(highest)
 }
 
 // spread hands a map to every link, ends those of retired keys, and then has the cores act on it.

@@ -1,11 +1,8 @@
 package bridge
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -26,8 +22,8 @@ const rollbackLogEvery = time.Minute
 type rollbackSigns struct {
 	logger *slog.Logger
 	count  *prometheus.CounterVec
-	// file keeps proven through a restart. Each line has the network's key, a shard and an epoch.
-	file string
+	// notes keep proven through a restart. Each line has the network's key, a shard and an epoch.
+	notes notebook
 
 	mu       sync.Mutex
 	loggedAt map[rollbackSign]time.Time
@@ -40,7 +36,7 @@ type rollbackSign struct {
 	by    string
 }
 
-func newRollbackSigns(config Config, registry prometheus.Registerer) *rollbackSigns {
+func newRollbackSigns(config Config, notes notebook, registry prometheus.Registerer) *rollbackSigns {
 	count := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardline_rollback_signs_total", Help: "Channels whose home lacked messages that this bridge's feed had brought, or that a peer claimed.",
 	}, []string{"shard", "by"})
@@ -50,21 +46,18 @@ func newRollbackSigns(config Config, registry prometheus.Registerer) *rollbackSi
 		count.WithLabelValues(strconv.Itoa(shard), "feed")
 		count.WithLabelValues(strconv.Itoa(shard), "peer")
 	}
-	s := &rollbackSigns{logger: config.Logger, count: count, file: config.RollbacksFile, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
+	s := &rollbackSigns{logger: config.Logger, count: count, notes: notes, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
 	s.recall(config.Map)
 	return s
 }
 
 func (s *rollbackSigns) recall(m *netmap.Map) {
-	text, err := os.ReadFile(s.file)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.logger.Error("the rollbacks that this bridge has seen cannot be read", "error", err)
-	}
-	for line := range strings.Lines(string(text)) {
+	inside, outside := s.notes.read(rollbacksNote)
+	for line := range strings.Lines(string(inside) + "\n" + string(outside)) {
 		var network string
 		var shard, epoch uint32
 		if _, err := fmt.Sscan(line, &network, &shard, &epoch); err == nil && network == m.Network.String() && int(shard) < len(m.Shards) {
-			s.proven[shard] = epoch
+			s.proven[shard] = max(s.proven[shard], epoch)
 		}
 	}
 }
@@ -75,15 +68,13 @@ func (s *rollbackSigns) prove(m *netmap.Map, shard uint32) {
 	if epoch, known := s.proven[shard]; known && epoch == m.Shards[shard].Epoch {
 		return
 	}
-	if s.proven[shard] = m.Shards[shard].Epoch; s.file == "" {
-		return
-	}
+	s.proven[shard] = m.Shards[shard].Epoch
 	var text []byte
 	for shard, epoch := range s.proven {
 		text = fmt.Appendln(text, m.Network, shard, epoch)
 	}
-	if err := durable.WriteFile(s.file, text, 0o644); err != nil {
-		s.logger.Error("the rollback will be forgotten at a restart", "error", err)
+	if err := s.notes.write(rollbacksNote, text); err != nil {
+		s.logger.Error("the rollback may be forgotten at a restart", "error", err)
 	}
 }
 

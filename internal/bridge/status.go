@@ -20,6 +20,9 @@ type Status struct {
 	// Unlinked names the bridges that share a shard with it and do not answer it. An operator's Inspect tests all the others too.
 	Unlinked []string `json:"unlinked,omitempty"`
 	DiskLow  bool     `json:"disk_low,omitempty"`
+	// LostMap says that it waits for a map which it once had, and NotesWeakness what is wrong with the notes outside its data folder.
+	LostMap       string `json:"lost_map,omitempty"`
+	NotesWeakness string `json:"notes_weakness,omitempty"`
 	// RolledBack lists the shards that, in their present epoch, have lost messages which they had fed it.
 	RolledBack []uint32 `json:"rolled_back,omitempty"`
 	// Copies says how far its log of each shard goes. Purging is set while deleted text is still on its disk.
@@ -97,6 +100,7 @@ func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
 	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
+	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

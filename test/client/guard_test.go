@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bridge"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -219,7 +219,14 @@ func TestAPeerGetsAMapThatCameWhileItWasBeingAdmitted(t *testing.T) {
 
 func TestABridgeThatCannotStoreAMapDoesNotBlameThePeer(t *testing.T) {
 	t.Parallel()
-	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3, SaveMap: func(*netmap.Map) error { return syscall.ENOSPC }})
+	network := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	// No file can be written where a folder is, whoever runs the test.
+	for i := range network.Bridges {
+		network.Restart(t, i, func(config *bridge.Config) {
+			must(0, os.MkdirAll(filepath.Join(config.Dir, "maps.new", "full"), 0o700))(t)
+		})
+	}
+	network.AwaitReady(t)
 	draft := *network.Map
 	draft.Version++
 	l := bareLink(t, network, identity.Generate(), "ada")

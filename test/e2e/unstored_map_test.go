@@ -17,7 +17,7 @@ func TestABridgeThatCannotStoreANewMapDoesNotGoOnByTheOld(t *testing.T) {
 	ledger.Post(c.Peers[0], "talk")
 	sick := c.Leader(0)
 	// No file can replace a folder, whoever runs the test.
-	mapFile := filepath.Join(c.Dir, "config", sick.Name+".map")
+	mapFile := filepath.Join(sick.Dir, "maps")
 	must(errors.Join(os.Remove(mapFile), os.Mkdir(mapFile, 0o700)))
 	c.Operate("network", "set", "--retention", "0")
 	cluster.Eventually(t, func() error {

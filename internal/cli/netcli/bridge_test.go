@@ -44,7 +44,7 @@ func TestABridgeThatIsGivenAnOlderMapListensAtThePortOfItsOwn(t *testing.T) {
 	newer, err := netmap.Sign(*moved, network)
 	check(err)
 	check(operate.WriteMap(flags.mapFile, older))
-	check(os.WriteFile(flags.mapFile+forksSuffix, []byte(newer.Signed), 0o600))
+	check(os.WriteFile(flags.mapFile+".forks", []byte(newer.Signed), 0o600))
 	check(ports[1].Close())
 	config, err := flags.config(slog.New(slog.DiscardHandler))
 	check(err)

@@ -53,7 +53,16 @@ func (s Survey) rivalNotes(m *netmap.Map, harmful bool) (notes []string) {
 
 // Warnings lists what an operator should know, though it is no fault.
 func (s Survey) Warnings(m *netmap.Map) []string {
-	return slices.Concat(Weaknesses(m), s.rivalNotes(m, false), s.nearlyFull(m))
+	return slices.Concat(Weaknesses(m), s.rivalNotes(m, false), s.nearlyFull(m), s.weakNotes())
+}
+
+func (s Survey) weakNotes() (warnings []string) {
+	for _, report := range s {
+		if report.Status != nil && report.Status.NotesWeakness != "" {
+			warnings = append(warnings, report.Name+" "+report.Status.NotesWeakness)
+		}
+	}
+	return warnings
 }
 
 func (s Survey) refuseForks(m *netmap.Map) error {

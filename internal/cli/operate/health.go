@@ -97,6 +97,9 @@ func (s Survey) bridgeFaults(m *netmap.Map, name string) (faults []string) {
 		faults = append(faults, s.Unready(m, name, shard))
 	}
 	faults = append(faults, s.shortOfDisk(name))
+	if status.LostMap != "" {
+		faults = append(faults, name+" admits nobody: "+status.LostMap)
+	}
 	// Two seats that hear only the leader stall their shard when it restarts, and any bridge may have to feed any other.
 	for _, other := range status.Unlinked {
 		faults = append(faults, s.unlinked(name, other))

@@ -39,3 +39,15 @@ func (s *Shard) copyIn(from reader) (replica.Copy, error) {
 	}
 	return replica.CopyOf(&hard, last), s.store.events.check(cmp.Or(err, entries.Close()))
 }
+
+// SeenVersion returns the highest version of a map under which one of the store's seats has run.
+func (s *Store) SeenVersion() (version uint64, err error) {
+	for number := range uint32(len(s.parts)) {
+		var hard savepb.Hard
+		if err := (&Shard{store: s, number: number}).read(s.db, kindHard, &hard); err != nil {
+			return 0, err
+		}
+		version = max(version, hard.Version)
+	}
+	return version, nil
+}

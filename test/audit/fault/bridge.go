@@ -32,7 +32,7 @@ func (b Bridge) Run() (err error) {
 	node := &Node{}
 	node.Set(conditions)
 	config := bridge.Config{
-		Dir: b.Dir, WitnessFile: b.Map + ".witness", ForksFile: b.Map + ".forks", RollbacksFile: b.Map + ".rollbacks",
+		Dir: b.Dir, Notes: b.Map,
 		Dial: node.dialAsBridge, Clock: node.Now, FS: disk{vfs.Default, node},
 		SaveMap: func(m *netmap.Map) error { return operate.WriteMap(b.Map, m) },
 		Logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)),

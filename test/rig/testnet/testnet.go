@@ -41,8 +41,6 @@ type Config struct {
 	Limits func(*netmap.Limits)
 	// Ahead is how far the clocks of the bridges and the issuer are ahead of the peers'.
 	Ahead time.Duration
-	// SaveMap, if set, stores each bridge's newer maps.
-	SaveMap func(*netmap.Map) error
 	// RoundTrip, if set, puts the network on Cables in place of sockets.
 	RoundTrip time.Duration
 	// WindowBytes, if set, bounds what each of those holds.
@@ -115,7 +113,7 @@ func Start(t T, config Config) *Network {
 		draft.Bridges = append(draft.Bridges, netmap.Bridge{Name: name, Key: identity.Of(key), Address: listener.Addr().String()})
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
 		n.configs = append(n.configs, bridge.Config{
-			Key: key, Dir: t.TempDir(), Listener: listener, Dial: n.dial(name), Logger: logger, Clock: n.clock, SaveMap: config.SaveMap,
+			Key: key, Dir: t.TempDir(), Listener: listener, Dial: n.dial(name), Logger: logger, Clock: n.clock,
 			Memory: config.Memory,
 		})
 	}

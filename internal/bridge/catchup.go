@@ -1,0 +1,49 @@
+package bridge
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A bridge that starts may have missed a map, or lost one. So it admits no peer and lets no message expire until it
+// has heard from most bridges, whose maps come ahead of all else on their links.
+
+// mapForSeats is m less what the seats must not act on yet.
+func (b *Bridge) mapForSeats(m *netmap.Map) *netmap.Map {
+	restrained := *m
+	if m.Limits.RetentionSeconds > 0 && !b.caughtUp.Load() {
+		// With no retention at all, the seats would take the messages' age from their clocks.
+		restrained.Limits.RetentionSeconds = math.MaxInt64
+	}
+	return &restrained
+}
+
+// catchUp takes the bridge's map for the newest, unless its own data shows that it is not.
+func (b *Bridge) catchUp() {
+	if b.caughtUp.Load() || b.lostMap() != "" {
+		return
+	}
+	b.adopting.Lock()
+	defer b.adopting.Unlock()
+	b.caughtUp.Store(true)
+	b.host.SetMap(b.mapForSeats(b.netmap.Load()))
+}
+
+// heardFromMost counts a bridge that has lost its own notes only if every seated one has answered.
+func (b *Bridge) heardFromMost() bool {
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	m := b.netmap.Load()
+	return b.bans.vouching.Most(m) || b.bans.fetched.All(m)
+}
+
+// lostMap says that the bridge's data has run under a later map than any that it knows, or returns "".
+func (b *Bridge) lostMap() string {
+	seen, known := b.seenVersion, b.knownVersion.Load()
+	if seen <= known {
+		return ""
+	}
+	return fmt.Sprintf("its data has seen map version %d, and it has only version %d: start one bridge with the current map, or run `shardline network publish`", seen, known)
+}

@@ -1,0 +1,123 @@
+package bridge
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/durable"
+)
+
+// The names of the notes. Outside the data folder they follow Config.Notes and a dot.
+const (
+	mapsNote      = "maps"
+	rollbacksNote = "rollbacks"
+	witnessNote   = "witness"
+)
+
+// notebook keeps the small files that a bridge's safety rests on in two places, since it can lose either.
+// The data folder may be emptied or restored, and the place outside it may be a container's scratch folder.
+type notebook struct {
+	disk vfs.FS
+	dir  string
+	// outside is Config.Notes. unwritable is set if that can only be read.
+	outside    string
+	unwritable bool
+	logger     *slog.Logger
+}
+
+func openNotebook(config Config) notebook {
+	n := notebook{disk: cmp.Or(config.FS, vfs.Default), dir: config.Dir, outside: config.Notes, logger: config.Logger}
+	if n.outside != "" {
+		probe, err := os.CreateTemp(filepath.Dir(n.outside), ".probe")
+		if n.unwritable = err != nil; err == nil {
+			_, _ = probe.Close(), os.Remove(probe.Name())
+		}
+	}
+	return n
+}
+
+func (n notebook) insidePath(name string) string { return n.disk.PathJoin(n.dir, name) }
+
+// outsidePath returns "" if there is no place outside that can be written.
+func (n notebook) outsidePath(name string) string {
+	if n.outside == "" || n.unwritable {
+		return ""
+	}
+	return n.outsideName(name)
+}
+
+func (n notebook) outsideName(name string) string {
+	if name == mapsNote {
+		return n.outside + ".forks"
+	}
+	return n.outside + "." + name
+}
+
+// witnessPath falls back on the data folder, where a witness still outlasts the database.
+func (n notebook) witnessPath() string {
+	if n.unwritable {
+		return n.insidePath(witnessNote)
+	}
+	return n.outsidePath(witnessNote)
+}
+
+// read returns both copies of a note. One that is missing or cannot be read is nil.
+func (n notebook) read(name string) (inside, outside []byte) {
+	if n.outside != "" {
+		outside = n.readFile(vfs.Default, n.outsideName(name))
+	}
+	return n.readFile(n.disk, n.insidePath(name)), outside
+}
+
+func (n notebook) readFile(disk vfs.FS, path string) (text []byte) {
+	file, err := disk.Open(path)
+	if err == nil {
+		text, err = io.ReadAll(file)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Error("a note cannot be read", "file", path, "error", err)
+	}
+	return text
+}
+
+// write needs the data folder's lock. It fails unless the copy there is durable, since only that one is known to last.
+func (n notebook) write(name string, text []byte) error {
+	inside, outside := n.read(name)
+	if path := n.outsidePath(name); path != "" && !bytes.Equal(outside, text) {
+		if err := durable.WriteFile(path, text, 0o644); err != nil {
+			n.logger.Error("a note is kept only in the data folder", "error", err)
+		}
+	}
+	if bytes.Equal(inside, text) {
+		return nil
+	}
+	return replaceFile(n.disk, n.insidePath(name), text)
+}
+
+func replaceFile(disk vfs.FS, path string, text []byte) error {
+	draft, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(bytes.Clone(text)) // A vfs.File may change what it is given.
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	folder, err := disk.OpenDir(disk.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
