@@ -37,7 +37,7 @@ type Pending struct {
 	key string
 	// earlier outlasts the outcome for as long as the sends behind this one depend on it.
 	earlier *Pending
-	deletes bool
+	kind    wire.Kind
 	done    chan struct{}
 	ack     Ack
 	err     error
@@ -132,7 +132,7 @@ func (p *Peer) Delete(ctx context.Context, channel string, id ID) (Ack, error) {
 	if id.Seq() == 0 {
 		return Ack{}, invalid(fmt.Errorf("no message has the ID %v", id))
 	}
-	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.deletes, pending.key = true, chain.DeletionKey(id) })
+	return p.Send(ctx, channel, id[:], func(pending *Pending) { pending.kind, pending.key = wire.Kind_KIND_DELETION, chain.DeletionKey(id) })
 }
 
 // SendAsync posts a copy of the payload without waiting. A peer's sends to one channel are saved
@@ -151,8 +151,8 @@ func (p *Peer) SendAsync(channel string, payload []byte, options ...SendOption) 
 		pending.end(ErrTooLarge)
 		return pending
 	}
-	frame := &wire.Send{Channel: channel, Key: pending.key, Payload: bytes.Clone(payload), Deletes: pending.deletes}
-	if err := p.node.Send(frame, pending.admit, pending.settle); err != nil {
+	content := &wire.Content{Kind: pending.kind, Channel: channel, Key: pending.key, Payload: bytes.Clone(payload)}
+	if err := p.node.Send(content, pending.admit, pending.settle); err != nil {
 		pending.end(err)
 	}
 	return pending

@@ -98,7 +98,7 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 
 // take saves an attempt here, or passes it on if it is the first seat to get it and reaches the leader.
 func (a *asker) take(from wire.LinkID, send *wire.Send) {
-	shard := a.netmap.Load().Home(send.Channel)
+	shard := a.netmap.Load().Home(send.Content.Channel)
 	leader := a.host.Leader(shard)
 	if send.Via != 0 || leader == a.name {
 		a.save(shard, send)
@@ -114,7 +114,7 @@ func (a *asker) take(from wire.LinkID, send *wire.Send) {
 }
 
 func (a *asker) save(shard uint32, send *wire.Send) {
-	attempt, route, via, channel := send.Attempt, send.Route, send.Via, strings.Clone(send.Channel)
+	attempt, route, via, channel := send.Attempt, send.Route, send.Via, strings.Clone(send.Content.Channel)
 	done := func(ack *wire.Ack) {
 		answer := &wire.Ack{
 			Attempt: attempt, Route: route, Via: via, Shard: shard,

@@ -61,7 +61,7 @@ func TestAJoinThatWaitsForItsBudgetHoldsUpNoSend(t *testing.T) {
 		for i := range wire.MaxChannels {
 			l.Send(&wire.Standing{Channel: strconv.Itoa(i)})
 		}
-		l.Send(&wire.Send{Channel: "club", Attempt: 1})
+		l.Send(&wire.Send{Attempt: 1, Content: &wire.Content{Channel: "club"}})
 		if awaitFrame(t, l, func(frame *wire.Frame) bool { return frame.GetAck() != nil }); time.Since(began) > time.Second {
 			t.Errorf("the send was answered after %v", time.Since(began))
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/feed"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -16,7 +17,7 @@ func (s *session) queueSend(id wire.LinkID, send *wire.Send) {
 	s.mu.Unlock()
 	if refusal != nil {
 		s.await(func(time.Duration) {
-			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Channel, Problem: refusal})
+			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Content.Channel, Problem: refusal})
 		})
 	} else if wasIdle {
 		s.awaitTurn(id)
@@ -49,20 +50,20 @@ func (s *session) takeTurn() []admit.Arrival {
 func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arrival, signed []bool) {
 	rights, attached := s.roster.Rights(id)
 	for i := 0; attached && i < len(turn); i++ {
-		send := turn[i]
-		problem := admit.CheckSend(send.Send)
+		send := turn[i].Content
+		problem := admit.CheckSend(send)
 		if problem == nil && s.link.WebSocket && !signed[i] {
 			problem = wire.Problemf(wire.Code_CODE_INVALID, "the send's signature is not this link's")
 		}
-		send.Moderates = send.Deletes && rights.Moderates(send.Channel, s.feeds.NetworkMs(now))
+		send.Moderates = feature.Of(send.Kind).Right == feature.MayPostOrModerate && rights.Moderates(send.Channel, s.feeds.NetworkMs(now))
 		if problem == nil && !send.Moderates {
 			problem = rights.CheckPost(send.Channel, s.feeds.NetworkMs(now))
 		}
 		if problem == nil {
-			problem = s.forward(now, id, send, rights)
+			problem = s.forward(now, id, turn[i], rights)
 		}
 		if problem != nil {
-			s.answerSend(id, &wire.Ack{Attempt: send.Attempt, Channel: send.Channel, Problem: problem})
+			s.answerSend(id, &wire.Ack{Attempt: turn[i].Attempt, Channel: send.Channel, Problem: problem})
 		}
 	}
 	s.mu.Lock()
@@ -76,8 +77,8 @@ func (s *session) passSends(now time.Duration, id wire.LinkID, turn []admit.Arri
 // forward passes an attempt to the home's leader. The route comes back in the ack, and the peer
 // repeats what gets lost.
 func (s *session) forward(now time.Duration, id wire.LinkID, send admit.Arrival, rights access.Rights) *wire.Problem {
-	shard, attempt := s.netmap.Load().Home(send.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
-	attempt.Warrant = rights.Warrant(send.Channel, send.Moderates, s.feeds.NetworkMs(now), s.roster.MapVersion())
+	shard, attempt := s.netmap.Load().Home(send.Content.Channel), feed.AttemptOf(send.Send, rights.User, s.link.Remote[:], id)
+	attempt.Warrant = rights.Warrant(send.Content.Channel, send.Content.Moderates, s.feeds.NetworkMs(now), s.roster.MapVersion())
 	if s.roster.Passing(id, send.Attempt); !s.trunks.Forward(now, s.feeds, shard, send.Hedge, attempt) {
 		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s reaches no leader of shard %d", s.name, shard)
 	}

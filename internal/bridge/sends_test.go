@@ -103,7 +103,7 @@ func TestPicturesThatATrunkHasNoRoomForAreRefusedAndTextGoesOn(t *testing.T) {
 		})
 		refuses := func(attempt uint64, bytes int) bool {
 			b.await(func(now time.Duration) {
-				b.trunks.Forward(now, b.feeds, 0, false, &wire.Send{Attempt: attempt, Route: uint64(peer.id), Payload: make([]byte, bytes)})
+				b.trunks.Forward(now, b.feeds, 0, false, &wire.Send{Attempt: attempt, Route: uint64(peer.id), Content: &wire.Content{Payload: make([]byte, bytes)}})
 			})
 			if synctest.Wait(); len(peer.acks) == 0 {
 				return false

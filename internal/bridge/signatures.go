@@ -15,7 +15,7 @@ func signedBy(sender, network identity.Key, sends []admit.Arrival) []bool {
 	case 0:
 		return nil
 	case 1:
-		return []bool{sender.Verify(chain.SendStatement(network, sends[0].Send), sends[0].Signature)}
+		return []bool{sender.Verify(chain.SendStatement(network, sends[0].Content), sends[0].Signature)}
 	}
 	key, err := ed25519.NewExpandedPublicKey(sender[:])
 	if err != nil {
@@ -23,7 +23,7 @@ func signedBy(sender, network identity.Key, sends []admit.Arrival) []bool {
 	}
 	batch := ed25519.NewBatchVerifierWithCapacity(len(sends))
 	for _, send := range sends {
-		batch.AddExpanded(key, chain.SendStatement(network, send.Send), send.Signature)
+		batch.AddExpanded(key, chain.SendStatement(network, send.Content), send.Signature)
 	}
 	_, signed := batch.Verify(nil)
 	return signed

@@ -28,6 +28,9 @@ func decode(body []byte) (*wire.Frame, error) {
 	if count := frame.Channels(); count > wire.MaxChannels {
 		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a frame names %d channels, over the limit of %d", count, wire.MaxChannels)
 	}
+	if send := frame.GetSend(); send != nil && send.Content == nil {
+		return nil, wire.Problemf(wire.Code_CODE_INVALID, "a send has no content")
+	}
 	if run := frame.GetRun(); run != nil && len(body) > len(run.Records)+runOverhead {
 		// A window counts only the records, so what it keeps must not hold on to padding.
 		if run.Records = slices.Clone(run.Records); run.Seal != nil {

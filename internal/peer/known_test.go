@@ -25,7 +25,7 @@ func TestKnownASendIsAnsweredInTimeWhileThePeersLockIsHeld(t *testing.T) {
 	}
 	defer p.Close()
 	answered := make(chan *wire.Ack, 1)
-	if err := p.Send(&wire.Send{Channel: "club", Key: "k"}, func() bool { return true }, func(ack *wire.Ack) { answered <- ack }); err != nil {
+	if err := p.Send(&wire.Content{Channel: "club", Key: "k"}, func() bool { return true }, func(ack *wire.Ack) { answered <- ack }); err != nil {
 		t.Fatal(err)
 	}
 	p.hub.Lock()

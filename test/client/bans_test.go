@@ -90,9 +90,9 @@ func TestABridgeThatMissedABanGivesAndTakesNothingForItsUser(t *testing.T) {
 				if n == 10 {
 					network.Cables.Heal()
 				}
-				eve.Send(&wire.Send{
-					Attempt: uint64(n), Channel: channel, Key: fmt.Sprint(n), Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(4 * time.Second).UnixMilli(),
-				})
+				eve.Send(&wire.Send{Attempt: uint64(n), Content: &wire.Content{
+					Channel: channel, Key: fmt.Sprint(n), Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(4 * time.Second).UnixMilli(),
+				}})
 				time.Sleep(10 * time.Millisecond)
 			}
 			time.Sleep(6 * time.Second)

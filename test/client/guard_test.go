@@ -52,12 +52,12 @@ func TestPaddingInASendGoesNoFurtherThanItsBridge(t *testing.T) {
 		peer := network.Peer(t)
 		post(t, peer, "lobby", 1, 1)
 		l := bareLink(t, network, key, user)
-		send := &wire.Send{
+		send := &wire.Send{Content: &wire.Content{
 			Channel: "club", Key: "second", Salt: make([]byte, chain.SaltBytes), ExpiresMs: time.Now().Add(25 * time.Second).UnixMilli(),
 			Behind: &wire.Behind{Key: "first", Salt: make([]byte, chain.SaltBytes), LapsesMs: 1},
-		}
-		send.Signature = ed25519.Sign(key, chain.SendStatement(network.Map.Network, send))
-		pad(send, send.Behind)
+		}}
+		send.Signature = ed25519.Sign(key, chain.SendStatement(network.Map.Network, send.Content))
+		pad(send, send.Content.Behind)
 		l.Send(send)
 		post(t, peer, "lobby", 2, 2)
 		if ack := answer(t, l, (*wire.Frame).GetAck); ack.Problem != nil {
@@ -137,7 +137,7 @@ func TestALinksSendsAreBoundedWhateverFillsThem(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
-	send := &wire.Send{Channel: strings.Repeat("\x01", 2_000_000), Signature: ed25519.Sign(key, nil)}
+	send := &wire.Send{Signature: ed25519.Sign(key, nil), Content: &wire.Content{Channel: strings.Repeat("\x01", 2_000_000)}}
 	idle := heap()
 	for range 200 {
 		l.Send(send)

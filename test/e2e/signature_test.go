@@ -60,21 +60,21 @@ func TestABridgeRefusesAWebSocketsSendWithABadSignature(t *testing.T) {
 		func(s *wire.Send) { s.Signature = nil },
 		func(s *wire.Send) { s.Signature = s.Signature[:63] },
 		func(s *wire.Send) { s.Signature[40] ^= 1 },
-		func(s *wire.Send) { s.Payload = []byte("altered") },
-		func(s *wire.Send) { s.Key += "-altered" },
-		func(s *wire.Send) { s.Salt[0] ^= 1 },
+		func(s *wire.Send) { s.Content.Payload = []byte("altered") },
+		func(s *wire.Send) { s.Content.Key += "-altered" },
+		func(s *wire.Send) { s.Content.Salt[0] ^= 1 },
 		func(s *wire.Send) {
-			s.Signature = ed25519.Sign(identity.Generate(), chain.SendStatement(network, s))
+			s.Signature = ed25519.Sign(identity.Generate(), chain.SendStatement(network, s.Content))
 		},
-		func(s *wire.Send) { s.Signature = ed25519.Sign(key, chain.SendStatement(identity.Key{}, s)) },
+		func(s *wire.Send) { s.Signature = ed25519.Sign(key, chain.SendStatement(identity.Key{}, s.Content)) },
 	}
 	var bad []bool
 	queue := func(spoil func(*wire.Send)) {
-		send := &wire.Send{
-			Attempt: uint64(len(bad)), Channel: "club", Key: fmt.Sprint(len(bad)), Salt: make([]byte, chain.SaltBytes),
+		send := &wire.Send{Attempt: uint64(len(bad)), Content: &wire.Content{
+			Channel: "club", Key: fmt.Sprint(len(bad)), Salt: make([]byte, chain.SaltBytes),
 			Payload: []byte("genuine"), ExpiresMs: time.Now().Add(25 * time.Second).UnixMilli(),
-		}
-		send.Signature = ed25519.Sign(key, chain.SendStatement(network, send))
+		}}
+		send.Signature = ed25519.Sign(key, chain.SendStatement(network, send.Content))
 		if bad = append(bad, spoil != nil); spoil != nil {
 			spoil(send)
 		}

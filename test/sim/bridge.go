@@ -186,7 +186,7 @@ func (b *bridge) servePeer(from *end, message wire.Message) {
 func (b *bridge) takeSend(from *end, send *wire.Send) {
 	attempt := feed.AttemptOf(send, from.far.host.name, from.far.host.key[:], from.id)
 	b.roster.Passing(from.id, send.Attempt)
-	if !b.trunks.Forward(b.clock(), b.feeds, b.world.channels[send.Channel].home.shard, from.role == wire.Role_ROLE_STANDBY, attempt) {
+	if !b.trunks.Forward(b.clock(), b.feeds, b.world.channels[send.Content.Channel].home.shard, from.role == wire.Role_ROLE_STANDBY, attempt) {
 		from.Send(&wire.Ack{Attempt: send.Attempt, Problem: errUnavailable})
 	}
 }
@@ -213,7 +213,7 @@ func (b *bridge) serveAsker(from *end, message wire.Message) {
 }
 
 func (b *bridge) save(from *end, send *wire.Send) {
-	h := b.home(b.world.channels[send.Channel].home.shard)
+	h := b.home(b.world.channels[send.Content.Channel].home.shard)
 	if b.trunks.PassOn(from.id, feed.Destination{Shard: h.shard, Leader: h.leader()}, send) {
 		return
 	}

@@ -254,7 +254,7 @@ func (e *end) show(direction string, message wire.Message) {
 	case *wire.Run:
 		text = fmt.Sprintf("*wire.Run %s after %d, %d bytes", m.Channel, m.After, len(m.Records))
 	case *wire.Send:
-		text = fmt.Sprintf("*wire.Send %s key %s, attempt %d, behind %q", m.Channel, m.Key, m.Attempt, m.Behind.GetKey())
+		text = fmt.Sprintf("*wire.Send %s key %s, attempt %d, behind %q", m.Content.Channel, m.Content.Key, m.Attempt, m.Content.Behind.GetKey())
 	}
 	h.world.narrate(h.region.now, "%s %s %s: %s", h.name, direction, e.far.host.name, text[:min(len(text), longest)])
 }

@@ -177,8 +177,8 @@ func (w *world) post(sender *peer, c *channel, bytes int) {
 	p := &post{number: len(w.posts), channel: c, sender: sender, life: sender.life, from: w.now}
 	w.posts = append(w.posts, p)
 	sender.core.Outbox.Add(sender.clock(), &outbox.Send{
-		Frame: &wire.Send{Channel: c.name, Key: strconv.Itoa(p.number), Salt: salt, Payload: make([]byte, bytes)},
-		Done:  func(ack *wire.Ack) { p.ack = ack },
+		Content: &wire.Content{Channel: c.name, Key: strconv.Itoa(p.number), Salt: salt, Payload: make([]byte, bytes)},
+		Done:    func(ack *wire.Ack) { p.ack = ack },
 	})
 	sender.arm()
 }

@@ -18,19 +18,10 @@ const (
 	largeBytes                   = 8 << 10
 )
 
-// AttemptOf returns a peer's send as it goes to the home. Only known fields go on. With unknown ones, a
-// send could outgrow the frames that carry the log.
+// AttemptOf returns a peer's send as it goes to the home. It takes over the content, and names the sender in it.
 func AttemptOf(send *wire.Send, user string, sender []byte, route wire.LinkID) *wire.Send {
-	behind := send.Behind
-	if behind != nil {
-		behind = &wire.Behind{Key: behind.Key, Salt: behind.Salt, LapsesMs: behind.LapsesMs}
-	}
-	return &wire.Send{
-		Attempt: send.Attempt, Channel: send.Channel, Key: send.Key, Salt: send.Salt, Payload: send.Payload,
-		ExpiresMs: send.ExpiresMs, Behind: behind, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt,
-		Deletes: send.Deletes, Moderates: send.Moderates, Boot: send.Boot, AgeMs: send.AgeMs, MadeMs: send.MadeMs,
-		User: user, Sender: sender, Route: uint64(route),
-	}
+	send.Content.User, send.Content.Sender = user, sender
+	return &wire.Send{Attempt: send.Attempt, Content: send.Content, Epoch: send.Epoch, Term: send.Term, InDoubt: send.InDoubt, Route: uint64(route)}
 }
 
 // Attempts are those that a bridge has passed over one link, until they are answered. Answering the
@@ -74,7 +65,7 @@ func (a *Attempts) Refusal(send *wire.Send) *wire.Ack {
 	const steps = 64
 	hint := time.Second + 4*time.Second*time.Duration((send.Route*37+send.Attempt)%steps)/steps
 	problem := wire.Problemf(wire.Code_CODE_OVERLOADED, "%s has more sends on their way to %s than that can take", a.From, a.To)
-	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Channel, Problem: problem.WithRetry(hint)}
+	return &wire.Ack{Attempt: send.Attempt, Route: send.Route, Via: send.Via, Channel: send.Content.Channel, Problem: problem.WithRetry(hint)}
 }
 
 func (a *Attempts) close(name attemptName) {

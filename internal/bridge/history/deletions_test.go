@@ -30,7 +30,7 @@ func (h *raidedHome) deleteOne() []chain.ID {
 	defer h.mu.Unlock()
 	before, id := slices.Clone(h.deleted), chain.NewID(1, 0, 0, uint64(len(h.deleted)+1))
 	if h.deleted = append(h.deleted, id); h.hearer != nil {
-		record := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(2, 0, 0, 1000), Deletion: true, Payload: id[:]})
+		record := chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(2, 0, 0, 1000), Kind: wire.Kind_KIND_DELETION, Payload: id[:]})
 		run, err := chain.NewRun(999, chain.Hash{}, record)
 		if err != nil {
 			panic(err)

@@ -6,12 +6,13 @@ import (
 
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestADeletedPayloadIsNotRecalledBeforeOrAfterTheRound(t *testing.T) {
 	first, head := chain.NewID(1, 0, 0, 1), chain.NewID(2, 0, 0, 2)
 	records := chain.AppendRecord(nil, chain.Fields{ID: first, Payload: []byte("secret")})
-	all, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(records, chain.Fields{ID: head, Payload: first[:], Deletion: true}))
+	all, err := chain.NewRun(0, chain.Hash{}, chain.AppendRecord(records, chain.Fields{ID: head, Payload: first[:], Kind: wire.Kind_KIND_DELETION}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ func (r *rates) countAudience(name string, c *channel) {
 // admitAudience holds a channel to what its own audience can take and, while the network is under
 // pressure, near its habit. It charges the send, or refuses it and charges nothing.
 func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *channel, share float64) *wire.Problem {
-	r.countAudience(send.Channel, c)
+	r.countAudience(send.Content.Channel, c)
 	bytes, spare := float64(send.HeldBytes()), float64(r.ChannelDeliveryRate)/float64(max(c.audience, 1))
 	rate, burst := c.habit.Allowance(&r.weather, spare)
 	// This is counted in seconds, so that a crowd's arrival does not turn the last posts into a debt.
@@ -88,7 +88,7 @@ func (r *rates) admitAudience(now time.Duration, send *wire.Send, u *user, c *ch
 	}
 	if c.limits.ByteRate == 0 {
 		solvent := counted.spent <= burst && alone.spent <= deliveryBurstTime.Seconds()
-		if wait > 0 && (u.floods(now) || !r.takeTurn(now, send, wait, solvent)) {
+		if wait > 0 && (u.floods(now) || !r.takeTurn(now, send.Content, wait, solvent)) {
 			return overloaded(over, wait)
 		}
 		if alone.spent, all.spent = alone.spent+alone.cost, all.spent+all.cost; !floods && !u.floods(now) {

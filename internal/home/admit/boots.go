@@ -78,7 +78,7 @@ func (b *boots) learn(changes *apply.Changes) {
 }
 
 // overtaken decides an attempt that a later boot may have overtaken. The time in the answer lets the next one pass.
-func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
+func (b *boots) overtaken(send *wire.Content, now chain.Stamp) apply.Outcome {
 	if send.Boot == 0 {
 		return apply.Outcome{}
 	}
@@ -108,7 +108,7 @@ func (b *boots) overtaken(send *wire.Send, now chain.Stamp) apply.Outcome {
 
 // await gives a boot that may live the time for one repeat. Without it, a steady stream of short runs would
 // overtake every attempt of a far or slow device.
-func (r *runs) await(send *wire.Send, nowMs, toldMs int64) {
+func (r *runs) await(send *wire.Content, nowMs, toldMs int64) {
 	if len(r.awaited) < maxAwaited && !slices.ContainsFunc(r.awaited, func(due repeat) bool { return due.boot == send.Boot }) {
 		roundTripMs := min(2*max(nowMs-send.MadeMs, 0), maxRoundTripMs, send.ExpiresMs-send.MadeMs)
 		r.awaited = append(r.awaited, repeat{send.Boot, toldMs, nowMs + roundTripMs + repeatMs})
@@ -117,7 +117,7 @@ func (r *runs) await(send *wire.Send, nowMs, toldMs int64) {
 
 func (r *runs) forget(over func(repeat) bool) { r.awaited = slices.DeleteFunc(r.awaited, over) }
 
-func (r *runs) wouldOvertake(send *wire.Send, now chain.Stamp) bool {
+func (r *runs) wouldOvertake(send *wire.Content, now chain.Stamp) bool {
 	seen, young := apply.BootOf(send, now)
 	return young && slices.ContainsFunc(r.awaited, func(due repeat) bool { return due.boot != send.Boot && seen.BeganMs > due.fromMs })
 }

@@ -12,7 +12,7 @@ const startMs = 1_800_000_000_000
 
 // try offers one user's attempt to the leader, and reports whether it passes.
 func (b *boots) try(boot uint64, beganMs, madeMs, nowMs int64) bool {
-	send := &wire.Send{
+	send := &wire.Content{
 		User: "bot", Channel: "club", Boot: boot, AgeMs: uint64(madeMs - beganMs), MadeMs: startMs + madeMs, ExpiresMs: startMs + madeMs + 15_000,
 	}
 	now, _ := chain.StampsIn(startMs + nowMs)

@@ -8,7 +8,7 @@ import (
 
 // judgeDeletion decides, before the log, a deletion that would fail or change nothing. One that may go on is
 // returned with the name of its message, under which others join its flight.
-func (d *Desk) judgeDeletion(send *wire.Send, judge apply.Judge) (outcome apply.Outcome, target apply.Name, err error) {
+func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome apply.Outcome, target apply.Name, err error) {
 	if chain.IDFromBytes(send.Payload).Stamp() > chain.Stamp(d.log.Progress().Stamp) {
 		// Another seat may have applied the message first, or have deposed this one. Only the log can tell.
 		return outcome, target, nil

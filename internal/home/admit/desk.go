@@ -49,7 +49,7 @@ type Log interface {
 	Progress() *savepb.Progress
 	Committed() uint64
 	Holders(index uint64) []int
-	Propose(sends []*wire.Send) (uint64, error)
+	Propose(sends []*wire.Content) (uint64, error)
 	Trailing() bool
 	Full() bool
 	Budget() int
@@ -125,7 +125,7 @@ func (d *Desk) Offer(now time.Duration, request Request) {
 		d.fences.raise(request.Fence)
 		return
 	}
-	t := &ticket{Request: request, user: d.users.open(request.Send.User), number: d.fences.number()}
+	t := &ticket{Request: request, user: d.users.open(request.Send.Content.User), number: d.fences.number()}
 	if t.user.unansweredBytes == 0 {
 		d.senders++
 	}
@@ -302,7 +302,7 @@ func (d *Desk) answer(t *ticket, outcome apply.Outcome, holders []string) {
 	}
 	if outcome.Problem.GetCode() == wire.Code_CODE_OVERLOADED {
 		t.user.refusals.add(d.now, 1)
-		d.channels.open(t.Send.Channel).refusals.add(d.now, 1)
+		d.channels.open(t.Send.Content.Channel).refusals.add(d.now, 1)
 	}
 	if t.user.unansweredBytes -= t.Bytes(); t.user.unansweredBytes == 0 {
 		d.senders--

@@ -23,7 +23,7 @@ type rig struct {
 	clock               time.Duration
 	follows, trailing   bool
 	audience, keys      int
-	entries             [][]*wire.Send
+	entries             [][]*wire.Content
 	applied, lastBudget int
 }
 
@@ -47,7 +47,7 @@ func (r *rig) Status() replica.Status {
 	return replica.Status{Term: 1, Settled: r.Leads(), Open: r.Leads()}
 }
 
-func (r *rig) Propose(sends []*wire.Send) (uint64, error) {
+func (r *rig) Propose(sends []*wire.Content) (uint64, error) {
 	r.entries = append(r.entries, sends)
 	return uint64(len(r.entries)), nil
 }
@@ -77,10 +77,10 @@ func (o *outcome) refused() bool {
 
 func (r *rig) offer(user, channel string, bytes int, inDoubt bool) *outcome {
 	r.keys++
-	o, send := new(outcome), &wire.Send{
-		User: user, Channel: channel, Key: fmt.Sprint(r.keys), Payload: zeros[:bytes], InDoubt: inDoubt,
-		Salt: zeros[:chain.SaltBytes], Sender: zeros[:32], ExpiresMs: 1, Route: 1,
-	}
+	o, send := new(outcome), &wire.Send{InDoubt: inDoubt, Route: 1, Content: &wire.Content{
+		User: user, Channel: channel, Key: fmt.Sprint(r.keys), Payload: zeros[:bytes],
+		Salt: zeros[:chain.SaltBytes], Sender: zeros[:32], ExpiresMs: 1,
+	}}
 	r.Offer(r.clock, Request{Send: send, Arrived: r.clock, Done: func(ack *wire.Ack) {
 		if o.Ack != nil {
 			panic("an ack came after the answer")

@@ -21,7 +21,7 @@ const (
 
 // flight is a send in the log that has not been applied, with every attempt that waits on it.
 type flight struct {
-	*wire.Send
+	*wire.Content
 	tickets   []*ticket
 	inReserve bool
 	// target names the message that it deletes, if the leader has found that.
@@ -57,18 +57,18 @@ func checkTerm(send *wire.Send, term uint64) *wire.Problem {
 
 // take answers a ticket whose turn has come, adds it to a flight, or returns a new flight for it.
 func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
-	send, name := t.Send, apply.NameOf(t.Send)
-	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(send, d.epoch), checkTerm(send, d.term))}); foreign.Decided() {
+	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
+	if foreign := (apply.Outcome{Problem: cmp.Or(CheckEpoch(t.Send, d.epoch), checkTerm(t.Send, d.term))}); foreign.Decided() {
 		d.answer(t, foreign, nil)
 		return nil, nil
 	}
-	if f := d.inFlight(name, send.Salt); f != nil && bytes.Equal(f.Payload, send.Payload) {
+	if f := d.inFlight(name, send.Salt); f != nil && f.Kind == send.Kind && bytes.Equal(f.Payload, send.Payload) {
 		d.join(f, t)
 		return nil, nil
 	}
 	outcome, err := judge.Repeat(send)
 	var target apply.Name
-	if err == nil && !outcome.Decided() && send.Deletes {
+	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)
 	}
 	if f := d.deleting[target]; f != nil {
@@ -106,12 +106,12 @@ func (d *Desk) join(f *flight, t *ticket) {
 		return
 	}
 	// One payload in memory serves them all.
-	t.Send.Payload, f.tickets = f.Payload, append(f.tickets, t)
+	t.Send.Content.Payload, f.tickets = f.Payload, append(f.tickets, t)
 }
 
 func (d *Desk) launch(t *ticket, target apply.Name, now chain.Stamp) *flight {
-	send, name := t.Send, apply.NameOf(t.Send)
-	f := &flight{Send: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
+	send, name := t.Send.Content, apply.NameOf(t.Send.Content)
+	f := &flight{Content: send, tickets: []*ticket{t}, inReserve: d.logBytes >= d.budgetFor(t.user), target: target}
 	if !target.ID.IsZero() {
 		d.deleting[target] = f
 	}
@@ -131,7 +131,7 @@ func (d *Desk) charge(t *ticket) apply.Outcome {
 		refusal := wire.Problemf(wire.Code_CODE_DISK_FULL, "the channel's bridges are short of disk").WithRetry(diskHint)
 		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
 	}
-	c, favour := d.channels.open(t.Send.Channel), d.queue.favour(d.queue.standing(d.now, t.user, t.Send.InDoubt))
+	c, favour := d.channels.open(t.Send.Content.Channel), d.queue.favour(d.queue.standing(d.now, t.user, t.Send.InDoubt))
 	if refusal := d.rates.admit(d.now, t.Send, t.user, c, favour); refusal != nil {
 		return apply.Outcome{Problem: refusal, TimeMs: d.unsavedThroughMs()}
 	}
@@ -165,9 +165,9 @@ func (d *Desk) propose(batch []*flight) {
 	if len(batch) == 0 {
 		return
 	}
-	sends := make([]*wire.Send, len(batch))
+	sends := make([]*wire.Content, len(batch))
 	for i, f := range batch {
-		sends[i] = f.Send
+		sends[i] = f.Content
 	}
 	index, err := d.log.Propose(sends)
 	if err == nil {
@@ -205,10 +205,10 @@ func (d *Desk) learnUse(runs []apply.ChannelRun) {
 		for seq := saved.Run.After() + 1; seq <= saved.Run.Through(); seq++ {
 			record := saved.Run.Record(seq)
 			user := string(record.User())
-			bytes := (&wire.Send{Payload: record.Payload()}).HeldBytes()
+			bytes := (&wire.Content{Payload: record.Payload()}).HeldBytes()
 			u := d.users.open(user)
 			d.queue.charge(d.now, u, bytes)
-			d.rates.learnPost(d.now, user, saved.Channel, bytes, u, c, !record.Deletes().IsZero())
+			d.rates.learnPost(d.now, user, saved.Channel, bytes, u, c, record.Kind())
 		}
 	}
 }
@@ -239,7 +239,7 @@ func (d *Desk) follow() replica.Status {
 }
 
 func (d *Desk) land(f *flight, outcome apply.Outcome, holders []string) {
-	name := apply.NameOf(f.Send)
+	name := apply.NameOf(f.Content)
 	d.flights[name] = slices.DeleteFunc(d.flights[name], func(other *flight) bool { return other == f })
 	if len(d.flights[name]) == 0 {
 		delete(d.flights, name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -66,8 +67,8 @@ func (in *Intake) Done(turn []Arrival) (more bool) {
 	return in.bytes > 0
 }
 
-// CheckSend turns away an attempt whose names or sizes are out of bounds.
-func CheckSend(send *wire.Send) *wire.Problem {
+// CheckSend turns away an attempt whose names or sizes are out of bounds, or that this release cannot save.
+func CheckSend(send *wire.Content) *wire.Problem {
 	err := cmp.Or(chain.CheckChannel(send.Channel), chain.CheckName("send key", send.Key))
 	if behind := send.Behind; err == nil && behind != nil {
 		err = chain.CheckName("send key", behind.Key)
@@ -80,5 +81,14 @@ func CheckSend(send *wire.Send) *wire.Problem {
 	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:
 		return wire.Problemf(wire.Code_CODE_INVALID, "a salt must have %d bytes", chain.SaltBytes)
 	}
-	return nil
+	return CheckLevel(feature.Level, send)
+}
+
+// CheckLevel turns away an attempt that needs a higher feature level. That is not for good, and says
+// nothing of the send's other attempts, since bridges are upgraded one at a time.
+func CheckLevel(level uint32, send *wire.Content) *wire.Problem {
+	if feature.Allows(level, send) {
+		return nil
+	}
+	return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the send needs a feature level above %d: upgrade all the bridges", level).WithRetry(time.Second)
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/surge"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -82,16 +83,16 @@ func userIn(user, channel string) string { return strconv.Itoa(len(user)) + " " 
 
 // admit charges a send to its user and channel, or refuses it with a hint and charges nothing.
 func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, favour float64) *wire.Problem {
-	own, mayPostAt := r.limitsOf(send.Channel, c), new(time.Duration)
+	own, mayPostAt := r.limitsOf(send.Content.Channel, c), new(time.Duration)
 	slow := time.Duration(own.SlowSeconds) * time.Second
-	if slow > 0 && !send.Deletes {
-		mayPostAt = r.poster(send.User, send.Channel)
+	if slow > 0 && feature.Of(send.Content.Kind).Cost == feature.RatesAndSlowMode {
+		mayPostAt = r.poster(send.Content.User, send.Content.Channel)
 	}
 	// The mode may have been eased since the last post.
 	if *mayPostAt = min(*mayPostAt, now+slow); now < *mayPostAt {
 		return overloaded(fmt.Sprintf("the channel is in slow mode: each user may post once in %v", slow), *mayPostAt-now)
 	}
-	share := 1 - channelReserve*(1-min(favour, r.favourIn(now, send, c)))
+	share := 1 - channelReserve*(1-min(favour, r.favourIn(now, send.Content, c)))
 	charges := r.charges(send, u, c, share)
 	for _, charge := range charges {
 		if wait := charge.wait(now); wait > 0 {
@@ -110,7 +111,7 @@ func (r *rates) admit(now time.Duration, send *wire.Send, u *user, c *channel, f
 
 // favourIn goes by what a user asks of a channel, and ends at a whole burst. One whom a small limit holds back has
 // had little, however much it asks.
-func (r *rates) favourIn(now time.Duration, send *wire.Send, c *channel) float64 {
+func (r *rates) favourIn(now time.Duration, send *wire.Content, c *channel) float64 {
 	const wholeBurst = 1 << 30
 	messageBurst, byteBurst := float64(cmp.Or(c.limits.MessageBurst, r.ChannelMessageBurst)), float64(cmp.Or(c.limits.ByteBurst, r.ChannelByteBurst))
 	cost := min(max(1/messageBurst, float64(len(send.Payload))/byteBurst), 1)
@@ -125,13 +126,13 @@ func (r *rates) favourIn(now time.Duration, send *wire.Send, c *channel) float64
 
 // charges lists what a send costs, for a user who may have a share of its channel's bursts.
 func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]charge {
-	if send.Moderates {
+	if send.Content.Moderates {
 		// A limit that is set against a flood must not hold up its removal, nor that anyone's posts.
 		usual, free := netmap.DefaultLimits(), charge{bucket: new(bucket)}
 		burst, rate := max(r.UserMessageBurst, usual.UserMessageBurst), max(r.UserMessageRate, usual.UserMessageRate)
 		return [...]charge{{&u.deletions, 1, float64(burst), float64(rate), "the moderator is over the limit of deletions a second"}, free, free, free}
 	}
-	size, bursts, own := float64(len(send.Payload)), 1.0, c.limits
+	size, bursts, own := float64(len(send.Content.Payload)), 1.0, c.limits
 	if send.InDoubt {
 		// It may borrow from the user's next posts.
 		bursts = 2
@@ -148,13 +149,13 @@ func (r *rates) charges(send *wire.Send, u *user, c *channel, share float64) [4]
 }
 
 // learnPost keeps a follower's note of a saved post, so that an election ends no habit, and no slow mode's waits.
-func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u *user, c *channel, deletes bool) {
+func (r *rates) learnPost(now time.Duration, user, channel string, bytes int, u *user, c *channel, kind wire.Kind) {
 	if u.ask(now, bytes); u.occasional(now) {
 		r.countAudience(channel, c)
 		r.talk.add(now, &r.weather, r.talk.charge(now, &r.weather, c.audience, bytes))
 	}
 	c.habit.Add(now, &r.weather, c.habit.Cost(now, bytes, r.Tick()))
-	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && !deletes {
+	if slow := r.limitsOf(channel, c).SlowSeconds; slow > 0 && feature.Of(kind).Cost == feature.RatesAndSlowMode {
 		*r.poster(user, channel) = now + time.Duration(slow)*time.Second
 	}
 }

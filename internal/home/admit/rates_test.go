@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func (r *rig) post(user, channel string, bytes int, inDoubt bool) *outcome {
@@ -162,7 +163,7 @@ func TestADeletionStartsNoSlowModeAtAFollower(t *testing.T) {
 	r := newRig(nil)
 	r.SetOwnLimits(netmap.OwnLimits{{Name: "club", SlowSeconds: 60}})
 	target := chain.NewID(0, 0, 0, 1)
-	run, err := chain.NewRun(1, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 2), User: "ada", Key: "k", Payload: target[:], Deletion: true}))
+	run, err := chain.NewRun(1, chain.Hash{}, chain.AppendRecord(nil, chain.Fields{ID: chain.NewID(1, 0, 0, 2), User: "ada", Key: "k", Payload: target[:], Kind: wire.Kind_KIND_DELETION}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,7 @@ import (
 type turn struct{ from, until time.Duration }
 
 // takeTurn reports whether a send that does not fit may go all the same. If not, its turn is after the wait.
-func (r *rates) takeTurn(now time.Duration, send *wire.Send, wait time.Duration, solvent bool) bool {
+func (r *rates) takeTurn(now time.Duration, send *wire.Content, wait time.Duration, solvent bool) bool {
 	t := r.turns.open(userIn(send.User, send.Channel))
 	if solvent && t.from <= now && now < t.until {
 		*t = turn{}

@@ -16,7 +16,7 @@ func (emptyLedger) Head(string) (Mark, error)       { return Mark{}, nil }
 func (emptyLedger) Find(Name) (chain.Record, error) { return nil, nil }
 
 func send(key, payload string, expiresMs int64, behind *wire.Behind) []byte {
-	return savepb.Encode(&wire.Send{
+	return savepb.Encode(&wire.Content{
 		Channel: "club", User: "ada", Key: key, Payload: []byte(payload), ExpiresMs: expiresMs, Behind: behind,
 		Sender: make([]byte, 32), Salt: make([]byte, 16),
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -32,7 +33,7 @@ type Judge struct {
 }
 
 // Repeat decides an attempt whose send key has been used.
-func (j Judge) Repeat(send *wire.Send) (Outcome, error) {
+func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	record, err := j.kept(NameOf(send))
 	switch {
 	case record == nil:
@@ -49,14 +50,16 @@ func (j Judge) Repeat(send *wire.Send) (Outcome, error) {
 }
 
 // repeats reports whether a send provably is the one that made a record.
-func repeats(send *wire.Send, record chain.Record) bool {
+func repeats(send *wire.Content, record chain.Record) bool {
 	switch target := record.Deletes(); {
-	case send.Deletes:
-		return !target.IsZero() && inEpoch(chain.IDFromBytes(send.Payload), target.Epoch()) == target
+	case send.Kind != record.Kind():
+		return false
+	case send.Deletes():
+		return inEpoch(chain.IDFromBytes(send.Payload), target.Epoch()) == target
 	case record.Erased():
 		return record.Held(send.Salt, send.Payload)
 	default:
-		return target.IsZero() && bytes.Equal(record.Payload(), send.Payload)
+		return bytes.Equal(record.Payload(), send.Payload)
 	}
 }
 
@@ -66,7 +69,7 @@ func inEpoch(id chain.ID, epoch uint32) chain.ID {
 
 // Retarget has a deletion name its message by the ID that it has now, and returns that message or nil. A force
 // gives the rest of the survivor's log the new epoch, under the same stamps and seqs.
-func (j Judge) Retarget(send *wire.Send) (chain.Record, error) {
+func (j Judge) Retarget(send *wire.Content) (chain.Record, error) {
 	named := chain.IDFromBytes(send.Payload)
 	for epoch := named.Epoch(); epoch <= j.Epoch && named.Seq() > 0; epoch++ {
 		id := inEpoch(named, epoch)
@@ -80,7 +83,7 @@ func (j Judge) Retarget(send *wire.Send) (chain.Record, error) {
 
 // FirstDeletion returns the ID of the deletion by which a send's user has erased a message, under any ID that the message
 // has had. If it finds none, it returns the message's own.
-func (j Judge) FirstDeletion(send *wire.Send, erased chain.ID) (chain.ID, error) {
+func (j Judge) FirstDeletion(send *wire.Content, erased chain.ID) (chain.ID, error) {
 	for epoch := range j.Epoch + 1 {
 		first, err := j.kept(Name{Channel: send.Channel, User: send.User, Key: chain.DeletionKey(inEpoch(erased, epoch))})
 		if err != nil {
@@ -94,7 +97,7 @@ func (j Judge) FirstDeletion(send *wire.Send, erased chain.ID) (chain.ID, error)
 
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind
 // is on its way through the log, and counts as saved.
-func (j Judge) Obstacle(send *wire.Send, inLine bool) (Outcome, error) {
+func (j Judge) Obstacle(send *wire.Content, inLine bool) (Outcome, error) {
 	nowMs := j.Now.UnixMilli()
 	switch {
 	case !wellFormed(send):
@@ -120,12 +123,12 @@ func (j Judge) Obstacle(send *wire.Send, inLine bool) (Outcome, error) {
 
 // Deletion decides an attempt to delete what it may not. Only the leader can keep a repeat out, before the log: a
 // seat that is being refilled may have erased the message already, and all must decide alike.
-func (j Judge) Deletion(send *wire.Send) (Outcome, error) {
+func (j Judge) Deletion(send *wire.Content) (Outcome, error) {
 	target, err := j.kept(Name{Channel: send.Channel, ID: chain.IDFromBytes(send.Payload)})
 	switch {
 	case err != nil:
 		return Outcome{}, err
-	case target == nil || !target.Deletes().IsZero():
+	case target == nil || feature.Of(target.Kind()).Retention != feature.UntilExpiredOrDeleted:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_INVALID, "the channel keeps no message with that ID")}, nil
 	case !send.Moderates && string(target.User()) != send.User:
 		return Outcome{Problem: wire.Problemf(wire.Code_CODE_DENIED, "only its author or a moderator may delete a message")}, nil
@@ -143,8 +146,8 @@ func (j Judge) kept(name Name) (chain.Record, error) {
 }
 
 // wellFormed repeats the bridge's checks, since an entry that cannot be applied would stop all three seats.
-func wellFormed(send *wire.Send) bool {
+func wellFormed(send *wire.Content) bool {
 	return len(send.Salt) == chain.SaltBytes && len(send.Sender) == len(identity.Key{}) &&
 		max(len(send.Channel), len(send.User), len(send.Key)) <= chain.MaxNameBytes &&
-		len(send.Payload) <= chain.MaxPayloadBytes && (!send.Deletes || chain.IDFromBytes(send.Payload).Seq() > 0)
+		len(send.Payload) <= chain.MaxPayloadBytes && (!send.Deletes() || chain.IDFromBytes(send.Payload).Seq() > 0)
 }

@@ -37,7 +37,7 @@ func newBench(b *testing.B) *bench {
 func (x *bench) offer(i int, due time.Time, done func()) {
 	x.pending.Add(1)
 	send := newSend(fmt.Sprint("channel-", x.zipf.Uint64()), strconv.Itoa(i), x.random[i%1023*1024:][:1024])
-	send.User = strconv.Itoa(i % 5000)
+	send.Content.User = strconv.Itoa(i % 5000)
 	x.awaitLeader().host.Load().Save(0, send, func(ack *wire.Ack) {
 		if ack.Held {
 			return

@@ -297,15 +297,15 @@ func (c *cluster) followers(leader *node) []*node {
 }
 
 func newSend(channel, key string, payload []byte) *wire.Send {
-	return &wire.Send{
+	return &wire.Send{Content: &wire.Content{
 		Channel: channel, User: "ada", Sender: make([]byte, 32), Key: key, Payload: payload,
 		Salt: []byte(rand.Text()[:chain.SaltBytes]), ExpiresMs: time.Now().Add(20 * time.Second).UnixMilli(),
-	}
+	}}
 }
 
 func attempt(h *Host, send *wire.Send) *wire.Ack {
 	acks := make(chan *wire.Ack, 1)
-	h.Save(h.netmap.Load().Home(send.Channel), send, func(ack *wire.Ack) { acks <- ack })
+	h.Save(h.netmap.Load().Home(send.Content.Channel), send, func(ack *wire.Ack) { acks <- ack })
 	return <-acks
 }
 
@@ -330,9 +330,9 @@ func (c *cluster) send(send *wire.Send) *wire.Ack {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	ack := c.trySave(ctx, c.netmap.Home(send.Channel), send)
+	ack := c.trySave(ctx, c.netmap.Home(send.Content.Channel), send)
 	if ack == nil {
-		c.t.Fatalf("send %q had no answer", send.Key)
+		c.t.Fatalf("send %q had no answer", send.Content.Key)
 	}
 	return ack
 }

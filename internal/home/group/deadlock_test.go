@@ -40,7 +40,7 @@ func TestASnapshotAndAMendingThatNeedEachOtherEndInARefill(t *testing.T) {
 	const retention = 3
 	c.await("the messages to age", func() bool { return time.Since(target.Time()) > (retention+1)*time.Second })
 	deletion := newSend("club", "deletion", target[:])
-	if deletion.Deletes = true; c.send(deletion).Problem != nil {
+	if deletion.Content.Kind = wire.Kind_KIND_DELETION; c.send(deletion).Problem != nil {
 		t.Fatal("the deletion failed")
 	}
 	c.publish(func(m *netmap.Map) { m.Limits.RetentionSeconds = retention })

@@ -48,11 +48,10 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 	}
 	results := make(chan result, len(posts))
 	for _, post := range posts {
-		h.Save(order.Shard, &wire.Send{
-			Channel: post.Channel, Payload: post.ID[:], Deletes: true, Moderates: true, User: by, Sender: h.self[:],
-			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]),
-			Epoch: now.Epoch, ExpiresMs: now.groupMs + eraseLife.Milliseconds(),
-		}, func(ack *wire.Ack) {
+		h.Save(order.Shard, &wire.Send{Epoch: now.Epoch, Content: &wire.Content{
+			Kind: wire.Kind_KIND_DELETION, Channel: post.Channel, Payload: post.ID[:], Moderates: true, User: by, Sender: h.self[:],
+			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]), ExpiresMs: now.groupMs + eraseLife.Milliseconds(),
+		}}, func(ack *wire.Ack) {
 			if !ack.Held {
 				results <- result{post.ID, ack.Problem}
 			}

@@ -12,7 +12,7 @@ import (
 
 func deletionOf(id chain.ID) *wire.Send {
 	send := newSend("club", rand.Text(), id[:])
-	send.Deletes = true
+	send.Content.Kind = wire.Kind_KIND_DELETION
 	return send
 }
 
@@ -46,7 +46,7 @@ func TestAMessageIsDeletedByItsIDOfAnEarlierEpoch(t *testing.T) {
 	var acks [2]*wire.Ack
 	for i := range acks {
 		send := deletionOf(chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq()))
-		send.Key, send.Epoch = "delete", 1
+		send.Content.Key, send.Epoch = "delete", 1
 		acks[i] = c.send(send)
 	}
 	if acks[0].Problem != nil || string(acks[1].Id) != string(acks[0].Id) {
@@ -82,7 +82,7 @@ func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing
 	id := c.save("club", "renamed", nil)
 	former := chain.NewID(id.Stamp(), id.Shard(), 0, id.Seq())
 	sends := []*wire.Send{deletionOf(former), deletionOf(id), deletionOf(id)}
-	sends[0].Key, sends[1].Key = chain.DeletionKey(former), chain.DeletionKey(id)
+	sends[0].Content.Key, sends[1].Content.Key = chain.DeletionKey(former), chain.DeletionKey(id)
 	for i, send := range sends {
 		send.Epoch = 1
 		if ack := c.send(send); chain.IDFromBytes(ack.Id).Seq() != 2 {

@@ -133,7 +133,7 @@ func TestAForceBackToAnEarlierEpochsCopyKeepsTheLaterEpochsDeletions(t *testing.
 	}
 	force(first, first, c.nodes[3], c.nodes[4])
 	deletion := deletionOf(secret)
-	deletion.Epoch, deletion.ExpiresMs = 1, time.Now().Add(10*time.Second).UnixMilli()
+	deletion.Epoch, deletion.Content.ExpiresMs = 1, time.Now().Add(10*time.Second).UnixMilli()
 	if ack := c.send(deletion); ack.Problem != nil {
 		t.Fatal(ack)
 	}

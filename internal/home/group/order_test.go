@@ -9,7 +9,7 @@ import (
 
 func made(key string, boot uint64, ago time.Duration) *wire.Send {
 	send := newSend("club", key, nil)
-	send.Boot, send.MadeMs = boot, time.Now().Add(-ago).UnixMilli()
+	send.Content.Boot, send.Content.MadeMs = boot, time.Now().Add(-ago).UnixMilli()
 	return send
 }
 
@@ -26,7 +26,7 @@ func TestAHomeWhoseClocksAreBehindTurnsAwayAnEarlierRunsAttempt(t *testing.T) {
 	if refusal.Problem.GetCode() != wire.Code_CODE_EXPIRED {
 		t.Fatal(refusal)
 	}
-	if stray.MadeMs, stray.ExpiresMs = refusal.TimeMs, refusal.TimeMs+10_000; c.send(stray).Problem != nil {
+	if stray.Content.MadeMs, stray.Content.ExpiresMs = refusal.TimeMs, refusal.TimeMs+10_000; c.send(stray).Problem != nil {
 		t.Error("a run that lives gets no further with the time that it was told")
 	}
 }
@@ -56,7 +56,7 @@ func TestEveryLeaderTurnsAwayAnEarlierRunsAttempt(t *testing.T) {
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
 	wantTurnedAway("a restarted leader")
-	if stray.MadeMs, stray.ExpiresMs = refusal.TimeMs, refusal.TimeMs+20_000; c.send(stray).Problem != nil {
+	if stray.Content.MadeMs, stray.Content.ExpiresMs = refusal.TimeMs, refusal.TimeMs+20_000; c.send(stray).Problem != nil {
 		t.Error("a run that lives gets no further with the time that it was told")
 	}
 }

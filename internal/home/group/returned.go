@@ -141,8 +141,7 @@ func (s *seat) saveReturned(mend *savepb.Mend) (cutOffAt chain.Stamp, err error)
 	problems := make(chan *wire.Problem, len(deletions))
 	for _, d := range deletions {
 		send := d.Again(now.groupMs + eraseLife.Milliseconds())
-		send.Epoch = mend.Epoch
-		s.host.Save(s.shard, send, func(ack *wire.Ack) {
+		s.host.Save(s.shard, &wire.Send{Content: send, Epoch: mend.Epoch}, func(ack *wire.Ack) {
 			if !ack.Held {
 				problems <- ack.Problem
 			}

@@ -44,8 +44,8 @@ func TestSendKeysOrderAndExpiry(t *testing.T) {
 	saved := c.send(first)
 	behind := func(key string, salt []byte, lapses time.Duration) func(*wire.Send) {
 		return func(s *wire.Send) {
-			if s.Behind = (&wire.Behind{Key: key, Salt: salt}); lapses != 0 {
-				s.Behind.LapsesMs = time.Now().Add(lapses).UnixMilli()
+			if s.Content.Behind = (&wire.Behind{Key: key, Salt: salt}); lapses != 0 {
+				s.Content.Behind.LapsesMs = time.Now().Add(lapses).UnixMilli()
 			}
 		}
 	}
@@ -55,20 +55,20 @@ func TestSendKeysOrderAndExpiry(t *testing.T) {
 		code   wire.Code
 		repeat bool
 	}{
-		{"same payload, new salt", func(s *wire.Send) { s.Key = "a" }, 0, true},
-		{"repeat of a saved send after its expiry", func(s *wire.Send) { s.Key, s.ExpiresMs = "a", 1 }, 0, true},
-		{"another payload", func(s *wire.Send) { s.Key, s.Payload = "a", []byte("two") }, wire.Code_CODE_KEY_REUSED, false},
-		{"another user", func(s *wire.Send) { s.Key, s.User = "a", "bob" }, 0, false},
-		{"another channel", func(s *wire.Send) { s.Key, s.Channel = "a", "square" }, 0, false},
-		{"expired", func(s *wire.Send) { s.ExpiresMs -= 30_000 }, wire.Code_CODE_EXPIRED, false},
-		{"expires too late", func(s *wire.Send) { s.ExpiresMs += 60_000 }, wire.Code_CODE_EXPIRED, false},
-		{"behind a saved send", behind("a", first.Salt, 0), 0, false},
+		{"same payload, new salt", func(s *wire.Send) { s.Content.Key = "a" }, 0, true},
+		{"repeat of a saved send after its expiry", func(s *wire.Send) { s.Content.Key, s.Content.ExpiresMs = "a", 1 }, 0, true},
+		{"another payload", func(s *wire.Send) { s.Content.Key, s.Content.Payload = "a", []byte("two") }, wire.Code_CODE_KEY_REUSED, false},
+		{"another user", func(s *wire.Send) { s.Content.Key, s.Content.User = "a", "bob" }, 0, false},
+		{"another channel", func(s *wire.Send) { s.Content.Key, s.Content.Channel = "a", "square" }, 0, false},
+		{"expired", func(s *wire.Send) { s.Content.ExpiresMs -= 30_000 }, wire.Code_CODE_EXPIRED, false},
+		{"expires too late", func(s *wire.Send) { s.Content.ExpiresMs += 60_000 }, wire.Code_CODE_EXPIRED, false},
+		{"behind a saved send", behind("a", first.Content.Salt, 0), 0, false},
 		{"behind another salt", behind("a", make([]byte, 16), 0), wire.Code_CODE_OUT_OF_ORDER, false},
-		{"behind a send that may yet come", behind("z", first.Salt, time.Minute), wire.Code_CODE_OUT_OF_ORDER, false},
-		{"behind a lapsed send", behind("z", first.Salt, -time.Minute), 0, false},
-		{"short salt", func(s *wire.Send) { s.Salt = nil }, wire.Code_CODE_INVALID, false},
+		{"behind a send that may yet come", behind("z", first.Content.Salt, time.Minute), wire.Code_CODE_OUT_OF_ORDER, false},
+		{"behind a lapsed send", behind("z", first.Content.Salt, -time.Minute), 0, false},
+		{"short salt", func(s *wire.Send) { s.Content.Salt = nil }, wire.Code_CODE_INVALID, false},
 	} {
-		send := newSend("club", fmt.Sprint(i), first.Payload)
+		send := newSend("club", fmt.Sprint(i), first.Content.Payload)
 		test.change(send)
 		ack := c.send(send)
 		if ack.Problem.GetCode() != test.code || bytes.Equal(ack.Id, saved.Id) != test.repeat ||
@@ -121,7 +121,7 @@ func TestABurstIsSavedInOrderAndARepeatNeedsNoBudget(t *testing.T) {
 	acks, sends := make([]chan *wire.Ack, count), make([]*wire.Send, count)
 	for i := range count {
 		if sends[i] = newSend("club", fmt.Sprint(i), make([]byte, 1024)); i > 0 {
-			sends[i].Behind = &wire.Behind{Key: sends[i-1].Key, Salt: sends[i-1].Salt}
+			sends[i].Content.Behind = &wire.Behind{Key: sends[i-1].Content.Key, Salt: sends[i-1].Content.Salt}
 		}
 		acks[i] = make(chan *wire.Ack, 2)
 		for range 2 {

@@ -183,7 +183,7 @@ func TestAForceGetsPastAnEntryThatWaitsForAMending(t *testing.T) {
 	c.spoil(c.ids["bees"][4], true)
 	c.start(c.survivor)
 	deletion := newSend("bees", "deletion", c.ids["bees"][4][:])
-	deletion.Deletes = true
+	deletion.Content.Kind = wire.Kind_KIND_DELETION
 	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(deletion)}}
 	seat := c.survivor.host.Load().seat(0)
 	view := must(seat.disk.View())

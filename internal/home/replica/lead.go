@@ -27,17 +27,13 @@ func (r *Replica) Trusted() chain.Stamp {
 }
 
 // Propose logs sends as one entry and returns its index. The seat must be Open.
-func (r *Replica) Propose(sends []*wire.Send) (uint64, error) {
+func (r *Replica) Propose(sends []*wire.Content) (uint64, error) {
 	// It may have settled since SetTime.
 	r.learnTimeFromLog()
 	stamp := r.Now()
 	batch := &savepb.Batch{Sends: make([][]byte, len(sends))}
 	for i, s := range sends {
-		batch.Sends[i] = savepb.Encode(&wire.Send{
-			Channel: s.Channel, User: s.User, Sender: s.Sender, Key: s.Key, Salt: s.Salt, Payload: s.Payload,
-			ExpiresMs: s.ExpiresMs, Behind: s.Behind, Deletes: s.Deletes, Moderates: s.Moderates,
-			Boot: s.Boot, AgeMs: s.AgeMs, MadeMs: s.MadeMs,
-		})
+		batch.Sends[i] = savepb.Encode(s)
 	}
 	r.clock.date(batch, r.peers.longestRetention(r.members.layout.Retention))
 	if err := r.raft.node.Propose(savepb.Encode(batch)); err != nil {

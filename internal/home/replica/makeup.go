@@ -141,13 +141,13 @@ func (rc *rollCall) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
 }
 
 // Again is a send that saves the deletion in another epoch. Its right was checked when it was first saved.
-func (d Deletion) Again(expiresMs int64) *wire.Send {
+func (d Deletion) Again(expiresMs int64) *wire.Content {
 	named, sender, salt := d.Record.Deletes(), d.Record.Sender(), d.Record.Salt()
 	// The survivor may have the message under an earlier epoch, and looks for it from this one on.
 	target := chain.NewID(named.Stamp(), named.Shard(), 0, named.Seq())
-	return &wire.Send{
+	return &wire.Content{
 		Channel: d.Channel, User: string(d.Record.User()), Sender: sender[:], Key: string(d.Record.Key()), Salt: salt[:],
-		Payload: target[:], Deletes: true, Moderates: true, ExpiresMs: expiresMs,
+		Payload: target[:], Kind: wire.Kind_KIND_DELETION, Moderates: true, ExpiresMs: expiresMs,
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *seat) post(count, bytes int, at, cutoff chain.Stamp) {
 	index, payload := s.progress.Index+1, make([]byte, bytes)
 	batch := &savepb.Batch{Stamp: uint64(at), Cutoff: uint64(cutoff)}
 	for i := range count {
-		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Send{
+		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Content{
 			Channel: fmt.Sprint("c", rand.IntN(312)), User: "ada", Key: fmt.Sprint(index, "-", i), Payload: payload,
 			Sender: make([]byte, 32), Salt: make([]byte, 16), ExpiresMs: at.UnixMilli() + 1000,
 		}))

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 )
 
 const revisionSlots = 1024
@@ -93,7 +94,8 @@ func (s *Shard) PostsBy(throughMs map[string]int64, from []byte) (posts []Post, 
 			return false, nil
 		}
 		record, _, err := decodeRecord(value)
-		if err != nil || record.ID().Stamp().UnixMilli() > throughMs[string(record.User())] || record.Erased() || !record.Deletes().IsZero() {
+		if err != nil || record.ID().Stamp().UnixMilli() > throughMs[string(record.User())] || record.Erased() ||
+			feature.Of(record.Kind()).Retention != feature.UntilExpiredOrDeleted {
 			return true, err
 		}
 		_, name, _, err := parseRecordKey(key)

@@ -15,8 +15,8 @@ import (
 )
 
 func deletion(index uint64, user string, moderates bool, id chain.ID) *raftpb.Entry {
-	send := &wire.Send{
-		Channel: "club", User: user, Key: fmt.Sprint(index), Payload: id[:], Deletes: true, Moderates: moderates,
+	send := &wire.Content{
+		Channel: "club", User: user, Key: fmt.Sprint(index), Payload: id[:], Kind: wire.Kind_KIND_DELETION, Moderates: moderates,
 		Sender: append(make([]byte, 31), 1), Salt: make([]byte, 16), ExpiresMs: slowStamp(index).UnixMilli(),
 	}
 	batch := &savepb.Batch{Stamp: uint64(slowStamp(index)), Sends: [][]byte{savepb.Encode(send)}}

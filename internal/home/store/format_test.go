@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "write the current format's fixture afresh")
@@ -37,7 +38,7 @@ func sample(t *testing.T, files vfs.FS, dir string) *seat {
 	ok(s.Write([]*replica.Write{{Entries: []*raftpb.Entry{s.entry(1, s.last+1, "club", "c", []byte("only in the log"))}, Sync: true}}))
 	deleted := chain.NewID(stampOf(1), s.number, 1, 1)
 	records := chain.AppendRecord(nil, chain.Fields{ID: deleted, User: "ada", Key: "d", Payload: []byte("deleted")})
-	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stampOf(2), s.number, 1, 2), User: "ada", Key: "e", Payload: deleted[:], Deletion: true})
+	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(stampOf(2), s.number, 1, 2), User: "ada", Key: "e", Payload: deleted[:], Kind: wire.Kind_KIND_DELETION})
 	ok(s.Stage(1, "staged", must(chain.NewRun(0, chain.Hash{}, records))))
 	return s
 }

@@ -25,7 +25,7 @@ func (s *seat) purge() { ok(s.store.Purge(context.Background(), must(s.store.Res
 func slowStamp(index uint64) chain.Stamp { return stampOf(index << 20) }
 
 func slowEntry(index uint64, channel string, cutoff chain.Stamp) *raftpb.Entry {
-	send := &wire.Send{
+	send := &wire.Content{
 		Channel: channel, User: "ada", Key: fmt.Sprint(index), Payload: fmt.Append(nil, "post ", index),
 		Sender: make([]byte, 32), Salt: make([]byte, 16), ExpiresMs: slowStamp(index).UnixMilli(),
 	}

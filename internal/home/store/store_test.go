@@ -58,7 +58,7 @@ func open(t testing.TB, files vfs.FS, dir string) *seat {
 func stampOf(index uint64) chain.Stamp { return chain.Stamp(1_900_000_000_000+index) << 16 }
 
 func (s *seat) entry(term, index uint64, channel, key string, payload []byte) *raftpb.Entry {
-	send := &wire.Send{
+	send := &wire.Content{
 		Channel: channel, User: "ada", Key: key, Payload: payload, Sender: make([]byte, 32), Salt: make([]byte, 16),
 		ExpiresMs: stampOf(index).UnixMilli(),
 	}

@@ -97,8 +97,8 @@ func (s *Shard) withLostDeletions(epoch uint32, tail []*raftpb.Entry) ([]*raftpb
 	}
 	end, batch := changes.Progress, &savepb.Batch{KeysUnused: true}
 	for _, id := range slices.SortedFunc(maps.Keys(names), chain.ID.Compare) {
-		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Send{
-			Channel: names[id].Channel, User: names[id].User, Key: names[id].Key, Payload: id[:], Deletes: true, Moderates: true,
+		batch.Sends = append(batch.Sends, savepb.Encode(&wire.Content{
+			Channel: names[id].Channel, User: names[id].User, Key: names[id].Key, Payload: id[:], Kind: wire.Kind_KIND_DELETION, Moderates: true,
 			Sender: make([]byte, len(identity.Key{})), Salt: make([]byte, chain.SaltBytes),
 			ExpiresMs: chain.Stamp(end.Stamp).UnixMilli() + apply.MaxLifetime.Milliseconds(),
 		}))

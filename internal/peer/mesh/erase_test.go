@@ -10,7 +10,7 @@ import (
 func TestARelayNeitherFakesADeletionNorKeepsWhatIsDeleted(t *testing.T) {
 	first := chain.NewID(1, 0, 0, 1)
 	records := chain.AppendRecord(nil, chain.Fields{ID: first, Payload: []byte("secret")})
-	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(2, 0, 0, 2), Payload: first[:], Deletion: true})
+	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(2, 0, 0, 2), Payload: first[:], Kind: wire.Kind_KIND_DELETION})
 	whole, err := chain.NewRun(0, chain.Hash{}, records)
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ func TestANewEpochStartsTheLaneAgainWithoutWhatWasSettled(t *testing.T) {
 	r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt})
 	r.sent = nil
 	r.force()
-	if len(r.sent) != 2 || r.sent[0].Key != "1" || r.sent[0].Behind != nil || r.sent[1].Behind.GetKey() != "1" ||
+	if len(r.sent) != 2 || r.sent[0].Content.Key != "1" || r.sent[0].Content.Behind != nil || r.sent[1].Content.Behind.GetKey() != "1" ||
 		r.sent[0].Epoch != 1 || r.sent[1].Epoch != 1 {
 		t.Errorf("the new epoch began with %v", r.sent)
 	}
@@ -27,9 +27,9 @@ func TestALateAnswerFromAnOldEpochSettlesNothing(t *testing.T) {
 		r := newRig(1, true)
 		r.force()
 		r.Ack(0, &wire.Ack{Attempt: r.sent[0].Attempt, Problem: problem, TimeMs: time.Hour.Milliseconds()})
-		r.Add(0, &Send{Frame: &wire.Send{Channel: "c", Key: "later"}})
-		if len(r.outcomes) > 0 || r.last().Behind.GetKey() != "0" {
-			t.Errorf("after %v the outcomes are %v, and a later send went behind %v", problem, r.outcomes, r.last().Behind)
+		r.Add(0, &Send{Content: &wire.Content{Channel: "c", Key: "later"}})
+		if len(r.outcomes) > 0 || r.last().Content.Behind.GetKey() != "0" {
+			t.Errorf("after %v the outcomes are %v, and a later send went behind %v", problem, r.outcomes, r.last().Content.Behind)
 		}
 		if r.Ack(0, &wire.Ack{Attempt: r.sent[1].Attempt}); len(r.outcomes) != 1 || r.outcomes[0].Problem != nil {
 			t.Errorf("after %v the new epoch's ack gave %v", problem, r.outcomes)
@@ -68,8 +68,8 @@ func TestASendDoesNotWaitBehindAnUnknownOneOfAnOldEpoch(t *testing.T) {
 	r := newRig(1, true)
 	r.play(0, func(sentAttempt) (*wire.Problem, bool) { return nil, false })
 	r.force()
-	r.Add(r.now, &Send{Frame: &wire.Send{Channel: "c", Key: "later"}})
-	if last := r.last(); last.Behind != nil || last.Epoch != 1 {
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: "c", Key: "later"}})
+	if last := r.last(); last.Content.Behind != nil || last.Epoch != 1 {
 		t.Errorf("it went as %v", last.Send)
 	}
 }

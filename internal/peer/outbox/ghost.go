@@ -23,13 +23,13 @@ type ghost struct {
 	forgetAt time.Duration
 }
 
-func (g ghost) firstIs(send *wire.Send) bool { return len(g.keys) > 0 && g.keys[0] == send.Key }
+func (g ghost) firstIs(send *wire.Content) bool { return len(g.keys) > 0 && g.keys[0] == send.Key }
 
 // ghosts are by channel.
 type ghosts map[string]ghost
 
 // ahead returns what a send that is first in its lane may only be saved behind.
-func (all ghosts) ahead(now time.Duration, send *wire.Send) *wire.Behind {
+func (all ghosts) ahead(now time.Duration, send *wire.Content) *wire.Behind {
 	switch g := all[send.Channel]; {
 	case now >= g.forgetAt:
 		return nil
@@ -47,19 +47,19 @@ func (all ghosts) add(now time.Duration, l *lane) {
 	lapsesMs := before.GetLapsesMs()
 	var keys []string
 	for _, send := range l.queue {
-		if keys = append(keys, send.Frame.Key); len(send.open) == 0 {
+		if keys = append(keys, send.Content.Key); len(send.open) == 0 {
 			continue
 		}
 		for _, made := range send.open {
 			lapsesMs = max(lapsesMs, made.expiresMs)
 		}
-		last := &wire.Behind{Key: send.Frame.Key, Salt: send.Frame.Salt, LapsesMs: lapsesMs}
+		last := &wire.Behind{Key: send.Content.Key, Salt: send.Content.Salt, LapsesMs: lapsesMs}
 		all[l.channel] = ghost{last, before, keys, now + ghostTime}
 	}
 }
 
 // noteSaved takes the word that a send's key names a message.
-func (all ghosts) noteSaved(send *wire.Send) {
+func (all ghosts) noteSaved(send *wire.Content) {
 	g := all[send.Channel]
 	if !g.firstIs(send) {
 		return

@@ -14,7 +14,7 @@ import (
 // call makes a send with a salt that no other has.
 func (r *rig) call(key string) {
 	salt := binary.BigEndian.AppendUint64(nil, rand.Uint64())
-	r.Add(r.now, &Send{Frame: &wire.Send{Channel: "c", Key: key, Salt: salt}, Done: func(*wire.Ack) {}})
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: "c", Key: key, Salt: salt}, Done: func(*wire.Ack) {}})
 }
 
 func unanswered(sentAttempt) (*wire.Problem, bool) { return nil, false }
@@ -23,8 +23,8 @@ func TestSendsThatEndedUnknownAreRepeatedInOrderWithoutWaiting(t *testing.T) {
 	r := newRig(3, true)
 	r.play(0, unanswered)
 	for _, key := range []string{"0", "1", "2", "later"} {
-		if r.call(key); r.last().Behind != nil {
-			t.Fatalf("%s went behind %v", key, r.last().Behind)
+		if r.call(key); r.last().Content.Behind != nil {
+			t.Fatalf("%s went behind %v", key, r.last().Content.Behind)
 		}
 		r.Ack(r.now, &wire.Ack{Attempt: r.last().Attempt})
 	}
@@ -33,8 +33,8 @@ func TestSendsThatEndedUnknownAreRepeatedInOrderWithoutWaiting(t *testing.T) {
 func TestARepeatWaitsForAnEarlierSendThatEndedUnknown(t *testing.T) {
 	r := newRig(2, true)
 	r.play(0, unanswered)
-	if r.call("1"); r.last().Behind.GetLapsesMs() == 0 {
-		t.Errorf("it went behind %v", r.last().Behind)
+	if r.call("1"); r.last().Content.Behind.GetLapsesMs() == 0 {
+		t.Errorf("it went behind %v", r.last().Content.Behind)
 	}
 }
 
@@ -53,7 +53,7 @@ func TestNoSendIsSavedAfterALaterOneWhateverIsRepeated(t *testing.T) {
 				}
 				r.call(key)
 				queue := r.homes[0].lanes.Get("c").queue
-				callOf[string(queue[len(queue)-1].Frame.Salt)], calls = len(calls), append(calls, key)
+				callOf[string(queue[len(queue)-1].Content.Salt)], calls = len(calls), append(calls, key)
 			case roll < 4:
 				r.Outbox.Close(r.now)
 			case len(r.sent) > 0:
@@ -61,14 +61,14 @@ func TestNoSendIsSavedAfterALaterOneWhateverIsRepeated(t *testing.T) {
 				made := r.sent[at]
 				r.sent = slices.Delete(r.sent, at, at+1)
 				ack := &wire.Ack{Attempt: made.Attempt}
-				switch _, repeat := saved[made.Key]; {
+				switch _, repeat := saved[made.Content.Key]; {
 				case repeat:
-				case made.Behind != nil && saved[made.Behind.Key] != string(made.Behind.Salt):
+				case made.Content.Behind != nil && saved[made.Content.Behind.Key] != string(made.Content.Behind.Salt):
 					ack.Problem = &wire.Problem{Code: wire.Code_CODE_OUT_OF_ORDER}
-				case callOf[string(made.Salt)] < lastSaved:
-					t.Fatalf("seed %d: of %v, call %d was saved after call %d", seed, calls, callOf[string(made.Salt)], lastSaved)
+				case callOf[string(made.Content.Salt)] < lastSaved:
+					t.Fatalf("seed %d: of %v, call %d was saved after call %d", seed, calls, callOf[string(made.Content.Salt)], lastSaved)
 				default:
-					saved[made.Key], lastSaved = string(made.Salt), callOf[string(made.Salt)]
+					saved[made.Content.Key], lastSaved = string(made.Content.Salt), callOf[string(made.Content.Salt)]
 				}
 				r.Ack(r.now, ack)
 				r.pass(50 * time.Millisecond)

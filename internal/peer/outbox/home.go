@@ -156,8 +156,8 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 	send, life := l.queue[l.sent], lifetime+2*h.uplink.RTT()+h.uplink.UploadTime(now, h.taken())
 	// Nothing tells of a slow link before the first large frame has crossed it. Within the send's own time, that delays no other.
 	life = max(life, min(time.Duration(send.bytes())*time.Second/slowestLink, send.addedAt+Patience-now))
-	if send.Frame.Salt == nil && h.Salts != nil {
-		send.Frame.Salt = h.Salts.For(send.Frame, h.uplink.NetworkMs(now))
+	if send.Content.Salt == nil && h.Salts != nil {
+		send.Content.Salt = h.Salts.For(send.Content, h.uplink.NetworkMs(now))
 	}
 	made := &attempt{
 		number: h.lastAttempt, send: send, link: link, at: now, ahead: h.flying, allAhead: h.allFlying,
@@ -167,11 +167,10 @@ func (h *home) attempt(now time.Duration, l *lane, link wire.LinkID, inDoubt boo
 		h.lastLarge.number, h.lastLarge.at, h.lastLarge.allAhead = made.number, now, made.allAhead
 	}
 	h.attempts[made.number], send.open = made, append(send.open, made)
-	h.links.Send(link, &wire.Send{
-		Attempt: made.number, Channel: l.channel, Key: send.Frame.Key, Salt: send.Frame.Salt, Payload: send.Frame.Payload,
-		ExpiresMs: made.expiresMs, Behind: l.behind(now), Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt, Deletes: send.Frame.Deletes,
-		Boot: h.Boot, AgeMs: uint64((now - h.beganAt).Milliseconds()), MadeMs: h.groupMs(now),
-	})
+	content := send.Content.Copy()
+	content.ExpiresMs, content.Behind = made.expiresMs, l.behind(now)
+	content.Boot, content.AgeMs, content.MadeMs = h.Boot, uint64((now - h.beganAt).Milliseconds()), h.groupMs(now)
+	h.links.Send(link, &wire.Send{Attempt: made.number, Content: content, Epoch: h.Epoch, Term: h.term, InDoubt: inDoubt})
 	return made
 }
 
@@ -286,14 +285,14 @@ func (h *home) noteRefusal(send *Send, ack *wire.Ack) {
 // befallsAll reports whether a permanent problem must also befall the attempts still open.
 // A leader's denial, which has its term, says that the message to delete is another's. Any other is of the grant.
 func (h *home) befallsAll(send *Send, ack *wire.Ack) bool {
-	channel := send.Frame.Channel
+	channel := send.Content.Channel
 	switch {
 	case ack.Problem.Code != wire.Code_CODE_DENIED:
 		return true
-	case send.Frame.Deletes && h.uplink.MayHaveModerated(channel):
+	case send.Content.Deletes() && h.uplink.MayHaveModerated(channel):
 		return false
 	}
-	return send.Frame.Deletes && ack.Term != 0 || !h.uplink.MayHavePosted(channel)
+	return send.Content.Deletes() && ack.Term != 0 || !h.uplink.MayHavePosted(channel)
 }
 
 func (h *home) tick(now time.Duration) {

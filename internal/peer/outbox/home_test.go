@@ -39,7 +39,7 @@ func silentRig() *rig {
 
 func (r *rig) attemptsIn(channel string) (count int) {
 	for _, a := range r.sent {
-		if a.Channel == channel {
+		if a.Content.Channel == channel {
 			count++
 		}
 	}
@@ -95,8 +95,8 @@ func TestAReusedKeySettlesAtOnceWhateverAttemptsAreOpen(t *testing.T) {
 		if got := (*outcome).GetProblem().GetCode(); got != wire.Code_CODE_KEY_REUSED {
 			t.Errorf("in term %d, with an attempt of term 1 open: %v", term, got)
 		}
-		if r.post("rival"); r.last().Behind != nil {
-			t.Errorf("in term %d, the next send waits behind %v", term, r.last().Behind)
+		if r.post("rival"); r.last().Content.Behind != nil {
+			t.Errorf("in term %d, the next send waits behind %v", term, r.last().Content.Behind)
 		}
 	}
 }
@@ -158,7 +158,7 @@ func TestStarvedLanesTakeTurns(t *testing.T) {
 		r.post("busy-0")
 		r.post("busy-1")
 	}
-	for i := 0; r.last().Channel != "quiet"; i++ {
+	for i := 0; r.last().Content.Channel != "quiet"; i++ {
 		if i > 101 {
 			t.Fatal("the busy lanes keep all the room that they free")
 		}
@@ -230,8 +230,8 @@ func TestSendsThatABridgeCallsLostAreRepeatedOnceALeaderAnswers(t *testing.T) {
 	// The next leader has a queue, and a window for only a few.
 	r.Ack(r.now, &wire.Ack{Attempt: r.sent[0].Attempt, Term: 2, Window: 10_000, Held: true})
 	for _, a := range lost {
-		if attempts := r.attemptsIn(a.Channel); attempts == 0 || len(r.sent) > manyLanes+50 {
-			t.Fatalf("channel %s was repeated %d times, in %d attempts", a.Channel, attempts, len(r.sent))
+		if attempts := r.attemptsIn(a.Content.Channel); attempts == 0 || len(r.sent) > manyLanes+50 {
+			t.Fatalf("channel %s was repeated %d times, in %d attempts", a.Content.Channel, attempts, len(r.sent))
 		}
 	}
 }
@@ -254,8 +254,8 @@ func TestTimeThatTheHomeAndThenABridgeHaveCorrectedCountsOnce(t *testing.T) {
 	r.Ack(0, &wire.Ack{Attempt: r.last().Attempt, Term: 1, TimeMs: missed.Milliseconds(), Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}})
 	r.slept = missed
 	r.pass(time.Second)
-	if made := r.last(); len(r.sent) < 2 || made.MadeMs != r.NetworkMs(made.at) || made.ExpiresMs != r.NetworkMs(made.at+lifetime) {
-		t.Errorf("at %d an attempt is dated %d, and expires at %d", r.NetworkMs(made.at), made.MadeMs, made.ExpiresMs)
+	if made := r.last(); len(r.sent) < 2 || made.Content.MadeMs != r.NetworkMs(made.at) || made.Content.ExpiresMs != r.NetworkMs(made.at+lifetime) {
+		t.Errorf("at %d an attempt is dated %d, and expires at %d", r.NetworkMs(made.at), made.Content.MadeMs, made.Content.ExpiresMs)
 	}
 }
 
@@ -264,9 +264,9 @@ func TestASendIsSaltedOnceAtItsFirstAttempt(t *testing.T) {
 	r, device := newRig(0, true), identity.Generate()
 	r.Salts = chain.NewSalts(device)
 	r.post("k")
-	want := chain.NewSalts(device).For(r.last().Send, r.NetworkMs(r.now))
+	want := chain.NewSalts(device).For(r.last().Content, r.NetworkMs(r.now))
 	r.pass(time.Second)
-	if len(r.sent) < 2 || !bytes.Equal(r.sent[0].Salt, want) || !bytes.Equal(r.last().Salt, want) {
+	if len(r.sent) < 2 || !bytes.Equal(r.sent[0].Content.Salt, want) || !bytes.Equal(r.last().Content.Salt, want) {
 		t.Errorf("the salt is to be %x, and the attempts were %v", want, r.sent)
 	}
 }

@@ -52,10 +52,10 @@ func (l *lane) takeTurn() {
 // behind names what the next attempt may only be saved behind.
 func (l *lane) behind(now time.Duration) *wire.Behind {
 	if l.sent > 0 {
-		before := l.queue[l.sent-1].Frame
+		before := l.queue[l.sent-1].Content
 		return &wire.Behind{Key: before.Key, Salt: before.Salt}
 	}
-	return l.home.ghosts.ahead(now, l.queue[0].Frame)
+	return l.home.ghosts.ahead(now, l.queue[0].Content)
 }
 
 // rest starts a lane again a little later, for a problem that is its channel's alone.
@@ -128,7 +128,7 @@ func (h *home) settle(send *Send, ack *wire.Ack) {
 		h.dropLane(l)
 	}
 	if l.takeTurn(); ack.Problem == nil {
-		h.ghosts.noteSaved(send.Frame)
+		h.ghosts.noteSaved(send.Content)
 	}
 	h.finish(send, ack)
 }

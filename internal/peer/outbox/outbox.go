@@ -46,8 +46,8 @@ type Home struct{ Shard, Epoch uint32 }
 
 // Send is one message on its way.
 type Send struct {
-	// Frame has the channel, key, salt and payload.
-	Frame *wire.Send
+	// Content has what is the same in every attempt.
+	Content *wire.Content
 	// Done gets the outcome once: the ID, or a problem. With CODE_UNKNOWN the message may have been
 	// saved, and with any other problem this send saved nothing.
 	Done func(*wire.Ack)
@@ -62,7 +62,7 @@ type Send struct {
 	refusal *wire.Problem
 }
 
-func (s *Send) bytes() int { return s.Frame.HeldBytes() }
+func (s *Send) bytes() int { return s.Content.HeldBytes() }
 
 type attempt struct {
 	number uint64
@@ -169,7 +169,7 @@ func (o *Outbox) Add(now time.Duration, send *Send) {
 		o.fitting = 0
 	}
 	o.sends, o.bytes, send.addedAt = o.sends+1, o.bytes+send.bytes(), now
-	l := o.laneOf(now, send.Frame.Channel)
+	l := o.laneOf(now, send.Content.Channel)
 	l.push(send)
 	l.home.fill(now)
 	o.callLine(now)
@@ -181,7 +181,7 @@ func (o *Outbox) Sending() bool { return o.sends > 0 }
 // ChannelOf returns the channel of an attempt that awaits its answer, or "".
 func (o *Outbox) ChannelOf(attempt uint64) string {
 	if made := o.attempts[attempt]; made != nil {
-		return made.send.Frame.Channel
+		return made.send.Content.Channel
 	}
 	return ""
 }

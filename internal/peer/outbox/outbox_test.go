@@ -50,7 +50,7 @@ func (r *rig) UploadTime(_ time.Duration, bytes int) time.Duration {
 // post returns where the send's outcome will be.
 func (r *rig) post(channel string) **wire.Ack {
 	outcome := new(*wire.Ack)
-	r.Add(r.now, &Send{Frame: &wire.Send{Channel: channel, Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) { *outcome = ack }})
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: channel, Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) { *outcome = ack }})
 	return outcome
 }
 
@@ -67,7 +67,7 @@ func newRig(sends int, granted bool) *rig {
 	r.Outbox = New(r, r)
 	r.CheckLinks(0)
 	for key := range sends {
-		r.Add(0, &Send{Frame: &wire.Send{Channel: "c", Key: strconv.Itoa(key)}, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
+		r.Add(0, &Send{Content: &wire.Content{Channel: "c", Key: strconv.Itoa(key)}, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
 	}
 	return r
 }
@@ -134,9 +134,9 @@ func TestASendAfterAnUnknownOneWaitsBehindIt(t *testing.T) {
 	r := newRig(1, true)
 	r.play(0, func(sentAttempt) (*wire.Problem, bool) { return nil, false })
 	last := r.sent[len(r.sent)-1]
-	r.Add(r.now, &Send{Frame: &wire.Send{Channel: "c", Key: "later"}})
-	if behind := r.sent[len(r.sent)-1].Behind; behind.GetKey() != "0" || behind.GetLapsesMs() != last.ExpiresMs {
-		t.Errorf("it went behind %v, and the last attempt expires at %d", behind, last.ExpiresMs)
+	r.Add(r.now, &Send{Content: &wire.Content{Channel: "c", Key: "later"}})
+	if behind := r.sent[len(r.sent)-1].Content.Behind; behind.GetKey() != "0" || behind.GetLapsesMs() != last.Content.ExpiresMs {
+		t.Errorf("it went behind %v, and the last attempt expires at %d", behind, last.Content.ExpiresMs)
 	}
 }
 
@@ -156,8 +156,8 @@ func TestACrowdDoesNotDrownItsBridge(t *testing.T) {
 	for now := time.Duration(0); now < seconds*time.Second; now += 10 * time.Millisecond {
 		for _, r := range rigs {
 			r.now, posts = now, posts+1
-			frame := &wire.Send{Channel: strconv.Itoa(posts / peers % channels), Key: strconv.Itoa(posts), Payload: make([]byte, 1024)}
-			r.Add(now, &Send{Frame: frame, Done: func(ack *wire.Ack) {
+			frame := &wire.Content{Channel: strconv.Itoa(posts / peers % channels), Key: strconv.Itoa(posts), Payload: make([]byte, 1024)}
+			r.Add(now, &Send{Content: frame, Done: func(ack *wire.Ack) {
 				if ack.Problem == nil && now > seconds*time.Second/3 {
 					saved++
 				}
@@ -172,7 +172,7 @@ func TestACrowdDoesNotDrownItsBridge(t *testing.T) {
 		}
 		for range min(len(queue), 10*perMs) {
 			ack := &wire.Ack{Attempt: queue[0].Attempt}
-			if queue[0].ExpiresMs < now.Milliseconds() {
+			if queue[0].Content.ExpiresMs < now.Milliseconds() {
 				ack.Problem = &wire.Problem{Code: wire.Code_CODE_EXPIRED}
 			}
 			queue[0].from.Ack(now, ack)
@@ -200,7 +200,7 @@ func TestARefusalSettlesASendWhoseAttemptWasLost(t *testing.T) {
 			}
 			r.Tick(r.now)
 		}
-		if got := r.outcomes[0].Problem.Code; got != c.want || r.now.Milliseconds() <= r.sent[0].ExpiresMs {
+		if got := r.outcomes[0].Problem.Code; got != c.want || r.now.Milliseconds() <= r.sent[0].Content.ExpiresMs {
 			t.Errorf("%s: %v after %v, want %v once the lost attempt has expired", name, got, r.now, c.want)
 		}
 	}
@@ -211,14 +211,14 @@ func TestAFloodIsSavedOnTimeOrRefused(t *testing.T) {
 	r, outcomes, next := newRig(0, true), map[wire.Code]int{}, 0
 	for ; r.now < time.Minute; r.now += 10 * time.Millisecond {
 		if began := r.now; began%(40*time.Millisecond) == 0 {
-			frame := &wire.Send{Channel: "c", Key: began.String(), Payload: make([]byte, 30_000)}
-			r.Add(began, &Send{Frame: frame, Done: func(ack *wire.Ack) {
+			frame := &wire.Content{Channel: "c", Key: began.String(), Payload: make([]byte, 30_000)}
+			r.Add(began, &Send{Content: frame, Done: func(ack *wire.Ack) {
 				if outcomes[ack.Problem.GetCode()]++; ack.Problem == nil && r.now-began > 4*time.Second {
 					t.Errorf("the post of %v was saved at %v", began, r.now)
 				}
 			}})
 		}
-		for ; next < len(r.sent) && r.sent[next].ExpiresMs < r.now.Milliseconds(); next++ {
+		for ; next < len(r.sent) && r.sent[next].Content.ExpiresMs < r.now.Milliseconds(); next++ {
 			r.Ack(r.now, &wire.Ack{Attempt: r.sent[next].Attempt, Problem: &wire.Problem{Code: wire.Code_CODE_EXPIRED}})
 		}
 		if next < len(r.sent) && r.now%(200*time.Millisecond) == 0 {
@@ -240,7 +240,7 @@ func TestAStallOrSlowDisksRefuseNoBurst(t *testing.T) {
 		r, next, held := newRig(0, true), 0, 0
 		post := func() {
 			began := r.now
-			r.Add(began, &Send{Frame: &wire.Send{Channel: "c", Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) {
+			r.Add(began, &Send{Content: &wire.Content{Channel: "c", Payload: make([]byte, 1024)}, Done: func(ack *wire.Ack) {
 				if ack.Problem != nil || r.now-began > 3*time.Second {
 					t.Fatalf("%s: the post of %v ended at %v with %v", name, began, r.now, ack.Problem)
 				}
@@ -282,7 +282,7 @@ func TestALeadersDenialSettlesADeletionThatNoAttemptCouldMake(t *testing.T) {
 		r := newRig(0, true)
 		r.moderator = moderator
 		var outcome *wire.Ack
-		r.Add(0, &Send{Frame: &wire.Send{Channel: "c", Deletes: true}, Done: func(ack *wire.Ack) { outcome = ack }})
+		r.Add(0, &Send{Content: &wire.Content{Channel: "c", Kind: wire.Kind_KIND_DELETION}, Done: func(ack *wire.Ack) { outcome = ack }})
 		next := r.post("c")
 		r.pass(time.Second)
 		hedge := r.sent[slices.IndexFunc(r.sent, func(a sentAttempt) bool { return a.link == standby })]

@@ -21,21 +21,21 @@ func postPictures(homes, firstSound, bytesPerMs int) (r *rig, mostQueued int) {
 	r.Backlog = func(over wire.LinkID) (bytes int) {
 		for _, made := range r.sent[next:] {
 			if made.link == over {
-				bytes += len(made.Payload)
+				bytes += len(made.Content.Payload)
 			}
 		}
 		return bytes
 	}
 	for shard := range homes {
-		frame := &wire.Send{Channel: strconv.Itoa(shard), Payload: make([]byte, 100_000)}
-		r.Add(0, &Send{Frame: frame, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
+		frame := &wire.Content{Channel: strconv.Itoa(shard), Payload: make([]byte, 100_000)}
+		r.Add(0, &Send{Content: frame, Done: func(ack *wire.Ack) { r.outcomes = append(r.outcomes, ack) }})
 	}
 	for carried := 0; r.sends > 0; r.pass(time.Millisecond) {
 		mostQueued = max(mostQueued, r.Backlog(primary), r.Backlog(standby))
 		if carried += bytesPerMs; next == len(r.sent) {
 			carried = 0
-		} else if made := r.sent[next]; carried >= len(made.Payload) {
-			if next, carried = next+1, 0; r.homeOf(made.Channel).Shard >= uint32(firstSound) {
+		} else if made := r.sent[next]; carried >= len(made.Content.Payload) {
+			if next, carried = next+1, 0; r.homeOf(made.Content.Channel).Shard >= uint32(firstSound) {
 				r.Ack(r.now, &wire.Ack{Attempt: made.Attempt, Term: 1})
 			}
 		}
@@ -65,7 +65,7 @@ func TestLargeSendsToManyHomesWaitTheirTurnAndAreAllSaved(t *testing.T) {
 func TestAPauseInTheWordsOfASlowUploadIsNoLossUntilItsRateSaysSo(t *testing.T) {
 	for kbit, want := range map[time.Duration]time.Duration{4000: 1600 * time.Millisecond, 320: 3500 * time.Millisecond, 128: 5600 * time.Millisecond} {
 		r := newRig(0, true)
-		r.Add(0, &Send{Frame: &wire.Send{Channel: "album", Payload: make([]byte, 100_000)}, Done: func(*wire.Ack) {}})
+		r.Add(0, &Send{Content: &wire.Content{Channel: "album", Payload: make([]byte, 100_000)}, Done: func(*wire.Ack) {}})
 		r.uploadSpokenOfUntil, r.byteTime = 1600*time.Millisecond, 8*time.Millisecond/kbit
 		r.pass(7 * time.Second)
 		if len(r.sent) < 2 || (r.sent[1].at-want).Abs() > 100*time.Millisecond {

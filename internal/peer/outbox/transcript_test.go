@@ -30,13 +30,13 @@ func (p *player) say(format string, args ...any) {
 
 func (p *player) Send(link wire.LinkID, m wire.Message) {
 	send, notes := m.(*wire.Send), ""
-	if send.Behind != nil {
-		notes += ", behind " + send.Behind.Key
+	if send.Content.Behind != nil {
+		notes += ", behind " + send.Content.Behind.Key
 	}
 	if send.InDoubt {
 		notes += ", in doubt"
 	}
-	p.say("attempt %d on link %d: %s%s", send.Attempt, link, send.Key, notes)
+	p.say("attempt %d on link %d: %s%s", send.Attempt, link, send.Content.Key, notes)
 }
 
 func (p *player) setEpoch(epoch int) {
@@ -56,7 +56,7 @@ func (p *player) do(words []string) {
 	switch words[0] {
 	case "post":
 		for _, key := range words[3:] {
-			p.Add(p.now, &Send{Frame: &wire.Send{Channel: words[1], Key: key, Payload: make([]byte, number(2))}, Done: func(ack *wire.Ack) {
+			p.Add(p.now, &Send{Content: &wire.Content{Channel: words[1], Key: key, Payload: make([]byte, number(2))}, Done: func(ack *wire.Ack) {
 				if ack.Problem == nil {
 					p.say("saved %s", key)
 				} else if ack.Problem.Permanent() {

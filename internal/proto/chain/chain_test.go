@@ -94,8 +94,8 @@ func FuzzRun(f *testing.F) {
 				continue
 			}
 			again = chain.AppendRecord(again, chain.Fields{
-				Deletion: r[4] == 2,
-				ID:       r.ID(), Sender: r.Sender(), User: string(r.User()), Key: string(r.Key()), Salt: r.Salt(), Payload: r.Payload(),
+				Kind: r.Kind(),
+				ID:   r.ID(), Sender: r.Sender(), User: string(r.User()), Key: string(r.Key()), Salt: r.Salt(), Payload: r.Payload(),
 			})
 		}
 		if !bytes.Equal(again, data) {

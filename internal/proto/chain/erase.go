@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // A message is deleted by a later record of its channel, whose payload is its ID. It then stays in the
@@ -14,9 +16,6 @@ import (
 //
 // The salt goes too, or a short payload could be guessed from the hash.
 const (
-	kindDeletion = 2
-	kindErased   = 3
-
 	tagBytes    = 8
 	erasedBytes = sha256.Size + tagBytes
 )
@@ -29,14 +28,11 @@ func DeletionKey(id ID) string {
 
 // Deletes returns the message that a deletion names. It is zero for any other record.
 func (r Record) Deletes() ID {
-	if r[lengthBytes] != kindDeletion {
+	if r.Kind() != wire.Kind_KIND_DELETION {
 		return ID{}
 	}
 	return IDFromBytes(r.Payload())
 }
-
-// Erased reports whether the record is a message that has lost its payload.
-func (r Record) Erased() bool { return r[lengthBytes] == kindErased }
 
 // HasSalt reports whether the record was sent with a salt. The answer outlasts its erasure.
 func (r Record) HasSalt(salt []byte) bool {
@@ -47,15 +43,15 @@ func (r Record) HasSalt(salt []byte) bool {
 	return string(r[len(r)-tagBytes:]) == string(sum[:tagBytes])
 }
 
-// AppendErased appends a message without its payload, or any other record as it is.
+// AppendErased appends a record without its payload. A deletion stays as it is.
 func AppendErased(dst []byte, r Record) []byte {
-	if r[lengthBytes] != kindMessage {
+	if r.Erased() || r.Kind() == wire.Kind_KIND_DELETION {
 		return append(dst, r...)
 	}
 	saltAt := r.saltOffset()
 	salted, tag := sha256.Sum256(r[saltAt:]), sha256.Sum256(r[saltAt:][:SaltBytes])
 	dst = binary.BigEndian.AppendUint32(dst, uint32(saltAt+erasedBytes-lengthBytes))
-	dst = append(append(dst, kindErased), r[idOffset:saltAt]...)
+	dst = append(append(dst, erasedByte(r.Kind())), r[idOffset:saltAt]...)
 	return append(append(dst, salted[:]...), tag[:tagBytes]...)
 }
 

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 func TestAnErasedRecordKeepsTheChainAndLosesItsText(t *testing.T) {
 	first, second, salt := chain.NewID(1, 0, 0, 1), chain.NewID(2, 0, 0, 2), [chain.SaltBytes]byte([]byte("a salt of 16 byt"))
 	records := chain.AppendRecord(nil, chain.Fields{ID: first, User: "ada", Key: "a", Salt: salt, Payload: []byte("secret")})
 	records = chain.AppendRecord(records, chain.Fields{ID: second, User: "ada", Key: "b", Payload: []byte("kept")})
-	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(3, 0, 0, 3), User: "ada", Key: "c", Payload: first[:], Deletion: true})
+	records = chain.AppendRecord(records, chain.Fields{ID: chain.NewID(3, 0, 0, 3), User: "ada", Key: "c", Payload: first[:], Kind: wire.Kind_KIND_DELETION})
 	whole, err := chain.NewRun(0, chain.Hash{}, records)
 	if err != nil {
 		t.Fatal(err)

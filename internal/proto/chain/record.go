@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Limits on the parts of a message.
@@ -19,8 +20,6 @@ const (
 )
 
 const (
-	kindMessage = 1
-
 	lengthBytes  = 4
 	idOffset     = lengthBytes + 1
 	senderOffset = idOffset + len(ID{})
@@ -64,24 +63,19 @@ type Record []byte
 
 // Fields are the parts of a record, within the limits above.
 type Fields struct {
+	Kind      wire.Kind
 	ID        ID
 	Sender    identity.Key
 	User, Key string
 	Salt      [SaltBytes]byte
 	Payload   []byte
-	// Deletion makes Payload the ID of a message that is deleted.
-	Deletion bool
 }
 
 // AppendRecord appends the encoded record to dst.
 func AppendRecord(dst []byte, f Fields) []byte {
 	size := userOffset + 1 + len(f.User) + 1 + len(f.Key) + SaltBytes + len(f.Payload)
 	dst = binary.BigEndian.AppendUint32(dst, uint32(size-lengthBytes))
-	kind := byte(kindMessage)
-	if f.Deletion {
-		kind = kindDeletion
-	}
-	dst = append(append(append(dst, kind), f.ID[:]...), f.Sender[:]...)
+	dst = append(append(append(dst, kindByte(f.Kind)), f.ID[:]...), f.Sender[:]...)
 	dst = append(append(dst, byte(len(f.User))), f.User...)
 	dst = append(append(dst, byte(len(f.Key))), f.Key...)
 	return append(append(dst, f.Salt[:]...), f.Payload...)
@@ -97,14 +91,10 @@ func NextRecord(data []byte) (Record, error) {
 		return nil, errGarbled
 	}
 	r := Record(data[:size:size])
-	if r.keyOffset() >= len(r) {
+	if r.keyOffset() >= len(r) || !r.fitsItsKind() {
 		return nil, errGarbled
 	}
-	switch kind, rest := r[lengthBytes], len(r)-r.saltOffset(); {
-	case kind == kindMessage && rest >= SaltBytes, kind == kindDeletion && rest == SaltBytes+len(ID{}), kind == kindErased && rest == erasedBytes:
-		return r, nil
-	}
-	return nil, errGarbled
+	return r, nil
 }
 
 func (r Record) keyOffset() int  { return userOffset + 1 + int(r[userOffset]) }
@@ -140,7 +130,7 @@ func (r Record) Extend(previous Hash) Hash {
 	input := append(scratch[:0], previous[:]...)
 	input = append(input, r[lengthBytes:r.saltOffset()]...)
 	if r.Erased() {
-		input[len(previous)] = kindMessage
+		input[len(previous)] = kindByte(r.Kind())
 		return sha256.Sum256(append(input, r[r.saltOffset():][:sha256.Size]...))
 	}
 	salted := sha256.Sum256(r[r.saltOffset():])

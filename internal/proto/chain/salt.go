@@ -36,7 +36,7 @@ func NewSalts(device ed25519.PrivateKey) *Salts {
 }
 
 // For returns a new salt for a send.
-func (s *Salts) For(send *wire.Send, networkMs int64) []byte {
+func (s *Salts) For(send *wire.Content, networkMs int64) []byte {
 	hash := sha256.New()
 	for _, part := range [][]byte{s.secret, {byte(len(send.Channel))}, []byte(send.Channel), {byte(len(send.Key))}, []byte(send.Key), send.Payload} {
 		hash.Write(part)

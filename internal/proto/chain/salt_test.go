@@ -10,8 +10,8 @@ import (
 const madeMs = 1_900_000_000_000
 
 func TestOnlyItsDeviceCanProveWhatAnErasedRecordHeld(t *testing.T) {
-	device, send := identity.Generate(), &wire.Send{Channel: "club", Key: "k", Payload: []byte("yes")}
-	other := &wire.Send{Channel: "club", Key: "k", Payload: []byte("no")}
+	device, send := identity.Generate(), &wire.Content{Channel: "club", Key: "k", Payload: []byte("yes")}
+	other := &wire.Content{Channel: "club", Key: "k", Payload: []byte("no")}
 	salt := NewSalts(device).For(send, madeMs)
 	for _, tookMs := range []int64{-40_000, -10_000, 0, 40_000} {
 		stamp, _ := StampsIn(madeMs + tookMs)
@@ -33,7 +33,7 @@ func TestNoTwoSendsHaveOneSalt(t *testing.T) {
 	salts, seen := NewSalts(identity.Generate()), map[string]bool{}
 	for ms := int64(madeMs); ms < madeMs+60_000; ms += 500 {
 		for _, at := range []int64{ms, ms, ms - 3000} {
-			salt := string(salts.For(&wire.Send{Channel: "club", Key: "k"}, at))
+			salt := string(salts.For(&wire.Content{Channel: "club", Key: "k"}, at))
 			if seen[salt] {
 				t.Fatalf("a salt came again after %d ms", at-madeMs)
 			}

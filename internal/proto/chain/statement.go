@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"strconv"
 
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -31,10 +32,15 @@ func TicketStatement(network identity.Key, channel string, shard uint32, holder 
 }
 
 // SendStatement is what a sender signs. It is the same for every attempt of a send.
-func SendStatement(network identity.Key, send *wire.Send) []byte {
-	label := "shardline send"
-	if send.Deletes {
+func SendStatement(network identity.Key, send *wire.Content) []byte {
+	var label string
+	switch send.Kind {
+	case wire.Kind_KIND_POST:
+		label = "shardline send"
+	case wire.Kind_KIND_DELETION:
 		label = "shardline delete"
+	default:
+		label = "shardline kind " + strconv.Itoa(int(send.Kind))
 	}
 	text := append(statement(label, network, send.Channel), byte(len(send.Key)))
 	salted := sha256.New()

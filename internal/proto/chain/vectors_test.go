@@ -31,7 +31,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 	m := vectorMap(t)
 	device, bridge := seededKey(2), seededKey(10)
 	challenge := &wire.Challenge{Nonce: []byte("a nonce"), Bridge: identity.Of(bridge).Public()}
-	send := &wire.Send{Channel: "café ☕", Key: "key-1", Salt: bytes.Repeat([]byte{7}, chain.SaltBytes), Payload: []byte("hello")}
+	send := &wire.Content{Channel: "café ☕", Key: "key-1", Salt: bytes.Repeat([]byte{7}, chain.SaltBytes), Payload: []byte("hello")}
 	moment := time.UnixMilli(1_800_000_000_123)
 	var homes []object
 	for _, channel := range []string{"town-square", "a", "café ☕", "\ufeffmarked", strings.Repeat("x", chain.MaxNameBytes)} {

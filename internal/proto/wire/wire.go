@@ -69,9 +69,3 @@ func (f *Frame) AnswerTo() uint64 {
 func (f *Frame) Channels() int {
 	return len(f.GetJoin().GetWants()) + len(f.GetLeave().GetChannels()) + len(f.GetPull().GetAfter()) + len(f.GetHave().GetHeads())
 }
-
-// HeldBytes is roughly the memory that a waiting send takes. Every queue of sends counts by it.
-func (s *Send) HeldBytes() int {
-	const besidePayload = 512
-	return len(s.Payload) + besidePayload
-}

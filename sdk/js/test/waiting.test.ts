@@ -65,7 +65,7 @@ class Rig {
       rttMs: 2,
       send: (frame: Outgoing) => {
         if (frame.case !== "send" || frozen()) return;
-        const { attempt, key = "" } = frame.value;
+        const [attempt, key] = [frame.value.attempt, frame.value.content?.key ?? ""];
         const [at, answer] = [performance.now(), this.answer(key)];
         this.attempts.push({ key, at });
         if (!answer) return;

@@ -5,6 +5,7 @@ import { AckSchema, type Send } from "../src/gen/wire_pb.js";
 import { decodeFrames } from "../src/protocol/frames.js";
 import type { Identity } from "../src/protocol/identity.js";
 import type { Draft } from "../src/protocol/statements.js";
+import { sendOf } from "../src/sending/attempt.js";
 import type { Moment } from "../src/sending/decisions.js";
 import { Sender } from "../src/sending/sender.js";
 import type { Bytes } from "../src/util/bytes.js";
@@ -34,7 +35,8 @@ async function postPictures(homes: number, silent: number, bytesPerMs: number, r
       }
     }, data.length);
   };
-  function save({ attempt, channel, expiresMs }: Send) {
+  function save({ attempt, content }: Send) {
+    const { channel, expiresMs = 0n } = content ?? {};
     if (Number(channel) < silent) return;
     tally.copies++;
     if (expiresMs < performance.now()) tally.expired++;
@@ -51,7 +53,7 @@ async function postPictures(homes: number, silent: number, bytesPerMs: number, r
   const sender: Sender<Draft, Link> = new Sender<Draft, Link>(
     {
       attempt(post, terms, over) {
-        over.send({ case: "send", value: { ...post, ...terms } });
+        over.send({ case: "send", value: sendOf(post, terms) });
         return (problem) => problem;
       },
       saved: () => void tally.saved++,

@@ -93,16 +93,15 @@ func (w *world) attempt(b *bridge, s *send) {
 	if p == nil {
 		return
 	}
-	frame := &wire.Send{
+	frame := &wire.Send{Epoch: w.layout.Epoch, Term: w.heard[w.layout.Epoch], Content: &wire.Content{
 		Channel: channels[s.channel], User: "ada", Sender: make([]byte, 32), Key: s.key, Salt: s.salt(),
-		Payload: []byte(s.key), ExpiresMs: w.trueTime().Add(attemptLife).UnixMilli(), Epoch: w.layout.Epoch,
-		Term: w.heard[w.layout.Epoch],
-	}
+		Payload: []byte(s.key), ExpiresMs: w.trueTime().Add(attemptLife).UnixMilli(),
+	}}
 	if s.resalted {
-		frame.Salt = fmt.Appendf(nil, "%16d", w.agenda.Added())
+		frame.Content.Salt = fmt.Appendf(nil, "%16d", w.agenda.Added())
 	}
 	if s.behind != nil {
-		frame.Behind = &wire.Behind{Key: s.behind.key, Salt: s.behind.salt()}
+		frame.Content.Behind = &wire.Behind{Key: s.behind.key, Salt: s.behind.salt()}
 	}
 	s.open = append(s.open, frame)
 	b.do(p, func() {
@@ -114,7 +113,7 @@ func (w *world) attempt(b *bridge, s *send) {
 				w.checkAck(b, s, ack, began)
 			} else if ack.Problem.Code != wire.Code_CODE_UNKNOWN {
 				s.open = slices.DeleteFunc(s.open, func(other *wire.Send) bool {
-					return other == frame || ack.Problem.Code != wire.Code_CODE_EXPIRED && other.Epoch == frame.Epoch && other.Term >= ack.Term && other.ExpiresMs < ack.TimeMs
+					return other == frame || ack.Problem.Code != wire.Code_CODE_EXPIRED && other.Epoch == frame.Epoch && other.Term >= ack.Term && other.Content.ExpiresMs < ack.TimeMs
 				})
 			}
 		}})

@@ -369,7 +369,7 @@ func TestARefusalSpeaksForWhatNoCopyHolds(t *testing.T) {
 			broken("a has already learnt that it is deposed")
 		}
 		s := w.newSend(0, nil)
-		lost := &wire.Send{ExpiresMs: dawn.Add(w.now + attemptLife).UnixMilli(), Term: w.heard[0]}
+		lost := &wire.Send{Term: w.heard[0], Content: &wire.Content{ExpiresMs: dawn.Add(w.now + attemptLife).UnixMilli()}}
 		s.open = append(s.open, lost)
 		w.attempt(a, s)
 		w.run(attemptLife + time.Second)

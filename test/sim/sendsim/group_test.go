@@ -35,7 +35,7 @@ type group struct {
 type entry struct {
 	index  uint64
 	stamp  chain.Stamp
-	sends  []*wire.Send
+	sends  []*wire.Content
 	doneAt time.Duration
 }
 
@@ -134,7 +134,7 @@ func (s *seat) Status() replica.Status {
 	return replica.Status{Term: s.term, Leader: s.leader, Settled: s.Leads(), Open: s.Leads()}
 }
 
-func (s *seat) Propose(sends []*wire.Send) (uint64, error) {
+func (s *seat) Propose(sends []*wire.Content) (uint64, error) {
 	w := s.w
 	s.index, s.diskAt = s.index+1, max(s.diskAt, w.now)
 	for _, send := range sends {

@@ -56,8 +56,8 @@ func repeatAfterCut(t *testing.T, backAt time.Duration) time.Duration {
 	w.frozen = false
 	repeat := &post{at: w.now}
 	s.Add(w.now, &outbox.Send{
-		Frame: &wire.Send{Channel: first.channel, Key: first.key, Salt: zeros[:chain.SaltBytes], Payload: zeros[:kib]},
-		Done:  func(ack *wire.Ack) { repeat.ack, repeat.ended = ack, w.now },
+		Content: &wire.Content{Channel: first.channel, Key: first.key, Salt: zeros[:chain.SaltBytes], Payload: zeros[:kib]},
+		Done:    func(ack *wire.Ack) { repeat.ack, repeat.ended = ack, w.now },
 	})
 	if w.run(w.now + 13*second); repeat.ack == nil || repeat.ack.Problem != nil {
 		t.Fatalf("the repeat got %v", repeat.ack)

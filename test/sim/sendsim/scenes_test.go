@@ -194,7 +194,7 @@ func TestAnOverloadedDiskIsKeptBusy(t *testing.T) {
 	t.Parallel()
 	for _, s := range []scene{heavy, crowd} {
 		polite, rest := play(s, 2, func(*world) {}).check(t)
-		could := (floodUntil - floodFrom).Seconds() * float64(s.diskRate) / float64((&wire.Send{Payload: zeros[:kib]}).HeldBytes())
+		could := (floodUntil - floodFrom).Seconds() * float64(s.diskRate) / float64((&wire.Send{Content: &wire.Content{Payload: zeros[:kib]}}).HeldBytes())
 		if saved := polite.saved + rest.saved; float64(saved) < could {
 			t.Errorf("%d floods: %d were saved, and the disk takes %.0f while they last", s.floods, saved, could)
 		}

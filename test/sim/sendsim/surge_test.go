@@ -45,7 +45,7 @@ type oneSecond struct {
 type quickHome struct {
 	*admit.Desk
 	load    surge.Load
-	entries [][]*wire.Send
+	entries [][]*wire.Content
 	index   uint64
 }
 
@@ -62,7 +62,7 @@ func (*quickHome) SetBudget(int)                         {}
 func (*quickHome) Head(string) (apply.Mark, error)       { return apply.Mark{}, nil }
 func (*quickHome) Find(apply.Name) (chain.Record, error) { return nil, nil }
 
-func (h *quickHome) Propose(sends []*wire.Send) (uint64, error) {
+func (h *quickHome) Propose(sends []*wire.Content) (uint64, error) {
 	h.entries = append(h.entries, sends)
 	return h.index + uint64(len(h.entries)), nil
 }
@@ -144,10 +144,10 @@ func (n *network) step() {
 		h.SetPressure(n.now, n.gauge.Pressure())
 	}
 	for i, post := range n.due[n.now] {
-		h, send := n.homes[n.netmap.Home(post.Channel)], &wire.Send{
+		h, send := n.homes[n.netmap.Home(post.Channel)], &wire.Send{Content: &wire.Content{
 			User: fmt.Sprint(post.Peer), Channel: post.Channel, Key: fmt.Sprint(i), Payload: payloads[:post.Bytes], ExpiresMs: 1,
 			Salt: payloads[:chain.SaltBytes], Sender: payloads[:32],
-		}
+		}}
 		h.Offer(n.now, admit.Request{Send: send, Arrived: n.now, Done: func(ack *wire.Ack) {
 			if ack.Problem == nil {
 				count.deliveries += n.audience[post.Channel]

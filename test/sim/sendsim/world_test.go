@@ -120,10 +120,10 @@ func (w *world) newSender(user string) *sender {
 
 func (s *sender) Send(link wire.LinkID, m wire.Message) {
 	send := m.(*wire.Send)
-	send.User, send.Sender, send.Route = s.user, zeros[:32], uint64(link)
+	send.Content.User, send.Content.Sender, send.Route = s.user, zeros[:32], uint64(link)
 	works := func() bool { return link == standby || s.now >= s.cutUntil }
 	if s.uplinkRate > 0 {
-		s.uploadedAt = max(s.uploadedAt, s.now) + time.Duration(len(send.Payload)+100)*second/time.Duration(s.uplinkRate)
+		s.uploadedAt = max(s.uploadedAt, s.now) + time.Duration(len(send.Content.Payload)+100)*second/time.Duration(s.uplinkRate)
 	}
 	number := send.Attempt
 	s.at(max(s.uploadedAt, s.now)+s.roundTrip/2, func() {
@@ -161,6 +161,6 @@ type post struct {
 func (s *sender) post(channel string, bytes int, polite bool) {
 	p := &post{user: s.user, channel: channel, key: fmt.Sprint(len(s.posts)), polite: polite, at: s.now}
 	s.posts = append(s.posts, p)
-	frame := &wire.Send{Channel: channel, Key: p.key, Salt: zeros[:chain.SaltBytes], Payload: zeros[:bytes]}
-	s.Add(s.now, &outbox.Send{Frame: frame, Done: func(ack *wire.Ack) { p.ack, p.ended = ack, s.now }})
+	frame := &wire.Content{Channel: channel, Key: p.key, Salt: zeros[:chain.SaltBytes], Payload: zeros[:bytes]}
+	s.Add(s.now, &outbox.Send{Content: frame, Done: func(ack *wire.Ack) { p.ack, p.ended = ack, s.now }})
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file wire.proto.
  */
 export const file_wire: GenFile = /*@__PURE__*/
-  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCKdAQoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhMKC2VsZWN0aW5nX21zGAQgASgNEg8KB2RlbGV0ZWQYKCABKAwSEQoJY29tbWl0dGVkGAogASgGEhUKDXVucGFzc2VkX2Zyb20YCyABKAQiKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwikQIKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCBIQCghkcmF3bl9ieRgUIAEoCRIPCgdwcmltYXJ5GA8gASgHEiQKBGJhbnMYRiABKAsyFi5zaGFyZGxpbmUudjEuQmFuUXVlcnkiYAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSEgoKc3RhcnRlZF9tcxgKIAEoAyIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIpUBCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIEg8KB3Jldm9rZWQYBCABKAgSDgoGcGFydGx5GAUgASgIEh4KA2JhbhgGIAEoCzIRLnNoYXJkbGluZS52MS5CYW4iRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSK6AQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIEhIKCmV2ZXJ5d2hlcmUYCCADKA0SDAoEaG9sZBgJIAEoCBIQCghzbGFja19tcxgKIAEoDSI0CgRQaW5nEg0KBXN0YW1wGAEgASgEEg0KBWFsb25lGAIgASgIEg4KBmxhZ19tcxgDIAEoDSJ6CghTdGFuZGluZxIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEg0KBWFmdGVyGAMgASgEEg0KBWRlcHRoGAQgASgNEgwKBHJvb20YBSABKA0SEQoJbGVhZl9yb29tGAYgASgNEg8KB3Jlc3RpbmcYByABKAgiLAoHQ29udGFjdBIQCghpZGVudGl0eRgBIAEoDBIPCgdhZGRyZXNzGAIgASgJIk0KBlRpY2tldBIOCgZzaWduZXIYASABKAcSEgoKZXhwaXJlc19tcxgCIAEoAxIRCglzaWduYXR1cmUYAyABKAwSDAoEdXNlchgEIAEoBiJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKFAwoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEg8KB2NoYW5uZWwYAiABKAkSCwoDa2V5GAMgASgJEgwKBHNhbHQYBCABKAwSDwoHcGF5bG9hZBgFIAEoDBIRCglzaWduYXR1cmUYBiABKAwSEgoKZXhwaXJlc19tcxgHIAEoAxIkCgZiZWhpbmQYCCABKAsyFC5zaGFyZGxpbmUudjEuQmVoaW5kEg0KBWVwb2NoGA0gASgNEgwKBHRlcm0YDiABKAQSEAoIaW5fZG91YnQYDyABKAgSDwoHZGVsZXRlcxhQIAEoCBIMCgRib290GCggASgGEg4KBmFnZV9tcxgpIAEoBBIPCgdtYWRlX21zGCogASgDEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEg0KBXJvdXRlGAsgASgEEhEKCW1vZGVyYXRlcxhRIAEoCBILCgN2aWEYDCABKAQSJgoHd2FycmFudBhGIAEoCzIVLnNoYXJkbGluZS52MS5XYXJyYW50IkEKB1dhcnJhbnQSEQoJaXNzdWVkX21zGAEgASgDEg4KBmlzc3VlchgCIAEoBxITCgttYXBfdmVyc2lvbhgDIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIuUBCgNBY2sSDwoHY2hhbm5lbBhGIAEoCRIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCK9AQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAgSFwoPYmVmb3JlX2lzX2d1ZXNzGAggASgIQggKBl9saW1pdCKTAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIEhAKCHJldmlzaW9uGFAgASgGImoKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDRIMCgRtb3N0GAUgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJyCglUYWlsUGxhY2USDQoFc3RhbXAYASABKAYSDQoFZXBvY2gYAiABKA0SDQoFYmVndW4YAyABKAgSJQoEZW5kcxgEIAMoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USEQoJd2FpdGVkX21zGAUgASgEImYKBFRhaWwSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJgoFYWZ0ZXIYAyABKAsyFy5zaGFyZGxpbmUudjEuVGFpbFBsYWNlEg0KBWJ5dGVzGAQgASgNEgwKBHJvb20YBSABKA0irwEKBlRhaWxlZBIKCgJpZBgBIAEoBBIQCghtZXNzYWdlcxgCIAEoDBIlCgRuZXh0GAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRIMCgRtb3JlGAQgASgIEgwKBGxlZnQYBSABKAQSDgoGdW5kb25lGAYgASgIEg8KB2V4cGlyZWQYByABKAgSEQoJY29tbWl0dGVkGAggASgGEhAKCGdpdmVuX3VwGAkgASgIIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJIokBCgVQcm9iZRINCgVzaGFyZBgBIAEoDRINCgVzdGFtcBgCIAEoBBIOCgZwcm9tcHQYBCABKAgSCwoDZHVlGAUgASgSEg8KB3RpY2tfbXMYBiABKA0SJQoJYXVkaWVuY2VzGAcgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFcGVlcnMYCCABKA0ivgEKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0SDwoHY2hlY2tlZBgGIAEoEhIPCgd0b29rX21zGAcgASgNEg8KB2hlbGRfbXMYCCABKA0SDAoEbG9hZBgJIAEoDRIRCgljb21taXR0ZWQYCiABKAYSFAoMbWVzc2FnZV9sb2FkGAsgASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCJ6CgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDRIPCgdhdF9lYXNlGAogASgIEhAKCGRvdWJ0ZnVsGAsgAygNEg0KBXN0YW1wGAwgASgEEgwKBGVjaG8YDSABKAQSEAoIcHJlc3N1cmUYDiABKAIiOQoHSW5zcGVjdBIPCgdjaGFubmVsGAEgASgJEgwKBHVzZXIYAiABKAkSDwoHcmVzZXJ2ZRgDIAEoCCJYCgVFcmFzZRIMCgR1c2VyGAEgASgJEg0KBXNoYXJkGAIgASgNEgwKBGZyb20YAyABKAwSJAoFYWdhaW4YBCADKAsyFS5zaGFyZGxpbmUudjEuRXJhc3VyZSI6CgdFcmFzdXJlEgwKBHVzZXIYASABKAkSEgoKdGhyb3VnaF9tcxgCIAEoAxINCgVlcG9jaBgDIAEoDSJ0CgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDBIjCgRkb25lGAQgASgLMhUuc2hhcmRsaW5lLnYxLkVyYXN1cmUiKgoGUmV2b2tlEg0KBXRva2VuGAEgASgJEhEKCW9ubHlfaGVyZRgCIAEoCCKPAQoHUmV2b2tlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEAoIc2F2ZWRfYnkYAiADKAkSDgoGbWlzc2VkGAMgAygJEhEKCWlzc3VlZF9tcxgEIAEoAxInCghzZWF0aW5ncxgFIAMoCzIVLnNoYXJkbGluZS52MS5TZWF0aW5nIn4KA0JhbhIMCgR1c2VyGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSEgoKdGhyb3VnaF9tcxgDIAEoAxIQCgh1bnRpbF9tcxgEIAEoAxIQCgh0YWtlbl9tcxgFIAEoAxIRCglhbnlfY2xvY2sYBiABKAgSDQoFZXhhY3QYByABKAgiTQoHU2VhdGluZxINCgVlcG9jaBgBIAEoDRINCgVpbmRleBgCIAEoBBITCgttYXBfdmVyc2lvbhgDIAEoBBIPCgdob2xkZXJzGAQgAygJIngKCEJhblF1ZXJ5EgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg4KBmRpZ2VzdBgDIAEoBhIPCgdidWNrZXRzGAQgAygGEgwKBGZyb20YBSABKA0SEAoIc3RhcnRpbmcYBiABKAgiwwEKCUJhbkFuc3dlchIKCgJpZBgBIAEoBBIfCgRiYW5zGAIgAygLMhEuc2hhcmRsaW5lLnYxLkJhbhINCgV3aG9sZRgDIAEoCBIMCgRuZXh0GAQgASgNEhAKCHN0YXJ0aW5nGAUgASgIEhAKCGFoZWFkX21zGAYgASgDEg0KBWJsYW5rGAcgASgIEicKCHNlYXRpbmdzGAggAygLMhUuc2hhcmRsaW5lLnYxLlNlYXRpbmcSEAoIcmVjYWxsZWQYCSABKAgiFwoGQmFubmVkEg0KBXVzZXJzGAEgAygGKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBkI0WjJnaXRodWIuY29tL3NoYXJkbGluZS9zaGFyZGxpbmUvaW50ZXJuYWwvcHJvdG8vd2lyZWIGcHJvdG8z");
+  fileDesc("Cgp3aXJlLnByb3RvEgxzaGFyZGxpbmUudjEi+Q4KBUZyYW1lEiAKA3J1bhgBIAEoCzIRLnNoYXJkbGluZS52MS5SdW5IABIiCgRiZWF0GAIgASgLMhIuc2hhcmRsaW5lLnYxLkJlYXRIABIiCgRwaW5nGAMgASgLMhIuc2hhcmRsaW5lLnYxLlBpbmdIABIiCgRqb2luGAQgASgLMhIuc2hhcmRsaW5lLnYxLkpvaW5IABImCgZqb2luZWQYBSABKAsyFC5zaGFyZGxpbmUudjEuSm9pbmVkSAASJAoFbGVhdmUYBiABKAsyEy5zaGFyZGxpbmUudjEuTGVhdmVIABIqCghzdGFuZGluZxgHIAEoCzIWLnNoYXJkbGluZS52MS5TdGFuZGluZ0gAEiwKCWludHJvZHVjZRgIIAEoCzIXLnNoYXJkbGluZS52MS5JbnRyb2R1Y2VIABIiCgRwdWxsGAkgASgLMhIuc2hhcmRsaW5lLnYxLlB1bGxIABIiCgRzZW5kGAogASgLMhIuc2hhcmRsaW5lLnYxLlNlbmRIABIgCgNhY2sYCyABKAsyES5zaGFyZGxpbmUudjEuQWNrSAASIgoEcmVhZBgMIAEoCzISLnNoYXJkbGluZS52MS5SZWFkSAASJAoFc3BhbnMYDSABKAsyEy5zaGFyZGxpbmUudjEuU3BhbnNIABIiCgRwYWdlGA4gASgLMhIuc2hhcmRsaW5lLnYxLlBhZ2VIABImCgZjcmVkaXQYDyABKAsyFC5zaGFyZGxpbmUudjEuQ3JlZGl0SAASKQoIcmVhZF9lbmQYECABKAsyFS5zaGFyZGxpbmUudjEuUmVhZEVuZEgAEiQKBWdyYWZ0GBEgASgLMhMuc2hhcmRsaW5lLnYxLkdyYWZ0SAASKAoHZ3JhZnRlZBgSIAEoCzIVLnNoYXJkbGluZS52MS5HcmFmdGVkSAASJAoFcHJ1bmUYEyABKAsyEy5zaGFyZGxpbmUudjEuUHJ1bmVIABIiCgRoYXZlGBQgASgLMhIuc2hhcmRsaW5lLnYxLkhhdmVIABIsCgljaGFsbGVuZ2UYFSABKAsyFy5zaGFyZGxpbmUudjEuQ2hhbGxlbmdlSAASJAoFcHJvb2YYFiABKAsyEy5zaGFyZGxpbmUudjEuUHJvb2ZIABIkCgVoZWxsbxgXIAEoCzITLnNoYXJkbGluZS52MS5IZWxsb0gAEigKB3dlbGNvbWUYGCABKAsyFS5zaGFyZGxpbmUudjEuV2VsY29tZUgAEigKB2dvb2RieWUYGSABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbUgAEg0KA21hcBgaIAEoCUgAEg8KBWdyYW50GBsgASgJSAASKAoHcHJvbW90ZRgcIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9tb3RlSAASKgoIcmVqZWN0ZWQYRiABKAsyFi5zaGFyZGxpbmUudjEuUmVqZWN0ZWRIABImCgZyZXZva2UYRyABKAsyFC5zaGFyZGxpbmUudjEuUmV2b2tlSAASKAoHcmV2b2tlZBhIIAEoCzIVLnNoYXJkbGluZS52MS5SZXZva2VkSAASKwoJYmFuX3F1ZXJ5GEkgASgLMhYuc2hhcmRsaW5lLnYxLkJhblF1ZXJ5SAASLQoKYmFuX2Fuc3dlchhKIAEoCzIXLnNoYXJkbGluZS52MS5CYW5BbnN3ZXJIABImCgZiYW5uZWQYSyABKAsyFC5zaGFyZGxpbmUudjEuQmFubmVkSAASJAoFZXJhc2UYVSABKAsyEy5zaGFyZGxpbmUudjEuRXJhc2VIABImCgZlcmFzZWQYViABKAsyFC5zaGFyZGxpbmUudjEuRXJhc2VkSAASIgoEdGFpbBhaIAEoCzISLnNoYXJkbGluZS52MS5UYWlsSAASJgoGdGFpbGVkGFsgASgLMhQuc2hhcmRsaW5lLnYxLlRhaWxlZEgAEiYKBmZvbGxvdxgdIAEoCzIULnNoYXJkbGluZS52MS5Gb2xsb3dIABIqCgh1bmZvbGxvdxgeIAEoCzIWLnNoYXJkbGluZS52MS5VbmZvbGxvd0gAEiQKBXByb2JlGB8gASgLMhMuc2hhcmRsaW5lLnYxLlByb2JlSAASJAoFZnJlc2gYICABKAsyEy5zaGFyZGxpbmUudjEuRnJlc2hIABImCgZsb2NhdGUYISABKAsyFC5zaGFyZGxpbmUudjEuTG9jYXRlSAASJAoFZmV0Y2gYIiABKAsyEy5zaGFyZGxpbmUudjEuRmV0Y2hIABImCgZjZW5zdXMYIyABKAsyFC5zaGFyZGxpbmUudjEuQ2Vuc3VzSAASDwoFZ3JvdXAYJCABKAxIABIoCgdpbnNwZWN0GCUgASgLMhUuc2hhcmRsaW5lLnYxLkluc3BlY3RIABIQCgZyZXBvcnQYJiABKAxIABIqCghwcm9ncmVzcxg8IAEoCzIWLnNoYXJkbGluZS52MS5Qcm9ncmVzc0gAEioKCGhhbmRvdmVyGD0gASgLMhYuc2hhcmRsaW5lLnYxLkhhbmRvdmVySABCBgoEa2luZCKdAQoHUHJvYmxlbRIgCgRjb2RlGAEgASgOMhIuc2hhcmRsaW5lLnYxLkNvZGUSDgoGZGV0YWlsGAIgASgJEhAKCHJldHJ5X21zGAMgASgNEhMKC2VsZWN0aW5nX21zGAQgASgNEg8KB2RlbGV0ZWQYKCABKAwSEQoJY29tbWl0dGVkGAogASgGEhUKDXVucGFzc2VkX2Zyb20YCyABKAQiKgoJQ2hhbGxlbmdlEg0KBW5vbmNlGAEgASgMEg4KBmJyaWRnZRgCIAEoDCIsCgVQcm9vZhIQCghpZGVudGl0eRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwikQIKBUhlbGxvEg8KB3ZlcnNpb24YASABKA0SDwoHbmV0d29yaxgCIAEoDBIgCgRyb2xlGAMgASgOMhIuc2hhcmRsaW5lLnYxLlJvbGUSEwoLbWFwX3ZlcnNpb24YBCABKAQSDQoFc2hhcmQYBSABKA0SEwoLbGlzdGVuX3BvcnQYBiABKA0SDgoGZ3JhbnRzGAcgAygJEiIKBHBhc3MYCCABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0Eg4KBnVyZ2VudBgJIAEoCBIQCghkcmF3bl9ieRgUIAEoCRIPCgdwcmltYXJ5GA8gASgHEiQKBGJhbnMYRiABKAsyFi5zaGFyZGxpbmUudjEuQmFuUXVlcnkiYAoHV2VsY29tZRIPCgd0aW1lX21zGAEgASgDEgwKBHVzZXIYAiABKAkSIgoEcGFzcxgDIAEoCzIULnNoYXJkbGluZS52MS5UaWNrZXQSEgoKc3RhcnRlZF9tcxgKIAEoAyIeCgdQcm9tb3RlEhMKC21hcF92ZXJzaW9uGAEgASgEIhoKCEhhbmRvdmVyEg4KBmJyaWRnZRgBIAEoCSIkCghQcm9ncmVzcxIYChBieXRlc19wZXJfc2Vjb25kGAEgASgNIpUBCghSZWplY3RlZBINCgVncmFudBgBIAEoCRImCgdwcm9ibGVtGAIgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEQoJd2l0aGRyYXduGAMgASgIEg8KB3Jldm9rZWQYBCABKAgSDgoGcGFydGx5GAUgASgIEh4KA2JhbhgGIAEoCzIRLnNoYXJkbGluZS52MS5CYW4iRwoEU2VhbBIOCgZzaWduZXIYASABKAcSDQoFZXBvY2gYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMEg0KBXByb29mGAQgASgMIoYBCgNSdW4SDwoHY2hhbm5lbBgBIAEoCRINCgVhZnRlchgCIAEoBBIQCghwcmV2aW91cxgDIAEoDBIPCgdyZWNvcmRzGAQgASgMEiAKBHNlYWwYBSABKAsyEi5zaGFyZGxpbmUudjEuU2VhbBIMCgRtb3JlGAYgASgIEgwKBGhlbGQYByABKAgiNQoGQ3Vyc29yEgsKA3NlcRgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDIiQKBEhlYWQSDwoHY2hhbm5lbBgBIAEoCRILCgNzZXEYAiABKAQiUgoEV2FudBIPCgdjaGFubmVsGAEgASgJEhIKBWFmdGVyGAIgASgESACIAQESDQoFZWFnZXIYAyABKAgSDAoEaGFzaBgEIAEoBkIICgZfYWZ0ZXIiKQoESm9pbhIhCgV3YW50cxgBIAMoCzISLnNoYXJkbGluZS52MS5XYW50IkEKBkpvaW5lZBIPCgdjaGFubmVsGAEgASgJEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSIZCgVMZWF2ZRIQCghjaGFubmVscxgBIAMoCSK6AQoEQmVhdBIPCgd0aW1lX21zGAEgASgDEiEKBWhlYWRzGAIgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFc3RhbGUYAyADKA0SDAoEZWNobxgEIAEoBBIOCgZkdWVfbXMYBSABKA0SDgoGc2lsZW50GAYgASgHEg0KBWJyaXNrGAcgASgIEhIKCmV2ZXJ5d2hlcmUYCCADKA0SDAoEaG9sZBgJIAEoCBIQCghzbGFja19tcxgKIAEoDSI0CgRQaW5nEg0KBXN0YW1wGAEgASgEEg0KBWFsb25lGAIgASgIEg4KBmxhZ19tcxgDIAEoDSJ6CghTdGFuZGluZxIPCgdjaGFubmVsGAEgASgJEg0KBWVhZ2VyGAIgASgIEg0KBWFmdGVyGAMgASgEEg0KBWRlcHRoGAQgASgNEgwKBHJvb20YBSABKA0SEQoJbGVhZl9yb29tGAYgASgNEg8KB3Jlc3RpbmcYByABKAgiLAoHQ29udGFjdBIQCghpZGVudGl0eRgBIAEoDBIPCgdhZGRyZXNzGAIgASgJIk0KBlRpY2tldBIOCgZzaWduZXIYASABKAcSEgoKZXhwaXJlc19tcxgCIAEoAxIRCglzaWduYXR1cmUYAyABKAwSDAoEdXNlchgEIAEoBiJrCglJbnRyb2R1Y2USDwoHY2hhbm5lbBgBIAEoCRIkCgZ0aWNrZXQYAiABKAsyFC5zaGFyZGxpbmUudjEuVGlja2V0EicKCGNvbnRhY3RzGAMgAygLMhUuc2hhcmRsaW5lLnYxLkNvbnRhY3QiKQoEUHVsbBIhCgVhZnRlchgBIAMoCzISLnNoYXJkbGluZS52MS5IZWFkImIKBUdyYWZ0Eg8KB2NoYW5uZWwYASABKAkSJAoGdGlja2V0GAIgASgLMhQuc2hhcmRsaW5lLnYxLlRpY2tldBINCgVhZnRlchgEIAEoBBITCgtsaXN0ZW5fcG9ydBgFIAEoDSIoCgdHcmFmdGVkEg8KB2NoYW5uZWwYASABKAkSDAoEcGF0aBgDIAMoBiIYCgVQcnVuZRIPCgdjaGFubmVsGAEgASgJIikKBEhhdmUSIQoFaGVhZHMYASADKAsyEi5zaGFyZGxpbmUudjEuSGVhZCKRAgoHQ29udGVudBIgCgRraW5kGFAgASgOMhIuc2hhcmRsaW5lLnYxLktpbmQSDwoHY2hhbm5lbBgCIAEoCRILCgNrZXkYAyABKAkSDAoEc2FsdBgEIAEoDBIPCgdwYXlsb2FkGAUgASgMEg0KBWxldmVsGDIgASgNEhIKCmV4cGlyZXNfbXMYByABKAMSJAoGYmVoaW5kGAggASgLMhQuc2hhcmRsaW5lLnYxLkJlaGluZBIMCgRib290GCggASgGEg4KBmFnZV9tcxgpIAEoBBIPCgdtYWRlX21zGCogASgDEgwKBHVzZXIYCSABKAkSDgoGc2VuZGVyGAogASgMEhEKCW1vZGVyYXRlcxhRIAEoCCLFAQoEU2VuZBIPCgdhdHRlbXB0GAEgASgEEiYKB2NvbnRlbnQYAiABKAsyFS5zaGFyZGxpbmUudjEuQ29udGVudBIRCglzaWduYXR1cmUYBiABKAwSDQoFZXBvY2gYDSABKA0SDAoEdGVybRgOIAEoBBIQCghpbl9kb3VidBgPIAEoCBINCgVyb3V0ZRgLIAEoBBILCgN2aWEYDCABKAQSJgoHd2FycmFudBhGIAEoCzIVLnNoYXJkbGluZS52MS5XYXJyYW50IkEKB1dhcnJhbnQSEQoJaXNzdWVkX21zGAEgASgDEg4KBmlzc3VlchgCIAEoBxITCgttYXBfdmVyc2lvbhgDIAEoBCI2CgZCZWhpbmQSCwoDa2V5GAEgASgJEgwKBHNhbHQYAiABKAwSEQoJbGFwc2VzX21zGAMgASgDIuUBCgNBY2sSDwoHY2hhbm5lbBhGIAEoCRIPCgdhdHRlbXB0GAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbRIKCgJpZBgDIAEoDBIQCghzYXZlZF9ieRgEIAMoCRIPCgd0aW1lX21zGAUgASgDEgwKBHRlcm0YCiABKAQSDgoGd2luZG93GAsgASgNEgwKBGhlbGQYDCABKAgSDQoFcm91dGUYBiABKAQSDQoFc2hhcmQYByABKA0SDgoGbGVhZGVyGAggASgJEgsKA3ZpYRgJIAEoBCK9AQoFUXVlcnkSDwoHY2hhbm5lbBgBIAEoCRIjCgVhZnRlchgCIAEoCzIULnNoYXJkbGluZS52MS5DdXJzb3ISEAoIYWZ0ZXJfaWQYAyABKAwSEQoJYmVmb3JlX2lkGAQgASgMEhIKCmJlZm9yZV9zZXEYBSABKAQSEgoFbGltaXQYBiABKARIAIgBARIOCgZuZXdlc3QYByABKAgSFwoPYmVmb3JlX2lzX2d1ZXNzGAggASgIQggKBl9saW1pdCKTAgoEU3BhbhImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SIwoFYWZ0ZXIYAiABKAsyFC5zaGFyZGxpbmUudjEuQ3Vyc29yEg8KB3Rocm91Z2gYAyABKAQSDwoHaGVhZF9pZBgEIAEoDBIMCgRtb3JlGAUgASgIEhkKEWNvbXBsZXRlX3VudGlsX21zGAYgASgDEg0KBWVwb2NoGAcgASgNEiYKCHJlc2V0X3RvGAggASgLMhQuc2hhcmRsaW5lLnYxLkN1cnNvchIXCg9leHBpcmVkX3Rocm91Z2gYCSABKAQSEQoJdW5zdGFtcGVkGAogASgIEhAKCHJldmlzaW9uGFAgASgGImoKBFJlYWQSCgoCaWQYASABKAQSJAoHcXVlcmllcxgCIAMoCzITLnNoYXJkbGluZS52MS5RdWVyeRISCgpkZXNjZW5kaW5nGAMgASgIEg4KBndpbmRvdxgEIAEoDRIMCgRtb3N0GAUgASgNIjYKBVNwYW5zEgoKAmlkGAEgASgEEiEKBXNwYW5zGAIgAygLMhIuc2hhcmRsaW5lLnYxLlNwYW4iQQoEUGFnZRIKCgJpZBgBIAEoBBINCgVxdWVyeRgCIAEoDRIeCgNydW4YAyABKAsyES5zaGFyZGxpbmUudjEuUnVuIiMKBkNyZWRpdBIKCgJpZBgBIAEoBBINCgVieXRlcxgCIAEoDSI9CgdSZWFkRW5kEgoKAmlkGAEgASgEEiYKB3Byb2JsZW0YAiABKAsyFS5zaGFyZGxpbmUudjEuUHJvYmxlbSJyCglUYWlsUGxhY2USDQoFc3RhbXAYASABKAYSDQoFZXBvY2gYAiABKA0SDQoFYmVndW4YAyABKAgSJQoEZW5kcxgEIAMoCzIXLnNoYXJkbGluZS52MS5UYWlsUGxhY2USEQoJd2FpdGVkX21zGAUgASgEImYKBFRhaWwSCgoCaWQYASABKAQSDQoFc2hhcmQYAiABKA0SJgoFYWZ0ZXIYAyABKAsyFy5zaGFyZGxpbmUudjEuVGFpbFBsYWNlEg0KBWJ5dGVzGAQgASgNEgwKBHJvb20YBSABKA0irwEKBlRhaWxlZBIKCgJpZBgBIAEoBBIQCghtZXNzYWdlcxgCIAEoDBIlCgRuZXh0GAMgASgLMhcuc2hhcmRsaW5lLnYxLlRhaWxQbGFjZRIMCgRtb3JlGAQgASgIEgwKBGxlZnQYBSABKAQSDgoGdW5kb25lGAYgASgIEg8KB2V4cGlyZWQYByABKAgSEQoJY29tbWl0dGVkGAggASgGEhAKCGdpdmVuX3VwGAkgASgIIkkKBkZvbGxvdxINCgVzaGFyZBgBIAEoDRINCgVlcG9jaBgCIAEoDRIhCgV3YW50cxgDIAMoCzISLnNoYXJkbGluZS52MS5XYW50IisKCFVuZm9sbG93Eg0KBXNoYXJkGAEgASgNEhAKCGNoYW5uZWxzGAIgAygJIokBCgVQcm9iZRINCgVzaGFyZBgBIAEoDRINCgVzdGFtcBgCIAEoBBIOCgZwcm9tcHQYBCABKAgSCwoDZHVlGAUgASgSEg8KB3RpY2tfbXMYBiABKA0SJQoJYXVkaWVuY2VzGAcgAygLMhIuc2hhcmRsaW5lLnYxLkhlYWQSDQoFcGVlcnMYCCABKA0ivgEKBUZyZXNoEg0KBXNoYXJkGAEgASgNEgwKBGVjaG8YAiABKAQSDwoHdGltZV9tcxgDIAEoAxIOCgZsZWFkZXIYBCABKAkSDQoFZXBvY2gYBSABKA0SDwoHY2hlY2tlZBgGIAEoEhIPCgd0b29rX21zGAcgASgNEg8KB2hlbGRfbXMYCCABKA0SDAoEbG9hZBgJIAEoDRIRCgljb21taXR0ZWQYCiABKAYSFAoMbWVzc2FnZV9sb2FkGAsgASgNIkkKBkxvY2F0ZRIKCgJpZBgBIAEoBBINCgVzaGFyZBgCIAEoDRIkCgdxdWVyaWVzGAMgAygLMhMuc2hhcmRsaW5lLnYxLlF1ZXJ5IlMKBUZldGNoEgoKAmlkGAEgASgEEg8KB2NoYW5uZWwYAiABKAkSDQoFZXBvY2gYAyABKA0SDQoFYWZ0ZXIYBCABKAQSDwoHdGhyb3VnaBgFIAEoBCJ6CgZDZW5zdXMSDQoFc2hhcmQYASABKA0SDwoHbWVtYmVycxgCIAEoDRIPCgdhdF9lYXNlGAogASgIEhAKCGRvdWJ0ZnVsGAsgAygNEg0KBXN0YW1wGAwgASgEEgwKBGVjaG8YDSABKAQSEAoIcHJlc3N1cmUYDiABKAIiOQoHSW5zcGVjdBIPCgdjaGFubmVsGAEgASgJEgwKBHVzZXIYAiABKAkSDwoHcmVzZXJ2ZRgDIAEoCCJYCgVFcmFzZRIMCgR1c2VyGAEgASgJEg0KBXNoYXJkGAIgASgNEgwKBGZyb20YAyABKAwSJAoFYWdhaW4YBCADKAsyFS5zaGFyZGxpbmUudjEuRXJhc3VyZSI6CgdFcmFzdXJlEgwKBHVzZXIYASABKAkSEgoKdGhyb3VnaF9tcxgCIAEoAxINCgVlcG9jaBgDIAEoDSJ0CgZFcmFzZWQSJgoHcHJvYmxlbRgBIAEoCzIVLnNoYXJkbGluZS52MS5Qcm9ibGVtEg8KB2RlbGV0ZWQYAiABKAQSDAoEbmV4dBgDIAEoDBIjCgRkb25lGAQgASgLMhUuc2hhcmRsaW5lLnYxLkVyYXN1cmUiKgoGUmV2b2tlEg0KBXRva2VuGAEgASgJEhEKCW9ubHlfaGVyZRgCIAEoCCKPAQoHUmV2b2tlZBImCgdwcm9ibGVtGAEgASgLMhUuc2hhcmRsaW5lLnYxLlByb2JsZW0SEAoIc2F2ZWRfYnkYAiADKAkSDgoGbWlzc2VkGAMgAygJEhEKCWlzc3VlZF9tcxgEIAEoAxInCghzZWF0aW5ncxgFIAMoCzIVLnNoYXJkbGluZS52MS5TZWF0aW5nIn4KA0JhbhIMCgR1c2VyGAEgASgJEg8KB2NoYW5uZWwYAiABKAkSEgoKdGhyb3VnaF9tcxgDIAEoAxIQCgh1bnRpbF9tcxgEIAEoAxIQCgh0YWtlbl9tcxgFIAEoAxIRCglhbnlfY2xvY2sYBiABKAgSDQoFZXhhY3QYByABKAgiTQoHU2VhdGluZxINCgVlcG9jaBgBIAEoDRINCgVpbmRleBgCIAEoBBITCgttYXBfdmVyc2lvbhgDIAEoBBIPCgdob2xkZXJzGAQgAygJIngKCEJhblF1ZXJ5EgoKAmlkGAEgASgEEh8KBGJhbnMYAiADKAsyES5zaGFyZGxpbmUudjEuQmFuEg4KBmRpZ2VzdBgDIAEoBhIPCgdidWNrZXRzGAQgAygGEgwKBGZyb20YBSABKA0SEAoIc3RhcnRpbmcYBiABKAgiwwEKCUJhbkFuc3dlchIKCgJpZBgBIAEoBBIfCgRiYW5zGAIgAygLMhEuc2hhcmRsaW5lLnYxLkJhbhINCgV3aG9sZRgDIAEoCBIMCgRuZXh0GAQgASgNEhAKCHN0YXJ0aW5nGAUgASgIEhAKCGFoZWFkX21zGAYgASgDEg0KBWJsYW5rGAcgASgIEicKCHNlYXRpbmdzGAggAygLMhUuc2hhcmRsaW5lLnYxLlNlYXRpbmcSEAoIcmVjYWxsZWQYCSABKAgiFwoGQmFubmVkEg0KBXVzZXJzGAEgAygGKrgCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIPCgtDT0RFX0RFTklFRBACEhMKD0NPREVfT1ZFUkxPQURFRBADEhQKEENPREVfVU5BVkFJTEFCTEUQBBITCg9DT0RFX0tFWV9SRVVTRUQQBRIQCgxDT0RFX0VYUElSRUQQBhIVChFDT0RFX09VVF9PRl9PUkRFUhAHEhAKDENPREVfVU5LTk9XThAIEhMKD0NPREVfU0hBUkRfRlVMTBAJEhQKEENPREVfV1JPTkdfU0hBUkQQChISCg5DT0RFX0RJU0tfRlVMTBALEhEKDUNPREVfRFJBSU5JTkcQDBIVChFDT0RFX0lOQ09NUEFUSUJMRRANEhMKD0NPREVfS0VZX0lOX1VTRRAUKn0KBFJvbGUSDgoKUk9MRV9HVUVTVBAAEhAKDFJPTEVfUFJJTUFSWRABEhAKDFJPTEVfU1RBTkRCWRACEg0KCVJPTEVfRkVFRBADEg4KClJPTEVfUEFHRVMQBBIOCgpST0xFX0dST1VQEAUSEgoOUk9MRV9ORUlHSEJPVVIQBio4CgRLaW5kEg0KCUtJTkRfUE9TVBAAEhEKDUtJTkRfREVMRVRJT04QASIECAIQAiIICH8Q/////wdCNFoyZ2l0aHViLmNvbS9zaGFyZGxpbmUvc2hhcmRsaW5lL2ludGVybmFsL3Byb3RvL3dpcmViBnByb3RvMw");
 
 /**
  * A frame of a kind that the receiver does not know is skipped.
@@ -1325,15 +1325,15 @@ export const HaveSchema: GenMessage<Have> = /*@__PURE__*/
   messageDesc(file_wire, 28);
 
 /**
- * One attempt to save a message.
+ * All that a home logs of an attempt. It travels from the sender to the log as one value, and is stored as it is.
  *
- * @generated from message shardline.v1.Send
+ * @generated from message shardline.v1.Content
  */
-export type Send = Message<"shardline.v1.Send"> & {
+export type Content = Message<"shardline.v1.Content"> & {
   /**
-   * @generated from field: uint64 attempt = 1;
+   * @generated from field: shardline.v1.Kind kind = 80;
    */
-  attempt: bigint;
+  kind: Kind;
 
   /**
    * @generated from field: string channel = 2;
@@ -1358,11 +1358,11 @@ export type Send = Message<"shardline.v1.Send"> & {
   payload: Uint8Array;
 
   /**
-   * Only over a WebSocket.
+   * The highest feature level among the fields that are set. A bridge of a lower level has dropped those, and refuses the attempt.
    *
-   * @generated from field: bytes signature = 6;
+   * @generated from field: uint32 level = 50;
    */
-  signature: Uint8Array;
+  level: number;
 
   /**
    * In the home's group time. The attempt is not saved later than this.
@@ -1375,6 +1375,76 @@ export type Send = Message<"shardline.v1.Send"> & {
    * @generated from field: shardline.v1.Behind behind = 8;
    */
   behind?: Behind | undefined;
+
+  /**
+   * A random number for one run of the sender's program, and the time since that run's first attempt.
+   *
+   * @generated from field: fixed64 boot = 40;
+   */
+  boot: bigint;
+
+  /**
+   * @generated from field: uint64 age_ms = 41;
+   */
+  ageMs: bigint;
+
+  /**
+   * The sender's estimate of group time. Once the channel has a send from another boot of the user's that
+   * began later than this, the attempt is answered CODE_EXPIRED.
+   *
+   * @generated from field: int64 made_ms = 42;
+   */
+  madeMs: bigint;
+
+  /**
+   * Set by the bridge that took the send, whatever the sender has put there.
+   *
+   * @generated from field: string user = 9;
+   */
+  user: string;
+
+  /**
+   * @generated from field: bytes sender = 10;
+   */
+  sender: Uint8Array;
+
+  /**
+   * The user may delete others' messages.
+   *
+   * @generated from field: bool moderates = 81;
+   */
+  moderates: boolean;
+};
+
+/**
+ * Describes the message shardline.v1.Content.
+ * Use `create(ContentSchema)` to create a new message.
+ */
+export const ContentSchema: GenMessage<Content> = /*@__PURE__*/
+  messageDesc(file_wire, 29);
+
+/**
+ * One attempt to save a message: its content, and what takes that to the home's leader.
+ *
+ * @generated from message shardline.v1.Send
+ */
+export type Send = Message<"shardline.v1.Send"> & {
+  /**
+   * @generated from field: uint64 attempt = 1;
+   */
+  attempt: bigint;
+
+  /**
+   * @generated from field: shardline.v1.Content content = 2;
+   */
+  content?: Content | undefined;
+
+  /**
+   * Only over a WebSocket.
+   *
+   * @generated from field: bytes signature = 6;
+   */
+  signature: Uint8Array;
 
   /**
    * The home's epoch in the sender's map. A home in any other answers CODE_UNAVAILABLE.
@@ -1398,55 +1468,11 @@ export type Send = Message<"shardline.v1.Send"> & {
   inDoubt: boolean;
 
   /**
-   * The payload is the ID of a message of the channel, which this deletes.
-   *
-   * @generated from field: bool deletes = 80;
-   */
-  deletes: boolean;
-
-  /**
-   * A random number for one run of the sender's program, and the time since that run's first attempt.
-   *
-   * @generated from field: fixed64 boot = 40;
-   */
-  boot: bigint;
-
-  /**
-   * @generated from field: uint64 age_ms = 41;
-   */
-  ageMs: bigint;
-
-  /**
-   * The sender's estimate of group time. Once the channel has a send from another boot of the user's that
-   * began later than this, the attempt is answered CODE_EXPIRED.
-   *
-   * @generated from field: int64 made_ms = 42;
-   */
-  madeMs: bigint;
-
-  /**
    * Set by the bridge that took the send, when it passes it to the leader.
    *
-   * @generated from field: string user = 9;
-   */
-  user: string;
-
-  /**
-   * @generated from field: bytes sender = 10;
-   */
-  sender: Uint8Array;
-
-  /**
    * @generated from field: uint64 route = 11;
    */
   route: bigint;
-
-  /**
-   * The user may delete others' messages.
-   *
-   * @generated from field: bool moderates = 81;
-   */
-  moderates: boolean;
 
   /**
    * Set by a seat that passes it on to the leader, which happens once at most.
@@ -1456,7 +1482,7 @@ export type Send = Message<"shardline.v1.Send"> & {
   via: bigint;
 
   /**
-   * Set by the bridge that took the send, which may have missed a ban or a map. It is not logged.
+   * Set by the bridge that took the send, which may have missed a ban or a map.
    *
    * @generated from field: shardline.v1.Warrant warrant = 70;
    */
@@ -1468,7 +1494,7 @@ export type Send = Message<"shardline.v1.Send"> & {
  * Use `create(SendSchema)` to create a new message.
  */
 export const SendSchema: GenMessage<Send> = /*@__PURE__*/
-  messageDesc(file_wire, 29);
+  messageDesc(file_wire, 30);
 
 /**
  * The grant by which a bridge has let a send through.
@@ -1499,7 +1525,7 @@ export type Warrant = Message<"shardline.v1.Warrant"> & {
  * Use `create(WarrantSchema)` to create a new message.
  */
 export const WarrantSchema: GenMessage<Warrant> = /*@__PURE__*/
-  messageDesc(file_wire, 30);
+  messageDesc(file_wire, 31);
 
 /**
  * The attempt is saved only if the user's message with this key and salt has been, or if
@@ -1529,7 +1555,7 @@ export type Behind = Message<"shardline.v1.Behind"> & {
  * Use `create(BehindSchema)` to create a new message.
  */
 export const BehindSchema: GenMessage<Behind> = /*@__PURE__*/
-  messageDesc(file_wire, 31);
+  messageDesc(file_wire, 32);
 
 /**
  * With any problem but CODE_UNKNOWN, this attempt saved nothing and never will.
@@ -1621,7 +1647,7 @@ export type Ack = Message<"shardline.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_wire, 32);
+  messageDesc(file_wire, 33);
 
 /**
  * A range of one channel. Every bound is optional and exclusive.
@@ -1682,7 +1708,7 @@ export type Query = Message<"shardline.v1.Query"> & {
  * Use `create(QuerySchema)` to create a new message.
  */
 export const QuerySchema: GenMessage<Query> = /*@__PURE__*/
-  messageDesc(file_wire, 33);
+  messageDesc(file_wire, 34);
 
 /**
  * What a Query comes to: the messages from after.seq+1 to through.
@@ -1769,7 +1795,7 @@ export type Span = Message<"shardline.v1.Span"> & {
  * Use `create(SpanSchema)` to create a new message.
  */
 export const SpanSchema: GenMessage<Span> = /*@__PURE__*/
-  messageDesc(file_wire, 34);
+  messageDesc(file_wire, 35);
 
 /**
  * Answered by Spans, then Pages, then ReadEnd. A ReadEnd with a problem can come at any point.
@@ -1814,7 +1840,7 @@ export type Read = Message<"shardline.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_wire, 35);
+  messageDesc(file_wire, 36);
 
 /**
  * @generated from message shardline.v1.Spans
@@ -1836,7 +1862,7 @@ export type Spans = Message<"shardline.v1.Spans"> & {
  * Use `create(SpansSchema)` to create a new message.
  */
 export const SpansSchema: GenMessage<Spans> = /*@__PURE__*/
-  messageDesc(file_wire, 36);
+  messageDesc(file_wire, 37);
 
 /**
  * @generated from message shardline.v1.Page
@@ -1865,7 +1891,7 @@ export type Page = Message<"shardline.v1.Page"> & {
  * Use `create(PageSchema)` to create a new message.
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
-  messageDesc(file_wire, 37);
+  messageDesc(file_wire, 38);
 
 /**
  * @generated from message shardline.v1.Credit
@@ -1887,7 +1913,7 @@ export type Credit = Message<"shardline.v1.Credit"> & {
  * Use `create(CreditSchema)` to create a new message.
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
-  messageDesc(file_wire, 38);
+  messageDesc(file_wire, 39);
 
 /**
  * From the bridge it ends the answer; from the peer it cancels the request.
@@ -1911,7 +1937,7 @@ export type ReadEnd = Message<"shardline.v1.ReadEnd"> & {
  * Use `create(ReadEndSchema)` to create a new message.
  */
 export const ReadEndSchema: GenMessage<ReadEnd> = /*@__PURE__*/
-  messageDesc(file_wire, 39);
+  messageDesc(file_wire, 40);
 
 /**
  * All that the shard had saved in an epoch, through a group time.
@@ -1956,7 +1982,7 @@ export type TailPlace = Message<"shardline.v1.TailPlace"> & {
  * Use `create(TailPlaceSchema)` to create a new message.
  */
 export const TailPlaceSchema: GenMessage<TailPlace> = /*@__PURE__*/
-  messageDesc(file_wire, 40);
+  messageDesc(file_wire, 41);
 
 /**
  * Asks for the next messages of all a shard's channels. Answered by Tailed, or by ReadEnd with a problem.
@@ -2001,7 +2027,7 @@ export type Tail = Message<"shardline.v1.Tail"> & {
  * Use `create(TailSchema)` to create a new message.
  */
 export const TailSchema: GenMessage<Tail> = /*@__PURE__*/
-  messageDesc(file_wire, 41);
+  messageDesc(file_wire, 42);
 
 /**
  * @generated from message shardline.v1.Tailed
@@ -2074,7 +2100,7 @@ export type Tailed = Message<"shardline.v1.Tailed"> & {
  * Use `create(TailedSchema)` to create a new message.
  */
 export const TailedSchema: GenMessage<Tailed> = /*@__PURE__*/
-  messageDesc(file_wire, 42);
+  messageDesc(file_wire, 43);
 
 /**
  * @generated from message shardline.v1.Follow
@@ -2101,7 +2127,7 @@ export type Follow = Message<"shardline.v1.Follow"> & {
  * Use `create(FollowSchema)` to create a new message.
  */
 export const FollowSchema: GenMessage<Follow> = /*@__PURE__*/
-  messageDesc(file_wire, 43);
+  messageDesc(file_wire, 44);
 
 /**
  * Without channels, it ends all of the shard's.
@@ -2125,7 +2151,7 @@ export type Unfollow = Message<"shardline.v1.Unfollow"> & {
  * Use `create(UnfollowSchema)` to create a new message.
  */
 export const UnfollowSchema: GenMessage<Unfollow> = /*@__PURE__*/
-  messageDesc(file_wire, 44);
+  messageDesc(file_wire, 45);
 
 /**
  * All times are in nanoseconds on the asker's own clock.
@@ -2182,7 +2208,7 @@ export type Probe = Message<"shardline.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_wire, 45);
+  messageDesc(file_wire, 46);
 
 /**
  * Follows every Run that a quorum had saved at the time checked.
@@ -2263,7 +2289,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
  * Use `create(FreshSchema)` to create a new message.
  */
 export const FreshSchema: GenMessage<Fresh> = /*@__PURE__*/
-  messageDesc(file_wire, 46);
+  messageDesc(file_wire, 47);
 
 /**
  * Answered by Spans or ReadEnd. All queries have the same home.
@@ -2292,7 +2318,7 @@ export type Locate = Message<"shardline.v1.Locate"> & {
  * Use `create(LocateSchema)` to create a new message.
  */
 export const LocateSchema: GenMessage<Locate> = /*@__PURE__*/
-  messageDesc(file_wire, 47);
+  messageDesc(file_wire, 48);
 
 /**
  * Answered by one Page, which may stop short of through, or by ReadEnd.
@@ -2331,7 +2357,7 @@ export type Fetch = Message<"shardline.v1.Fetch"> & {
  * Use `create(FetchSchema)` to create a new message.
  */
 export const FetchSchema: GenMessage<Fetch> = /*@__PURE__*/
-  messageDesc(file_wire, 48);
+  messageDesc(file_wire, 49);
 
 /**
  * How many peers of a shard have the sender as their primary.
@@ -2388,7 +2414,7 @@ export type Census = Message<"shardline.v1.Census"> & {
  * Use `create(CensusSchema)` to create a new message.
  */
 export const CensusSchema: GenMessage<Census> = /*@__PURE__*/
-  messageDesc(file_wire, 49);
+  messageDesc(file_wire, 50);
 
 /**
  * @generated from message shardline.v1.Inspect
@@ -2419,7 +2445,7 @@ export type Inspect = Message<"shardline.v1.Inspect"> & {
  * Use `create(InspectSchema)` to create a new message.
  */
 export const InspectSchema: GenMessage<Inspect> = /*@__PURE__*/
-  messageDesc(file_wire, 50);
+  messageDesc(file_wire, 51);
 
 /**
  * From an operator to a shard's leader, which looks through some of the shard and deletes the user's
@@ -2458,7 +2484,7 @@ export type Erase = Message<"shardline.v1.Erase"> & {
  * Use `create(EraseSchema)` to create a new message.
  */
 export const EraseSchema: GenMessage<Erase> = /*@__PURE__*/
-  messageDesc(file_wire, 51);
+  messageDesc(file_wire, 52);
 
 /**
  * A user's messages in a shard, through a group time, have been deleted in an epoch.
@@ -2487,7 +2513,7 @@ export type Erasure = Message<"shardline.v1.Erasure"> & {
  * Use `create(ErasureSchema)` to create a new message.
  */
 export const ErasureSchema: GenMessage<Erasure> = /*@__PURE__*/
-  messageDesc(file_wire, 52);
+  messageDesc(file_wire, 53);
 
 /**
  * @generated from message shardline.v1.Erased
@@ -2523,7 +2549,7 @@ export type Erased = Message<"shardline.v1.Erased"> & {
  * Use `create(ErasedSchema)` to create a new message.
  */
 export const ErasedSchema: GenMessage<Erased> = /*@__PURE__*/
-  messageDesc(file_wire, 53);
+  messageDesc(file_wire, 54);
 
 /**
  * On a guest's link. Answered by Revoked.
@@ -2551,7 +2577,7 @@ export type Revoke = Message<"shardline.v1.Revoke"> & {
  * Use `create(RevokeSchema)` to create a new message.
  */
 export const RevokeSchema: GenMessage<Revoke> = /*@__PURE__*/
-  messageDesc(file_wire, 54);
+  messageDesc(file_wire, 55);
 
 /**
  * @generated from message shardline.v1.Revoked
@@ -2594,7 +2620,7 @@ export type Revoked = Message<"shardline.v1.Revoked"> & {
  * Use `create(RevokedSchema)` to create a new message.
  */
 export const RevokedSchema: GenMessage<Revoked> = /*@__PURE__*/
-  messageDesc(file_wire, 55);
+  messageDesc(file_wire, 56);
 
 /**
  * A revocation that a bridge has checked. It voids a user's grants that were issued up to a time.
@@ -2655,7 +2681,7 @@ export type Ban = Message<"shardline.v1.Ban"> & {
  * Use `create(BanSchema)` to create a new message.
  */
 export const BanSchema: GenMessage<Ban> = /*@__PURE__*/
-  messageDesc(file_wire, 56);
+  messageDesc(file_wire, 57);
 
 /**
  * Who holds a shard's seats, as one bridge knows it.
@@ -2694,7 +2720,7 @@ export type Seating = Message<"shardline.v1.Seating"> & {
  * Use `create(SeatingSchema)` to create a new message.
  */
 export const SeatingSchema: GenMessage<Seating> = /*@__PURE__*/
-  messageDesc(file_wire, 57);
+  messageDesc(file_wire, 58);
 
 /**
  * Between bridges. With bans it has them saved, and without it asks for those that the sender lacks.
@@ -2744,7 +2770,7 @@ export type BanQuery = Message<"shardline.v1.BanQuery"> & {
  * Use `create(BanQuerySchema)` to create a new message.
  */
 export const BanQuerySchema: GenMessage<BanQuery> = /*@__PURE__*/
-  messageDesc(file_wire, 58);
+  messageDesc(file_wire, 59);
 
 /**
  * With id 0 it is no answer, but news that must be taken before the link's next frame.
@@ -2815,7 +2841,7 @@ export type BanAnswer = Message<"shardline.v1.BanAnswer"> & {
  * Use `create(BanAnswerSchema)` to create a new message.
  */
 export const BanAnswerSchema: GenMessage<BanAnswer> = /*@__PURE__*/
-  messageDesc(file_wire, 59);
+  messageDesc(file_wire, 60);
 
 /**
  * To a relay: the hashes of users whose tickets it must no longer honour.
@@ -2834,7 +2860,7 @@ export type Banned = Message<"shardline.v1.Banned"> & {
  * Use `create(BannedSchema)` to create a new message.
  */
 export const BannedSchema: GenMessage<Banned> = /*@__PURE__*/
-  messageDesc(file_wire, 60);
+  messageDesc(file_wire, 61);
 
 /**
  * @generated from enum shardline.v1.Code
@@ -3001,4 +3027,29 @@ export enum Role {
  */
 export const RoleSchema: GenEnum<Role> = /*@__PURE__*/
   enumDesc(file_wire, 1);
+
+/**
+ * What a record is. A reader hashes and skips a kind that it does not know.
+ *
+ * @generated from enum shardline.v1.Kind
+ */
+export enum Kind {
+  /**
+   * @generated from enum value: KIND_POST = 0;
+   */
+  POST = 0,
+
+  /**
+   * The payload is the ID of an earlier message of the channel, which this deletes.
+   *
+   * @generated from enum value: KIND_DELETION = 1;
+   */
+  DELETION = 1,
+}
+
+/**
+ * Describes the enum shardline.v1.Kind.
+ */
+export const KindSchema: GenEnum<Kind> = /*@__PURE__*/
+  enumDesc(file_wire, 2);
 

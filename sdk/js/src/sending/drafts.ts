@@ -1,8 +1,8 @@
-// How an unsent post is stored: as its Send, with a checksum in the signature's place. Chromium keeps a
-// value of over 64 KiB in a file that has no checksum of its own, and a changed post would be signed anew.
+// How an unsent post is stored. It has a checksum, since Chromium keeps a value of over 64 KiB in a file
+// that has none of its own, and a changed post would be signed anew.
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { damagedError, ifSound } from "../errors.js";
-import { SendSchema } from "../gen/wire_pb.js";
+import { StoredDraftSchema } from "../gen/draft_pb.js";
 import { exactText } from "../protocol/frames.js";
 import { sha256 } from "../protocol/sha256.js";
 import type { Draft } from "../protocol/statements.js";
@@ -23,15 +23,13 @@ const checksum = ({ channel, key, salt, payload, deletion }: Draft) =>
   sha256(utf8(channel), utf8(key), salt, payload, utf8(deletion ? "deletion" : ""));
 
 export function encodeDraft(draft: Draft): Uint8Array {
-  const { deletion: deletes, ...fields } = draft;
-  return toBinary(SendSchema, create(SendSchema, { ...fields, deletes, signature: checksum(draft) }));
+  return toBinary(StoredDraftSchema, create(StoredDraftSchema, { ...draft, checksum: checksum(draft) }));
 }
 
 export function decodeDraft(stored: Uint8Array): Draft {
-  const send = ifSound(() => exactText(() => fromBinary(SendSchema, stored)));
-  const draft = send && { ...send, deletion: send.deletes };
+  const draft = ifSound(() => exactText(() => fromBinary(StoredDraftSchema, stored)));
   // The checksum is optional in format 1.
-  if (!draft || (draft.signature.length > 0 && !equal(draft.signature, checksum(draft))))
+  if (!draft || (draft.checksum.length > 0 && !equal(draft.checksum, checksum(draft))))
     throw damagedError("an unsent post");
   return draft;
 }

@@ -13,6 +13,7 @@ import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
 import { Deferred } from "../util/deferred.js";
+import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
 import { Sender } from "./sender.js";
@@ -272,9 +273,9 @@ export class Outbox implements Decisions<Entry, Link> {
     const { identity, network } = this.signer;
     const renewed = identity.salts.renew(entry, Number(terms.madeMs));
     if (renewed) [entry.salt, entry.signsAnew] = [renewed, true];
-    const { channel, key, salt, payload, signature, deletion: deletes } = entry;
-    const send = (signature?: Uint8Array) =>
-      link.send({ case: "send", value: { channel, key, salt, payload, signature, deletes, ...terms } });
+    const { salt, payload, signature } = entry;
+    const unsigned = sendOf(entry, terms);
+    const send = (signature?: Uint8Array) => link.send({ case: "send", value: { ...unsigned, signature } });
     if (!entry.signsAnew && !this.signing) {
       send(signature);
       return;

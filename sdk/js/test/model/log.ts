@@ -1,4 +1,4 @@
-import type { Query, Send } from "../../src/gen/wire_pb.js";
+import { type Content, Kind, type Query } from "../../src/gen/wire_pb.js";
 import { Run } from "../../src/protocol/chain.js";
 import { type Cursor, cursorFrame, toCursor } from "../../src/protocol/cursor.js";
 import { formatId, seqAt, shardAt, timeAt } from "../../src/protocol/id.js";
@@ -29,13 +29,13 @@ export class Log {
   }
 
   /** Returns the post's ID, or nothing if the one before it is not saved. */
-  save({ key, salt, payload, behind, deletes }: Pick<Send, "key" | "salt" | "payload"> & Partial<Send>) {
+  save({ key, salt, payload, behind, kind = Kind.POST }: Pick<Content, "key" | "salt" | "payload"> & Partial<Content>) {
     const find = (wanted: string) => this.saved.find(({ key }) => key === wanted);
     if (!find(key) && (!behind || find(behind.key))) {
       const [{ shard, epoch, time }, seq] = [this.home(), this.head + 1];
       const id = concat(bigEndian(time * 2 ** 16, 8), bigEndian((shard * 4096 + epoch) * 256, 4), bigEndian(seq, 4));
       const names = concat(new Uint8Array(32), [0, utf8(key).length], utf8(key));
-      const body = concat([deletes ? 2 : 1], id, names, salt, payload);
+      const body = concat([kind + 1], id, names, salt, payload);
       this.saved.push({ seq, epoch, time, key, id, record: concat(bigEndian(body.length, 4), body) });
     }
     return find(key)?.id;

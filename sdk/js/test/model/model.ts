@@ -1,6 +1,6 @@
 import { generateKeyPairSync, sign } from "node:crypto";
 import { base64url } from "jose";
-import type { Send } from "../../src/gen/wire_pb.js";
+import type { Content } from "../../src/gen/wire_pb.js";
 import { Client, type Options, type SocketClass } from "../../src/index.js";
 import { SALT_BYTES } from "../../src/limits.js";
 import type { Run } from "../../src/protocol/chain.js";
@@ -132,7 +132,7 @@ export class Model implements Stage {
   /** Saves another user's posts. */
   post(channel: string, ...texts: string[]): void {
     for (const text of texts) {
-      this.save({ channel, key: `${Math.random()}`, salt: new Uint8Array(SALT_BYTES), payload: utf8(text) } as Send);
+      this.save({ channel, key: `${Math.random()}`, salt: new Uint8Array(SALT_BYTES), payload: utf8(text) } as Content);
     }
   }
 
@@ -182,7 +182,7 @@ export class Model implements Stage {
     return log;
   }
 
-  save(send: Send): Uint8Array | undefined {
+  save(send: Content): Uint8Array | undefined {
     const id = this.log(send.channel).save(send);
     for (const session of this.sessions) session.push(send.channel);
     return id;

@@ -156,8 +156,9 @@ export class Session implements FarEnd {
     this.socket.give({ case: "beat", value: { timeMs: BigInt(model.networkMs), stale, everywhere, echo } });
   }
 
-  private save(send: Send): void {
-    const { attempt, channel } = send;
+  private save({ attempt, content: send }: Send): void {
+    if (!send) throw new Error("a send has no content");
+    const { channel } = send;
     const { rttMs } = this.model;
     const unlessLost = (step: () => void, afterMs: number) =>
       this.waitMs(channel) === 0 && setTimeout(() => this.waitMs(channel) === 0 && step(), afterMs);

@@ -1,0 +1,63 @@
+// Package feature lists what a bridge of this release can save: the kinds of record, and their feature levels.
+// docs/record-kinds.md says how to add one.
+package feature
+
+import (
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Right is what a sender's grant must allow in the channel.
+type Right int
+
+// The rights.
+const (
+	MayPost Right = iota
+	// MayPostOrModerate also lets a moderator act on others' messages, within a rate limit of its own.
+	MayPostOrModerate
+)
+
+// Cost is what a record is charged to.
+type Cost int
+
+// The costs.
+const (
+	// Rates are the limits on messages and bytes, of the user and of the channel.
+	Rates Cost = iota
+	RatesAndSlowMode
+)
+
+// Retention is how long a record keeps its payload.
+type Retention int
+
+// The retentions.
+const (
+	UntilExpired Retention = iota
+	// UntilExpiredOrDeleted lets a deletion name the record, as the erasure of its user does.
+	UntilExpiredOrDeleted
+)
+
+// Rules say how bridges treat one kind of record.
+type Rules struct {
+	// Level is the feature level from which a shard saves it.
+	Level     uint32
+	Right     Right
+	Cost      Cost
+	Retention Retention
+}
+
+var kinds = map[wire.Kind]Rules{
+	wire.Kind_KIND_POST:     {Level: 0, Right: MayPost, Cost: RatesAndSlowMode, Retention: UntilExpiredOrDeleted},
+	wire.Kind_KIND_DELETION: {Level: 0, Right: MayPostOrModerate, Cost: Rates, Retention: UntilExpired},
+}
+
+// Level is the highest feature level that this release has.
+const Level = 0
+
+// Of returns the rules of a kind that this release knows.
+func Of(kind wire.Kind) Rules { return kinds[kind] }
+
+// Allows reports whether this release can save a content in a shard that is at a level.
+func Allows(level uint32, content *wire.Content) bool {
+	rules, known := kinds[content.Kind]
+	return known && max(rules.Level, content.Level) <= min(level, Level)
+}
