@@ -140,6 +140,8 @@ type Batch struct {
 	SlowSince uint64 `protobuf:"fixed64,6,opt,name=slow_since,json=slowSince,proto3" json:"slow_since,omitempty"`
 	Lag       uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
 	LagSince  uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
+	// If set, the entry is a Vacate or a Fill, and has nothing else. This is the record once the entry is committed.
+	SeatRecord *SeatRecord `protobuf:"bytes,12,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// The places of the sends whose text a former seat has purged. Their payloads are erased records.
 	Erased        []uint32 `protobuf:"varint,70,rep,packed,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -230,6 +232,13 @@ func (x *Batch) GetLagSince() uint64 {
 		return x.LagSince
 	}
 	return 0
+}
+
+func (x *Batch) GetSeatRecord() *SeatRecord {
+	if x != nil {
+		return x.SeatRecord
+	}
+	return nil
 }
 
 func (x *Batch) GetErased() []uint32 {
@@ -415,9 +424,10 @@ type Hard struct {
 	// The entry before the log's first.
 	BaseIndex uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	BaseTerm  uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	// The newest map seen, and what is known of each of the three seats.
-	Version uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Seats   []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The newest map seen.
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Formats up to 5 have this in place of seat_record.
+	Seats []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// The map version of the roll call that last cleared this seat.
 	ClearedAt uint64 `protobuf:"varint,8,opt,name=cleared_at,json=clearedAt,proto3" json:"cleared_at,omitempty"`
 	// This seat began the epoch, and has not yet seen another cleared.
@@ -425,7 +435,13 @@ type Hard struct {
 	// An index through which all three seats had synced this epoch's log.
 	Everywhere uint64 `protobuf:"varint,10,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// The data is from before another bridge held this one's seat, and has not caught up since.
-	Leftover      bool `protobuf:"varint,11,opt,name=leftover,proto3" json:"leftover,omitempty"`
+	Leftover bool `protobuf:"varint,11,opt,name=leftover,proto3" json:"leftover,omitempty"`
+	// The newest that is known. It may be of a later epoch than the log.
+	SeatRecord *SeatRecord `protobuf:"bytes,12,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
+	// The key of the bridge that last ran on this data.
+	Owner []byte `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The term that the seat had reached in a later epoch, when it took its copy from before a force back.
+	LaterTerm     uint64 `protobuf:"varint,14,opt,name=later_term,json=laterTerm,proto3" json:"later_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +553,160 @@ func (x *Hard) GetLeftover() bool {
 	return false
 }
 
+func (x *Hard) GetSeatRecord() *SeatRecord {
+	if x != nil {
+		return x.SeatRecord
+	}
+	return nil
+}
+
+func (x *Hard) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Hard) GetLaterTerm() uint64 {
+	if x != nil {
+		return x.LaterTerm
+	}
+	return 0
+}
+
+// Who holds a shard's seats, as of a committed entry. An epoch's first record has index 0, and the map's seats.
+type SeatRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// One for each seat.
+	Holders []*Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The map that a first record was taken from. It is 0 until a roll call has ended under that record.
+	MapVersion    uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatRecord) Reset() {
+	*x = SeatRecord{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatRecord) ProtoMessage() {}
+
+func (x *SeatRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatRecord.ProtoReflect.Descriptor instead.
+func (*SeatRecord) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SeatRecord) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SeatRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SeatRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SeatRecord) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *SeatRecord) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the seat is vacant.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The index of its Fill, or 0 if it has held the seat since the first record.
+	Filled        uint64 `protobuf:"varint,2,opt,name=filled,proto3" json:"filled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Holder) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Holder) GetFilled() uint64 {
+	if x != nil {
+		return x.Filled
+	}
+	return 0
+}
+
 // Who holds a seat, and who has. The numbers are map versions.
 type Tenure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +724,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +736,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[4]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +749,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{4}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenure) GetHolder() []byte {
@@ -629,7 +799,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +811,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[5]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +824,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{5}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetChannel() string {
@@ -687,7 +857,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +869,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[6]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +882,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{6}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstones) GetAll() []*Tombstone {
@@ -744,7 +914,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +926,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[7]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +939,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{7}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Packet) GetShard() uint32 {
@@ -971,7 +1141,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1153,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[8]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1166,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{8}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1073,7 +1243,7 @@ type Returned struct {
 
 func (x *Returned) Reset() {
 	*x = Returned{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1255,7 @@ func (x *Returned) String() string {
 func (*Returned) ProtoMessage() {}
 
 func (x *Returned) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[9]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1268,7 @@ func (x *Returned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Returned.ProtoReflect.Descriptor instead.
 func (*Returned) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{9}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Returned) GetEpoch() uint32 {
@@ -1133,7 +1303,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1315,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1328,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1207,7 +1377,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1389,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1402,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1275,6 +1445,8 @@ type Envelope struct {
 	Budget uint32 `protobuf:"varint,18,opt,name=budget,proto3" json:"budget,omitempty"`
 	// As in Hard.
 	Everywhere uint64 `protobuf:"varint,19,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
+	// The sender's record, if the receiver may have another.
+	SeatRecord *SeatRecord `protobuf:"bytes,30,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -1283,6 +1455,8 @@ type Envelope struct {
 	//	*Envelope_Answer
 	//	*Envelope_WantTimeMs
 	//	*Envelope_Pulse
+	//	*Envelope_Application
+	//	*Envelope_Receipt
 	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1290,7 +1464,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1476,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1489,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1423,6 +1597,13 @@ func (x *Envelope) GetEverywhere() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetSeatRecord() *SeatRecord {
+	if x != nil {
+		return x.SeatRecord
+	}
+	return nil
+}
+
 func (x *Envelope) GetKind() isEnvelope_Kind {
 	if x != nil {
 		return x.Kind
@@ -1484,6 +1665,24 @@ func (x *Envelope) GetPulse() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetApplication() *Application {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_Application); ok {
+			return x.Application
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetReceipt() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return false
+}
+
 type isEnvelope_Kind interface {
 	isEnvelope_Kind()
 }
@@ -1516,6 +1715,15 @@ type Envelope_Pulse struct {
 	Pulse uint64 `protobuf:"varint,17,opt,name=pulse,proto3,oneof"`
 }
 
+type Envelope_Application struct {
+	Application *Application `protobuf:"bytes,31,opt,name=application,proto3,oneof"`
+}
+
+type Envelope_Receipt struct {
+	// A holder has heard an application.
+	Receipt bool `protobuf:"varint,32,opt,name=receipt,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Kind() {}
 
 func (*Envelope_Call) isEnvelope_Kind() {}
@@ -1527,6 +1735,65 @@ func (*Envelope_Answer) isEnvelope_Kind() {}
 func (*Envelope_WantTimeMs) isEnvelope_Kind() {}
 
 func (*Envelope_Pulse) isEnvelope_Kind() {}
+
+func (*Envelope_Application) isEnvelope_Kind() {}
+
+func (*Envelope_Receipt) isEnvelope_Kind() {}
+
+// A learner, which the map wants in a seat and the record does not name, tells every holder how far it is.
+type Application struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index that its copy of this epoch has reached.
+	Applied uint64 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	// It has lately had a receipt from the holder of each seat whose bit is set.
+	Reaches       uint32 `protobuf:"varint,2,opt,name=reaches,proto3" json:"reaches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Application) Reset() {
+	*x = Application{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Application) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Application) ProtoMessage() {}
+
+func (x *Application) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Application.ProtoReflect.Descriptor instead.
+func (*Application) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Application) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Application) GetReaches() uint32 {
+	if x != nil {
+		return x.Reaches
+	}
+	return 0
+}
 
 type Call struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1541,7 +1808,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1820,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1833,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1618,6 +1885,8 @@ type Answer struct {
 	Damaged bool `protobuf:"varint,11,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Where the log of that earlier epoch ends.
 	Copy *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The keys of the bridges that its log would seat, beyond its record.
+	Invited [][]byte `protobuf:"bytes,30,rep,name=invited,proto3" json:"invited,omitempty"`
 	// It answers Mend.deletions_after. Releases up to 0.5.0 do not.
 	TellsDeletions bool `protobuf:"varint,20,opt,name=tells_deletions,json=tellsDeletions,proto3" json:"tells_deletions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1626,7 +1895,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1907,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1920,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1745,6 +2014,13 @@ func (x *Answer) GetCopy() *Copy {
 	return nil
 }
 
+func (x *Answer) GetInvited() [][]byte {
+	if x != nil {
+		return x.Invited
+	}
+	return nil
+}
+
 func (x *Answer) GetTellsDeletions() bool {
 	if x != nil {
 		return x.TellsDeletions
@@ -1765,7 +2041,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2053,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2066,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -1837,7 +2113,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2125,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2138,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetChannel() string {
@@ -1909,7 +2185,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2197,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2210,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -1955,7 +2231,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2243,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2256,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2001,7 +2277,7 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xe6\x01\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xa6\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
@@ -2013,7 +2289,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"slow_since\x18\x06 \x01(\x06R\tslowSince\x12\x10\n" +
 	"\x03lag\x18\n" +
 	" \x01(\x06R\x03lag\x12\x1b\n" +
-	"\tlag_since\x18\v \x01(\x06R\blagSince\x12\x16\n" +
+	"\tlag_since\x18\v \x01(\x06R\blagSince\x12>\n" +
+	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
+	"seatRecord\x12\x16\n" +
 	"\x06erased\x18F \x03(\rR\x06erased\"\xf0\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2029,7 +2307,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\"1\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xc2\x02\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xb7\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2046,7 +2324,23 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"everywhere\x18\n" +
 	" \x01(\x04R\n" +
 	"everywhere\x12\x1a\n" +
-	"\bleftover\x18\v \x01(\bR\bleftover\"\x99\x01\n" +
+	"\bleftover\x18\v \x01(\bR\bleftover\x12>\n" +
+	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
+	"seatRecord\x12\x14\n" +
+	"\x05owner\x18\r \x01(\fR\x05owner\x12\x1d\n" +
+	"\n" +
+	"later_term\x18\x0e \x01(\x04R\tlaterTerm\"\xa2\x01\n" +
+	"\n" +
+	"SeatRecord\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x123\n" +
+	"\aholders\x18\x04 \x03(\v2\x19.shardline.save.v1.HolderR\aholders\x12\x1f\n" +
+	"\vmap_version\x18\x05 \x01(\x04R\n" +
+	"mapVersion\"2\n" +
+	"\x06Holder\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06filled\x18\x02 \x01(\x04R\x06filled\"\x99\x01\n" +
 	"\x06Tenure\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
 	"\tdisplaced\x18\x02 \x01(\x04R\tdisplaced\x12\x16\n" +
@@ -2100,7 +2394,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xca\x05\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xea\x06\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -2120,23 +2414,30 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x06budget\x18\x12 \x01(\rR\x06budget\x12\x1e\n" +
 	"\n" +
 	"everywhere\x18\x13 \x01(\x04R\n" +
-	"everywhere\x12\x14\n" +
+	"everywhere\x12>\n" +
+	"\vseat_record\x18\x1e \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
+	"seatRecord\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +
 	"\x06answer\x18\x0e \x01(\v2\x19.shardline.save.v1.AnswerH\x00R\x06answer\x12\"\n" +
 	"\fwant_time_ms\x18\x0f \x01(\x03H\x00R\n" +
 	"wantTimeMs\x12\x16\n" +
-	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulseB\x06\n" +
+	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulse\x12B\n" +
+	"\vapplication\x18\x1f \x01(\v2\x1e.shardline.save.v1.ApplicationH\x00R\vapplication\x12\x1a\n" +
+	"\areceipt\x18  \x01(\bH\x00R\areceiptB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
-	"_wall_lead\"l\n" +
+	"_wall_lead\"A\n" +
+	"\vApplication\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
+	"\areaches\x18\x02 \x01(\rR\areaches\"l\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xcf\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xe9\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2155,7 +2456,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
-	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12'\n" +
+	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
+	"\ainvited\x18\x1e \x03(\fR\ainvited\x12'\n" +
 	"\x0ftells_deletions\x18\x14 \x01(\bR\x0etellsDeletions\"b\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
@@ -2196,59 +2498,67 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),       // 0: shardline.save.v1.Fitness
-	(Space)(0),         // 1: shardline.save.v1.Space
-	(*Batch)(nil),      // 2: shardline.save.v1.Batch
-	(*Progress)(nil),   // 3: shardline.save.v1.Progress
-	(*End)(nil),        // 4: shardline.save.v1.End
-	(*Hard)(nil),       // 5: shardline.save.v1.Hard
-	(*Tenure)(nil),     // 6: shardline.save.v1.Tenure
-	(*Tombstone)(nil),  // 7: shardline.save.v1.Tombstone
-	(*Tombstones)(nil), // 8: shardline.save.v1.Tombstones
-	(*Packet)(nil),     // 9: shardline.save.v1.Packet
-	(*Mend)(nil),       // 10: shardline.save.v1.Mend
-	(*Returned)(nil),   // 11: shardline.save.v1.Returned
-	(*Merge)(nil),      // 12: shardline.save.v1.Merge
-	(*Pairs)(nil),      // 13: shardline.save.v1.Pairs
-	(*Envelope)(nil),   // 14: shardline.save.v1.Envelope
-	(*Call)(nil),       // 15: shardline.save.v1.Call
-	(*Answer)(nil),     // 16: shardline.save.v1.Answer
-	(*Copy)(nil),       // 17: shardline.save.v1.Copy
-	(*Mark)(nil),       // 18: shardline.save.v1.Mark
-	(*Marks)(nil),      // 19: shardline.save.v1.Marks
-	(*Manifest)(nil),   // 20: shardline.save.v1.Manifest
+	(Fitness)(0),        // 0: shardline.save.v1.Fitness
+	(Space)(0),          // 1: shardline.save.v1.Space
+	(*Batch)(nil),       // 2: shardline.save.v1.Batch
+	(*Progress)(nil),    // 3: shardline.save.v1.Progress
+	(*End)(nil),         // 4: shardline.save.v1.End
+	(*Hard)(nil),        // 5: shardline.save.v1.Hard
+	(*SeatRecord)(nil),  // 6: shardline.save.v1.SeatRecord
+	(*Holder)(nil),      // 7: shardline.save.v1.Holder
+	(*Tenure)(nil),      // 8: shardline.save.v1.Tenure
+	(*Tombstone)(nil),   // 9: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),  // 10: shardline.save.v1.Tombstones
+	(*Packet)(nil),      // 11: shardline.save.v1.Packet
+	(*Mend)(nil),        // 12: shardline.save.v1.Mend
+	(*Returned)(nil),    // 13: shardline.save.v1.Returned
+	(*Merge)(nil),       // 14: shardline.save.v1.Merge
+	(*Pairs)(nil),       // 15: shardline.save.v1.Pairs
+	(*Envelope)(nil),    // 16: shardline.save.v1.Envelope
+	(*Application)(nil), // 17: shardline.save.v1.Application
+	(*Call)(nil),        // 18: shardline.save.v1.Call
+	(*Answer)(nil),      // 19: shardline.save.v1.Answer
+	(*Copy)(nil),        // 20: shardline.save.v1.Copy
+	(*Mark)(nil),        // 21: shardline.save.v1.Mark
+	(*Marks)(nil),       // 22: shardline.save.v1.Marks
+	(*Manifest)(nil),    // 23: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
-	4,  // 0: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
-	6,  // 1: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
-	7,  // 2: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	14, // 3: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	14, // 4: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	19, // 5: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
-	3,  // 6: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	10, // 7: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	13, // 8: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	12, // 9: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	17, // 10: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
-	11, // 11: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
-	13, // 12: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
-	8,  // 13: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 14: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 15: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	15, // 16: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	16, // 17: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	6,  // 18: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	17, // 19: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	18, // 20: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 21: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	18, // 22: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
+	4,  // 1: shardline.save.v1.Progress.ends:type_name -> shardline.save.v1.End
+	8,  // 2: shardline.save.v1.Hard.seats:type_name -> shardline.save.v1.Tenure
+	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
+	7,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
+	9,  // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
+	16, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	16, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	22, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
+	12, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	15, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	14, // 12: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	20, // 13: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
+	13, // 14: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
+	15, // 15: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
+	10, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	18, // 20: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	19, // 21: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	17, // 22: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	8,  // 23: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	20, // 24: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	21, // 25: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 26: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	21, // 27: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2256,7 +2566,7 @@ func file_home_replica_savepb_save_proto_init() {
 	if File_home_replica_savepb_save_proto != nil {
 		return
 	}
-	file_home_replica_savepb_save_proto_msgTypes[7].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[9].OneofWrappers = []any{
 		(*Packet_Envelope)(nil),
 		(*Packet_Offer)(nil),
 		(*Packet_Marks)(nil),
@@ -2268,14 +2578,16 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Merge)(nil),
 		(*Packet_Copy)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[8].OneofWrappers = []any{}
-	file_home_replica_savepb_save_proto_msgTypes[12].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[10].OneofWrappers = []any{}
+	file_home_replica_savepb_save_proto_msgTypes[14].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
 		(*Envelope_Answer)(nil),
 		(*Envelope_WantTimeMs)(nil),
 		(*Envelope_Pulse)(nil),
+		(*Envelope_Application)(nil),
+		(*Envelope_Receipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2283,7 +2595,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
