@@ -138,3 +138,10 @@ func (d *disk) rebuilding() bool {
 
 // ForgetDamage ends Saved.SetAside, once that data has gone.
 func (r *Replica) ForgetDamage() { r.copies.setAside = false }
+
+// TakeBack gives the Hard of a spare what its seat must not forget of the epoch that it leaves.
+func TakeBack(spare, now *savepb.Hard) {
+	spare.Version, spare.Seats, spare.Leftover = now.Version, now.Seats, spare.Leftover || now.Leftover
+	// If the survivor's disk goes back, it begins that epoch again, and must not use a term twice.
+	spare.LaterTerm = max(now.Term, now.LaterTerm)
+}

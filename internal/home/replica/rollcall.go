@@ -50,9 +50,6 @@ type rollCall struct {
 	drain    func()
 
 	attempt
-	// blankTerm is the highest term heard of while no seat had a log. A seat that takes its spare back no longer tells
-	// of it, and an epoch that is begun again must not use it twice.
-	blankTerm uint64
 }
 
 // attempt is one roll call, from its first call until the seat is cleared.
@@ -129,6 +126,7 @@ func (rc *rollCall) ownAnswer() *savepb.Answer {
 	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
+		answer.Term = rc.disk.hard.LaterTerm
 		answer.Outdated, answer.Copy = rc.disk.tail.Index > 0, CopyOf(rc.disk.hard, rc.disk.tail).encode()
 		return rc.copies.withSpare(answer)
 	}
@@ -194,10 +192,6 @@ func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	}
 	rc.answers[rc.peers.self] = rc.ownAnswer()
 	tally := rc.tally()
-	if tally.blank && rc.members.layout.Epoch > 0 {
-		rc.blankTerm = max(rc.blankTerm, tally.term)
-		tally.term = rc.blankTerm
-	}
 	if obstacle := rc.obstacle(tally); obstacle != "" || !tally.onRecord {
 		rc.claiming, rc.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
 		rc.waiting = cmp.Or(obstacle, WaitingForAnswers)

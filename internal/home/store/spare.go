@@ -174,13 +174,13 @@ func (s *Store) SettleSpare(number, epoch uint32) (replica.Copy, error) {
 	return replica.Copy{}, shard.DropSpare()
 }
 
-// takeSpareBack brings the state, the log and Hard in one step. What the seat has learnt of holders since stays.
+// takeSpareBack brings the state, the log and Hard in one step.
 func (s *Shard) takeSpareBack(note spareNote, now *savepb.Hard) error {
 	var hard savepb.Hard
 	if err := hard.UnmarshalVTUnsafe(note.Hard); err != nil {
 		return damaged("%w", err)
 	}
-	hard.Version, hard.Seats, hard.Leftover = now.Version, now.Seats, hard.Leftover || now.Leftover
+	replica.TakeBack(&hard, now)
 	table, err := s.newSpareTable("hard")
 	if err != nil {
 		return err
