@@ -2,7 +2,7 @@
 import { spawn, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdir, mkdtemp, open, readdir, readFile, rm, stat, symlink, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, open, readdir, rm, stat, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -60,18 +60,11 @@ test.runIf(hasContainers)(
   },
 );
 
-/** What release 0.1.0 leaves while it holds a folder: its process's ID in the name, and its start in the content. */
-async function lockAsFirstRelease(pid: number, start?: string): Promise<void> {
-  const fields = (await readFile(`/proc/${pid}/stat`, "utf8")).split(") ")[1]?.split(" ");
-  await writeFile(join(dir, `lock_${pid}_1_old`), start ?? fields?.[19] ?? "");
-}
-
 test.runIf(process.platform === "linux")("a client of release 0.1.0 holds its folder until it ends", async () => {
   const { child, crash } = await openElsewhere([], join(dir, "elsewhere"));
-  await lockAsFirstRelease(child.pid as number, "1");
-  await (await FileStorage.open(dir)).close();
-  await lockAsFirstRelease(child.pid as number);
-  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked" });
+  const lock = `lock_${child.pid}_1_old`;
+  await writeFile(join(dir, lock), "");
+  await expect(FileStorage.open(dir)).rejects.toMatchObject({ code: "locked", message: expect.stringContaining(lock) });
   await crash();
   await (await FileStorage.open(dir)).close();
 });

@@ -53,19 +53,17 @@ async function listens(path: string): Promise<boolean> {
   }
 }
 
-/** Release 0.1.0's lock is a plain file with its process's ID in the name. It holds that process's start, on Linux. */
-async function heldByFirstRelease(dir: string, name: string): Promise<boolean> {
-  const [, pid, origin] = name.split("_").map(Number);
-  if (!pid) return false;
-  if (pid === process.pid) return origin === performance.timeOrigin;
-  const [recorded, stat] = await Promise.all([textOf(join(dir, name)), textOf(`/proc/${pid}/stat`)]);
-  const started = stat.slice(stat.lastIndexOf(")")).split(" ")[20];
-  if (recorded && started) return recorded === started;
+/** A lock that is no socket cannot be asked. It holds for as long as the process in its name runs. */
+function refusePlainLock(name: string): void {
+  const [, pid, start] = name.split("_").map(Number);
+  // In a container, each run has the same ID.
+  if (!pid || (pid === process.pid && start !== performance.timeOrigin)) return;
   try {
-    return process.kill(pid, 0);
+    process.kill(pid, 0);
   } catch (error) {
-    return (error as NodeJS.ErrnoException).code === "EPERM";
+    if ((error as NodeJS.ErrnoException).code !== "EPERM") return;
   }
+  throw new ShardlineError("locked", `the storage's file ${name} locks it: remove that if its client has ended`);
 }
 
 /** Removes the locks of the dead, and returns whether that was all but its own. */
@@ -73,7 +71,8 @@ async function clearRivals(dir: string, own?: string): Promise<boolean> {
   for (const entry of await readdir(dir, { withFileTypes: true })) {
     if (!entry.name.startsWith(PREFIX) || entry.name === own) continue;
     const path = join(dir, entry.name);
-    if (await (entry.isFile() ? heldByFirstRelease(dir, entry.name) : listens(path))) return false;
+    if (entry.isFile()) refusePlainLock(entry.name);
+    else if (await listens(path)) return false;
     await rm(path, { force: true });
   }
   return true;
