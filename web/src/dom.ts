@@ -40,6 +40,19 @@ export function onSubmit(selector: string, handle: () => void): void {
   });
 }
 
+/** A press changes what its button means, so the rest of a double click, or a held key's repeats, would do more. */
+export function ignoreRepeatedPresses(): void {
+  const ignoreOnButton = (event: Event) => {
+    if (!(event.target instanceof Element && event.target.closest("button"))) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", (event) => event.detail > 1 && ignoreOnButton(event), { capture: true });
+  addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignoreOnButton(event), {
+    capture: true,
+  });
+}
+
 /** Some of the browser's errors have only a name. */
 export const describe = (error: Error) => error.message || error.name;
 

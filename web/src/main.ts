@@ -1,9 +1,11 @@
 import type { Client, Options } from "@shardline/client";
 import { Chat } from "./chat.js";
 import { openClient } from "./device.js";
+import { ignoreRepeatedPresses } from "./dom.js";
 import { chooseUser, offerRename } from "./name.js";
 import { NetworkView } from "./network.js";
 import { notify } from "./notice.js";
+import { trackUnsent } from "./stranded.js";
 
 async function ask<T>(path: string, body?: object): Promise<T> {
   const response = await fetch(path, body && { method: "POST", body: JSON.stringify(body) });
@@ -25,6 +27,7 @@ async function openWhenFree(device: string, options: Options): Promise<Client> {
 
 async function start(): Promise<void> {
   let client: Client | undefined;
+  ignoreRepeatedPresses();
   const user = chooseUser();
   offerRename(user, () => client?.outbox.length ?? 0);
   const view = new NetworkView(() => client?.status ?? { state: "offline" });
@@ -35,6 +38,7 @@ async function start(): Promise<void> {
   client = await openWhenFree(device, { network, bridges, user, grant });
   // Each name has had a storage of its own in every release.
   await client.claim();
+  trackUnsent(client, network, user);
   notify(undefined);
   client.on("status", () => view.draw());
   await new Chat(client, user, device).start();

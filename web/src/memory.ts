@@ -18,3 +18,13 @@ export function remember(key: string, text: string, place: Place = "localStorage
     // The next change tries again.
   }
 }
+
+/** The entries whose keys begin with the prefix, by the rest of the key. */
+export function recallAll(prefix: string): [string, string][] {
+  try {
+    const entries: [string, string][] = Object.entries(localStorage);
+    return entries.filter(([key]) => key.startsWith(prefix)).map(([key, text]) => [key.slice(prefix.length), text]);
+  } catch {
+    return [];
+  }
+}

@@ -2,11 +2,16 @@ import { count, find, onSubmit } from "./dom.js";
 import { recall, remember } from "./memory.js";
 import { notify } from "./notice.js";
 
-/** Each name has its own key and storage, so two tabs under two names can talk to each other. */
+/**
+ * Each name has its own key and storage, so two tabs under two names can talk to each other.
+ * An address without a name means this tab's last one, or else the browser's.
+ */
 export function chooseUser(): string {
   const named = new URLSearchParams(location.search).get("user");
-  const user = named || recall("user", String) || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
-  if (!named) remember("user", user);
+  const last = recall("user", String, "sessionStorage") || recall("user", String);
+  const user = named || last || `guest-${Math.floor(1000 + Math.random() * 9000)}`;
+  remember("user", user);
+  remember("user", user, "sessionStorage");
   return user;
 }
 

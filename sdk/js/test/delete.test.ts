@@ -57,7 +57,8 @@ test("the chat page deletes a message, also offline, and no other tab or reload 
   expect(await reader.locator(".delete").count()).toBe(0);
   await expect.poll(() => author.locator(".delete").count()).toBe(2);
   await author.click("#toggle");
-  await author.locator(".delete").first().dblclick();
+  await author.locator(".delete").first().click();
+  await author.click("text=Delete for everyone?");
   await author.waitForSelector('.delete:text-is("Deleting…")');
   await author.click("#toggle");
   const afterwards = ["This message was deleted.", "kept"];

@@ -21,11 +21,11 @@ afterEach(async () => {
   expect(problems).toEqual([]);
 });
 
-async function visit(user: string, state = "connected"): Promise<Page> {
+async function visit(user?: string, state = "connected"): Promise<Page> {
   const page = await browser.newPage();
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (line) => line.text().includes("Content Security Policy") && problems.push(line.text()));
-  await page.goto(`${network.page}/?${new URLSearchParams({ user })}`);
+  await page.goto(`${network.page}/?${new URLSearchParams(user ? { user } : {})}`);
   await page.waitForSelector(`#state:text-is("${state}")`);
   return page;
 }
@@ -376,7 +376,8 @@ test("clicks that land on a row which has moved under the pointer delete nothing
   const page = await visit("hasty");
   await type(page, "keep me", "regretted");
   await expect.poll(() => page.locator(".delete").count()).toBe(2);
-  await page.locator(".delete").last().dblclick();
+  await page.locator(".delete").last().click();
+  await page.click("text=Delete for everyone?");
   await shown(page).toEqual(["keep me", "This message was deleted."]);
   await page.locator(".delete").click();
   await type(page, "later");
@@ -384,6 +385,58 @@ test("clicks that land on a row which has moved under the pointer delete nothing
   await shown(page).toEqual(["keep me", "This message was deleted.", "later"]);
   await shown(page, ".delete").toEqual(["Delete", "Delete"]);
 });
+
+test("neither a double click nor a held key passes the question before a deletion", async () => {
+  const page = await visit("hasty");
+  await type(page, "keep me");
+  await page.dblclick(".delete");
+  await shown(page, ".delete").toEqual(["Delete for everyone?"]);
+  await page.focus("#composer textarea");
+  await page.focus(".delete");
+  for (let repeat = 0; repeat < 3; repeat++) await page.keyboard.down("Enter");
+  await page.keyboard.up("Enter");
+  await shown(page, ".delete").toEqual(["Delete for everyone?"]);
+  await type(page, "later");
+  await shown(page, '[data-state="saved"] .text').toEqual(["keep me", "later"]);
+});
+
+test("a double click leaves one channel, and goes offline once", async () => {
+  const page = await visit("hasty");
+  await page.dblclick("#leave");
+  await page.dblclick("#toggle");
+  await shown(page, "#state").toEqual(["offline"]);
+  await shown(page, "#channels bdi").toEqual(["garden-club", "book-swap", "bike-repair"]);
+});
+
+test("the bare address opens under the name that was chosen, and sends its posts", async () => {
+  const page = await visit();
+  await page.fill("#rename input", "ada");
+  await Promise.all([page.waitForURL(/user=ada/), page.keyboard.press("Enter")]);
+  await leaveUnsent(page, "written offline");
+  const again = await visit();
+  expect(await again.inputValue("#rename input")).toBe("ada");
+  await shown(again, '[data-state="saved"] .text').toEqual(["written offline"]);
+});
+
+test("a tab keeps its name, and the page leads to the unsent posts of another name", async () => {
+  const page = await visit();
+  const guest = await page.inputValue("#rename input");
+  await (await visit("bob")).close();
+  await page.reload();
+  await leaveUnsent(page, "written offline");
+  const again = await visit("bob");
+  await shown(again, "#stranded a").toEqual([`${guest} has 1 unsent post in this browser.`]);
+  await again.click("#stranded a");
+  await shown(again, '[data-state="saved"] .text').toEqual(["written offline"]);
+  expect(await (await visit("bob")).locator("#stranded").isVisible()).toBe(false);
+});
+
+async function leaveUnsent(page: Page, text: string): Promise<void> {
+  await page.click("#toggle");
+  await type(page, text);
+  await shown(page, '[data-state="queued"] .text').toEqual([text]);
+  await page.close();
+}
 
 test("deletions fill no screen and count as no messages", async () => {
   const neighbour = await network.client("neighbour");

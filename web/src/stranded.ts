@@ -1,0 +1,19 @@
+// Only a page under its author's name can send a post. So each name notes how many it has left, for the others to show.
+import type { Client } from "@shardline/client";
+import { count, find, html } from "./dom.js";
+import { recallAll, remember } from "./memory.js";
+
+export function trackUnsent(client: Client, network: string, user: string): void {
+  const prefix = `unsent ${network} `;
+  const note = () => remember(prefix + user, String(client.outbox.length));
+  note();
+  client.on("post", note);
+  const links = recallAll(prefix)
+    .filter(([name, posts]) => name !== user && Number(posts) > 0)
+    .map(([name, posts]) => {
+      const href = `?${new URLSearchParams({ user: name })}`;
+      return html("a", { href }, `${name} has ${count(Number(posts), "unsent post")} in this browser.`);
+    });
+  find("#stranded").replaceChildren(...links);
+  find("#stranded").hidden = links.length === 0;
+}
