@@ -16,9 +16,10 @@ import { History, type HistoryOptions } from "./reading/history.js";
 import { Reads } from "./reading/reads.js";
 import type { Handler, SubscribeOptions, Subscription } from "./reading/subscription.js";
 import { type Progress, Subscriptions } from "./reading/subscriptions.js";
-import { type Cancellation, Outbox, type Post } from "./sending/outbox.js";
-import type { Storage } from "./storage/storage.js";
+import { Outbox } from "./sending/outbox.js";
+import type { Cancellation, Post } from "./sending/post.js";
 import { Deferred } from "./util/deferred.js";
+import { handleFor, markOf } from "./util/handle.js";
 import { startTicker } from "./util/ticker.js";
 
 const TICK_MS = 100;
@@ -27,7 +28,7 @@ const INTRODUCTION_MS = 1000;
 
 const UNCLAIMED_WARNING = "the storage has unsent posts of an unknown user: call claim or dropUnclaimed";
 
-const storagesInUse = new WeakSet<Storage>();
+const storagesInUse = new WeakSet<object>();
 
 export interface ClientEvents {
   status: Status;
@@ -115,29 +116,31 @@ export class Client {
    */
   static async open(options: Options): Promise<Client> {
     const { storage } = options;
-    if (storage && storagesInUse.has(storage)) throw new ShardlineError("locked", "another client has this storage");
-    if (storage instanceof Object) storagesInUse.add(storage);
+    const mark = markOf(Object(storage));
+    if (storagesInUse.has(mark)) throw new ShardlineError("locked", "another client has this storage");
+    storagesInUse.add(mark);
     const client = await Client.load(options).catch(async (error) => {
-      if (storage) storagesInUse.delete(storage);
+      storagesInUse.delete(mark);
       await (await storage)?.close();
       throw error;
     });
     client.start();
     if (client.inDoubt) await client.introduced.within(INTRODUCTION_MS);
-    if (!client.refusal) return client;
+    if (!client.refusal) return handleFor(client, ["identity"]);
     await client.close();
     throw client.refusal;
   }
 
   private static async load(options: Options): Promise<Client> {
     const settings = settle(options);
+    const lasting = options.storage !== undefined;
     const writer = new Writer(settings.storage);
     const [profile] = await Promise.all([Profile.load(writer, settings.network), loadSha256()]);
     const archive = new Archive(writer, settings.keep);
     const owner = await Owner.load(writer, archive, profile.identity.key.text);
     const refusal = settings.user && owner.admit(settings.user);
     if (refusal) throw refusal;
-    const client = new Client(settings, profile, writer, archive, owner, options.storage !== undefined);
+    const client = new Client(settings, profile, writer, archive, owner, lasting);
     await Promise.all([client.posts.restore(owner.unclaimed.through), archive.purger.restore()]);
     return client;
   }
@@ -321,7 +324,7 @@ export class Client {
     this.posts.close();
     await handled;
     await this.archive.finish();
-    await this.writer.close().finally(() => storagesInUse.delete(this.writer.storage));
+    await this.writer.close().finally(() => storagesInUse.delete(markOf(this.writer.storage)));
     this.emit("status", this.status);
   }
 

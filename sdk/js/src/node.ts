@@ -5,6 +5,7 @@ import { lockFolder } from "./storage/folder/folder-lock.js";
 import { syncFolder } from "./storage/folder/log-file.js";
 import { LogFolder } from "./storage/folder/log-folder.js";
 import type { Change, Entry, KeyRange, Storage } from "./storage/storage.js";
+import { handleFor } from "./util/handle.js";
 
 /** Returns a path that neither the working directory nor a link can turn into another folder's. */
 async function makeFolder(path: string): Promise<string> {
@@ -34,7 +35,7 @@ export class FileStorage implements Storage {
       await storage.close();
       throw error;
     }
-    return storage;
+    return handleFor(storage);
   }
 
   async get(key: string): Promise<Uint8Array | undefined> {

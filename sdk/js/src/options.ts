@@ -50,6 +50,7 @@ export function settle(options: Options): Settings {
   const { WebSocket = defaults.WebSocket ?? globalThis.WebSocket } = options;
   checkKind("network", typeof options.network === "string", "the network's public key");
   checkKind("bridges", Array.isArray(options.bridges), "an array of URLs");
+  checkKind("channels", Array.isArray(channels), "an array of names");
   checkKind("grant", typeof options.grant === "function", "a function that returns a grant");
   checkKind("storage", !(storage instanceof Promise), "awaited");
   if (options.user !== undefined) checkName("user name", options.user);
@@ -61,5 +62,7 @@ export function settle(options: Options): Settings {
       'there is no crypto.getRandomValues here: import "react-native-get-random-values"',
     );
   }
-  return { ...options, network: new PublicKey(options.network), keep, channels, storage, WebSocket };
+  const { grant, user } = options;
+  const network = new PublicKey(options.network);
+  return { network, bridges: [...options.bridges], grant, user, keep, channels: [...channels], storage, WebSocket };
 }

@@ -5,7 +5,8 @@ import { type Ack, AckSchema, Code } from "../src/gen/wire_pb.js";
 import type { Outgoing } from "../src/protocol/frames.js";
 import { Salts } from "../src/protocol/salts.js";
 import { loadSha256 } from "../src/protocol/sha256.js";
-import { Outbox, type Post } from "../src/sending/outbox.js";
+import { Outbox } from "../src/sending/outbox.js";
+import type { Post } from "../src/sending/post.js";
 import { numbered } from "./support/talk.js";
 
 const STEP_MS = 10;

@@ -278,3 +278,8 @@ test("a loss is reported though the witness's file went too, as in an eviction",
   await clear("indexeddb,file_systems");
   expect(await countTwice("a")).toEqual(["damaged", 0]);
 });
+
+test("a write whose request throws applies none of its changes", async () => {
+  expect(await sandbox.call("storeWithOneUnfit", "a")).toBe("DataCloneError");
+  expect(await countTwice("a")).toEqual([0, 0]);
+});

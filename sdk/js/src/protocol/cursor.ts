@@ -27,6 +27,9 @@ export function checkCursor({ seq, epoch, time = 0 }: Cursor): void {
   checkKind("the cursor's time", seq === 0 || time > 0, "its message's, or a rollback could make it skip messages");
 }
 
+/** A cursor alone, apart from the message, receipt or place that served as one. */
+export const copyCursor = ({ seq, epoch, time }: Cursor): Cursor => ({ seq, epoch, time });
+
 /** A cursor as a bridge gave it. */
 export const toCursor = (frame?: CursorFrame): Cursor => ({
   seq: Number(frame?.seq ?? 0),

@@ -4,6 +4,7 @@ import type { Series } from "../device/writer.js";
 import { asError, type ShardlineError } from "../errors.js";
 import type { Message, Run } from "../protocol/chain.js";
 import type { Bound, Cursor, Place } from "../protocol/cursor.js";
+import { copyCursor } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
 import type { Sink, Start } from "./follower.js";
 
@@ -62,7 +63,7 @@ export interface DeliveryOwner {
 }
 
 /** Hands one channel's events to the application in order, and stores the cursor behind each. */
-export class Delivery implements Sink, Subscription {
+export class Delivery implements Sink {
   private readonly fixed = new Deferred<void>();
   readonly ready = this.fixed.promise;
   /** Resolves when everything so far has been handled and stored. */
@@ -170,7 +171,8 @@ export class Delivery implements Sink, Subscription {
   }
 
   private jump(event: Extract<ChannelEvent, { cursor: Cursor }>): void {
-    this.enqueue(event, { place: event.cursor }, () => this.owner.stored(event.cursor.seq));
+    const place = event.cursor;
+    this.enqueue({ ...event, cursor: copyCursor(place) }, { place }, () => this.owner.stored(place.seq));
   }
 
   private store(step: Step): Promise<void> {

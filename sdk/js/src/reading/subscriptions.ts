@@ -6,7 +6,7 @@ import { ShardlineError } from "../errors.js";
 import { Code, type Joined, type Run as RunFrame, type Span } from "../gen/wire_pb.js";
 import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
-import { type Cursor, checkCursor } from "../protocol/cursor.js";
+import { type Cursor, checkCursor, copyCursor } from "../protocol/cursor.js";
 import { stampAt } from "../protocol/id.js";
 import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
@@ -89,12 +89,18 @@ export class Subscriptions {
       stalled: () => this.anchor(channel),
       ended: () => this.remove(channel),
     });
-    const follower = new Follower(name, undefined, start, delivery, newest);
+    const follower = new Follower(
+      name,
+      undefined,
+      typeof start === "object" ? { last: start.last } : start,
+      delivery,
+      newest,
+    );
     const appeal = new Appeal(this.uplink.grants);
     const channel: Channel = { follower, delivery, appeal, backoff: new Backoff(), loaded: false, joined: false };
     this.channels.set(name, channel);
-    void this.load(channel, after);
-    return delivery;
+    void this.load(channel, after && copyCursor(after));
+    return { ready: delivery.ready, close: () => delivery.close() };
   }
 
   /** Closes the channel's subscription, and removes what it has stored. One that is added meanwhile starts afresh. */
@@ -236,7 +242,7 @@ export class Subscriptions {
       if (!follower.place && !after) follower.anchor = await this.archive.anchor(follower.channel);
       const open = this.channels.get(follower.channel) === channel;
       if (open && after && !isAt(follower.place, after)) {
-        follower.place = { seq: after.seq, epoch: after.epoch, time: after.time };
+        follower.place = after;
         await this.archive.jump(follower.channel, follower.place);
       } else if (open) await this.archive.mend(follower.channel);
       follower.dropUnprovable();

@@ -12,10 +12,10 @@ import type { PublicKey } from "../protocol/public-key.js";
 import { sha256 } from "../protocol/sha256.js";
 import { type Draft, sendStatement } from "../protocol/statements.js";
 import { randomBytes, utf8, view } from "../util/bytes.js";
-import { Deferred } from "../util/deferred.js";
 import { sendOf } from "./attempt.js";
 import type { Decisions, Moment, Terms } from "./decisions.js";
 import { decodeDraft, draftKey, draftNumber, draftsIn, encodeDraft } from "./drafts.js";
+import { type Cancellation, Entry, entryBehind, isSamePost, nameOf, type Post, type PostState } from "./post.js";
 import { Sender } from "./sender.js";
 
 const MAX_POSTS = 10_000;
@@ -23,74 +23,9 @@ const MAX_BYTES = 64 << 20;
 /** How often a denied post is tried while the backend is asked for a new grant. */
 const APPEAL_MS = 250;
 
-/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
-export interface Receipt {
-  readonly id: string;
-  readonly seq: number;
-  readonly epoch: number;
-  readonly time: number;
-  readonly savedBy: readonly string[];
-}
-
-/** "queued" until the first attempt; "waiting" once it is refused or held back, until the next. */
-export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
-
-/** "cancelled": it will never be saved. "maybe-saved": it is not sent again, but an earlier attempt may get through. */
-export type Cancellation = "cancelled" | "maybe-saved" | "saved";
-
-export interface Post {
-  readonly channel: string;
-  /** The send key, which the saved message also carries. */
-  readonly key: string;
-  readonly payload: Uint8Array;
-  /** Set if it is no post, but the deletion of the message with this ID. */
-  readonly deletes?: string;
-  readonly state: PostState;
-  /** Why it waits or has failed. */
-  readonly error?: ShardlineError;
-  /** Set if it failed after an attempt whose answer was lost, so that it may be in the channel even so. */
-  readonly maybeSaved: boolean;
-  /** Rejects if the post fails, or if the client closes first. */
-  readonly saved: Promise<Receipt>;
-}
-
-class Entry implements Post, Draft {
-  readonly outcome = new Deferred<Receipt>();
-  readonly saved = this.outcome.promise;
-  readonly name: string;
-  readonly channel: string;
-  readonly key: string;
-  salt: Uint8Array;
-  readonly payload: Uint8Array;
-  readonly deletion?: boolean;
-  readonly deletes?: string;
-  state: PostState = "queued";
-  error?: ShardlineError;
-  maybeSaved = false;
-  signature?: Uint8Array;
-  /** Set while the signature is for an earlier salt. */
-  signsAnew = false;
-  /** Resolves when the entry is on disk and with the sender. */
-  admitted = Promise.resolve();
-
-  constructor(
-    readonly storedAs: string,
-    draft: Draft,
-    readonly appeal: Appeal,
-  ) {
-    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
-    this.name = nameOf(draft);
-    if (draft.deletion) this.deletes = formatId(draft.payload);
-  }
-}
-
 const randomKey = () => base64url.encode(randomBytes(16));
 /** The same on all of a user's devices, and nothing that an app would choose for a post. */
 const deletionKey = (id: Uint8Array) => base64url.encode(sha256(utf8("shardline deletion key\0"), id).subarray(0, 16));
-/** Rivals for one key are both queued, since only the home knows which of them the key names. */
-const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
-  JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
-
 /** Posts that are not yet saved. Each is on disk before its first attempt, and keeps its send key across restarts. */
 export class Outbox implements Decisions<Entry, Link> {
   private readonly entries = new Map<string, Entry>();
@@ -103,6 +38,8 @@ export class Outbox implements Decisions<Entry, Link> {
   private signingBytes = 0;
   private lastNumber = 0;
   private readonly restored = new WeakSet<Entry>();
+  /** All that have been here, the settled ones too. */
+  private readonly admitted = new WeakSet<Entry>();
   private bytes = 0;
   private closed = false;
 
@@ -115,12 +52,12 @@ export class Outbox implements Decisions<Entry, Link> {
   ) {}
 
   get posts(): Post[] {
-    return [...this.entries.values()];
+    return [...this.entries.values()].map(({ post }) => post);
   }
 
   /** Those that this client has made. */
   get added(): Post[] {
-    return [...this.entries.values()].filter((entry) => !this.restored.has(entry));
+    return [...this.entries.values()].filter((entry) => !this.restored.has(entry)).map(({ post }) => post);
   }
 
   /** Takes up the stored posts with these numbers. */
@@ -177,12 +114,12 @@ export class Outbox implements Decisions<Entry, Link> {
     await entry.admitted.catch((error) => {
       throw error.inDoubt ? maybeSavedError(error, key) : error;
     });
-    return entry;
+    return entry.post;
   }
 
   async cancel(post: Post): Promise<Cancellation> {
-    checkKind("the post", post instanceof Entry, "one from `send` or `outbox`");
-    const entry = post as Entry;
+    const entry = post && this.find(post);
+    if (!entry) throw new ShardlineError("invalid", "the post is not in this client's outbox, and may have been saved");
     // A post that is with the sender is withdrawn within the call, so a `close` that follows comes too late to keep it.
     if (!entry.signature) await entry.admitted;
     if (this.closed) throw closedError();
@@ -268,6 +205,13 @@ export class Outbox implements Decisions<Entry, Link> {
     );
   }
 
+  /** A post that has been serialized, or is an earlier client's, is found by its contents. */
+  private find(post: Post): Entry | undefined {
+    const entry = entryBehind(post);
+    if (entry && this.admitted.has(entry)) return entry;
+    return [...this.entries.values()].find((candidate) => isSamePost(candidate, post));
+  }
+
   /** A salt that has waited is renewed, or the post could not be repeated once its message is deleted. */
   private transmit(entry: Entry, terms: Terms, link: Link): void {
     const { identity, network } = this.signer;
@@ -299,6 +243,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private admit(entry: Entry, written: Promise<void> | undefined): void {
     const signed = this.signer.identity.sign(sendStatement(this.signer.network, entry));
     this.entries.set(entry.name, entry);
+    this.admitted.add(entry);
     this.bytes += entry.payload.length;
     const earlier = this.admitting;
     entry.admitted = earlier
@@ -306,7 +251,7 @@ export class Outbox implements Decisions<Entry, Link> {
       .then(([signature]) => {
         entry.signature = signature;
         this.sender.push(entry, !written, performance.now());
-        this.changed(entry);
+        this.changed(entry.post);
       });
     this.admitting = entry.admitted.catch(() => void this.remove(entry));
   }
@@ -332,7 +277,7 @@ export class Outbox implements Decisions<Entry, Link> {
   private update(entry: Entry, state: PostState, error?: ShardlineError): void {
     entry.state = state;
     entry.error = error;
-    this.changed(entry);
+    this.changed(entry.post);
   }
 
   private homeOf(channel: string): { shard: number; epoch: number } {

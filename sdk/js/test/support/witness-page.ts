@@ -131,3 +131,11 @@ export function inWorker(name: "store" | "count", ...args: unknown[]): Promise<u
 
 /** Waits until no tab has the storage open. */
 export const released = (name: string) => navigator.locks.request(`shardline ${name}`, () => true);
+
+/** The second value's buffer has been transferred, as to a worker, so its request throws at once. */
+export const storeWithOneUnfit = (name: string) =>
+  within(name, async (storage) => {
+    const unfit = post(1);
+    structuredClone(unfit.value.buffer, { transfer: [unfit.value.buffer] });
+    return storage.write([post(0), unfit], true).then(() => "stored", codeOf);
+  });

@@ -1,6 +1,7 @@
-import { deleteDB, type IDBPDatabase, openDB } from "idb";
+import { deleteDB, type IDBPDatabase, type IDBPObjectStore, openDB } from "idb";
 import { damagedError, ShardlineError } from "../../errors.js";
 import { Deferred } from "../../util/deferred.js";
+import { handleFor } from "../../util/handle.js";
 import type { Change, Entry, KeyRange, Storage } from "../storage.js";
 import { bounds, isEmpty } from "./idb-range.js";
 import { amendRoll, dropRoll, missesRoll, resetRoll } from "./roll.js";
@@ -67,19 +68,33 @@ function disconnect({ db, witness }: Connection): Promise<void> {
   return witness.close();
 }
 
-/** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
-async function writeOff({ db, witness, count }: Connection): Promise<void> {
-  const { store, done } = db.transaction(STORE, "readwrite", { durability: "strict" });
-  await Promise.all([done, resetRoll(store), ...resetTally(store, Math.max(count, witness.count))]);
+type Store = IDBPObjectStore<unknown, [typeof STORE], typeof STORE, "readwrite">;
+
+/** A request that throws, unlike one that fails, does not abort its transaction: the earlier ones would commit. */
+async function atomically({ db }: Connection, sync: boolean, ...parts: ((store: Store) => Promise<unknown>)[]) {
+  const transaction = db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+  try {
+    await Promise.all([transaction.done, ...parts.map(async (part) => part(transaction.store))]);
+  } catch (error) {
+    try {
+      transaction.abort();
+    } catch {
+      // It has aborted by itself.
+    }
+    throw error;
+  }
 }
 
-const begin = ({ db }: Connection, sync: boolean) =>
-  db.transaction(STORE, "readwrite", { durability: sync ? "strict" : "relaxed" });
+/** Keeps a loss from being reported again. It is the tally that gives way, since the witness may be unwritable. */
+function writeOff(connection: Connection): Promise<void> {
+  const count = Math.max(connection.count, connection.witness.count);
+  return atomically(connection, true, resetRoll, (store) => Promise.all(resetTally(store, count)));
+}
 
-async function apply(store: ReturnType<typeof begin>["store"], changes: readonly Change[]): Promise<unknown> {
+function apply(store: Store, changes: readonly Change[]): Promise<unknown> {
   const effective = changes.filter((change) => !("clear" in change && isEmpty(change.clear)));
   return Promise.all(
-    effective.map((change) =>
+    effective.map(async (change) =>
       "put" in change
         ? store.put(change.value, change.put)
         : store.delete("clear" in change ? bounds(change.clear) : change.remove),
@@ -87,18 +102,17 @@ async function apply(store: ReturnType<typeof begin>["store"], changes: readonly
   );
 }
 
-async function transact(connection: Connection, changes: readonly Change[], sync: boolean, count?: number) {
-  const { store, done } = begin(connection, sync);
-  // A request can throw at once, which must leave no other's failure unheard.
-  const counted = async () => count && Promise.all(extendTally(store, count));
-  await Promise.all([done, amendRoll(store, changes, () => apply(store, changes)), counted()]);
-}
+const transact = (connection: Connection, changes: readonly Change[], sync: boolean, count?: number) =>
+  atomically(
+    connection,
+    sync,
+    (store) => amendRoll(store, changes, () => apply(store, changes)),
+    (store) => Promise.all(count ? extendTally(store, count) : []),
+  );
 
 /** A full quota refuses the puts of the tally and the roll, and must not refuse a write that only makes room. */
-async function makeRoom(connection: Connection, changes: readonly Change[], sync: boolean): Promise<void> {
-  const { store, done } = begin(connection, sync);
-  await Promise.all([done, apply(store, changes), dropRoll(store)]);
-}
+const makeRoom = (connection: Connection, changes: readonly Change[], sync: boolean) =>
+  atomically(connection, sync, (store) => apply(store, changes), dropRoll);
 
 const emptiedError = () => damagedError("this site's databases, which the browser has emptied");
 
@@ -119,7 +133,7 @@ export class IndexedDbStorage implements Storage {
     try {
       const connection = await connect(name);
       const { emptied, lostWrites, lostWitness } = connection;
-      if (!emptied && !lostWrites && !lostWitness) return new IndexedDbStorage(connection, unlock);
+      if (!emptied && !lostWrites && !lostWitness) return handleFor(new IndexedDbStorage(connection, unlock));
       // If this fails, the next call reports the loss again.
       if (lostWrites) await writeOff(connection).catch(() => {});
       await disconnect(connection);

@@ -1,0 +1,89 @@
+import { base64url } from "jose";
+import type { Appeal } from "../access/appeal.js";
+import type { ShardlineError } from "../errors.js";
+import { formatId } from "../protocol/id.js";
+import { sha256 } from "../protocol/sha256.js";
+import type { Draft } from "../protocol/statements.js";
+import { Deferred } from "../util/deferred.js";
+import { handleFor } from "../util/handle.js";
+
+/** The network's word that a post is on two bridges' disks. It is also the cursor just after the post. */
+export interface Receipt {
+  readonly id: string;
+  readonly seq: number;
+  readonly epoch: number;
+  readonly time: number;
+  readonly savedBy: readonly string[];
+}
+
+/** "queued" until the first attempt; "waiting" once it is refused or held back, until the next. */
+export type PostState = "queued" | "sending" | "waiting" | "saved" | "failed";
+
+/** "cancelled": it will never be saved. "maybe-saved": it is not sent again, but an earlier attempt may get through. */
+export type Cancellation = "cancelled" | "maybe-saved" | "saved";
+
+export interface Post {
+  readonly channel: string;
+  /** The send key, which the saved message also carries. */
+  readonly key: string;
+  readonly payload: Uint8Array;
+  /** Set if it is no post, but the deletion of the message with this ID. */
+  readonly deletes?: string;
+  readonly state: PostState;
+  /** Why it waits or has failed. */
+  readonly error?: ShardlineError;
+  /** Set if it failed after an attempt whose answer was lost, so that it may be in the channel even so. */
+  readonly maybeSaved: boolean;
+  /** Rejects if the post fails, or if the client closes first. */
+  readonly saved: Promise<Receipt>;
+}
+
+const ENTRY = Symbol("entry");
+const FIELDS = ["channel", "key", "payload", "deletes", "state", "error", "maybeSaved", "saved", ENTRY] as const;
+
+/** A post as the outbox keeps it. */
+export class Entry implements Post, Draft {
+  /** What the application is given. */
+  readonly post: Post = handleFor<Entry>(this, FIELDS);
+  readonly [ENTRY] = (): Entry => this;
+  readonly outcome = new Deferred<Receipt>();
+  readonly saved = this.outcome.promise;
+  readonly name: string;
+  readonly channel: string;
+  readonly key: string;
+  salt: Uint8Array;
+  readonly payload: Uint8Array;
+  readonly deletion?: boolean;
+  readonly deletes?: string;
+  state: PostState = "queued";
+  error?: ShardlineError;
+  maybeSaved = false;
+  signature?: Uint8Array;
+  /** Set while the signature is for an earlier salt. */
+  signsAnew = false;
+  /** Resolves when the entry is on disk and with the sender. */
+  admitted = Promise.resolve();
+
+  constructor(
+    readonly storedAs: string,
+    draft: Draft,
+    readonly appeal: Appeal,
+  ) {
+    ({ channel: this.channel, key: this.key, salt: this.salt, payload: this.payload, deletion: this.deletion } = draft);
+    this.name = nameOf(draft);
+    if (draft.deletion) this.deletes = formatId(draft.payload);
+  }
+}
+
+/** Rivals for one key are both queued, since only the home knows which of them the key names. */
+export const nameOf = ({ channel, key, payload, deletion }: Omit<Draft, "salt">) =>
+  JSON.stringify([channel, key, !!deletion, base64url.encode(sha256(payload))]);
+
+/** The entry behind a post, or behind a proxy or copy of one. Serializing a post loses the way to it. */
+export const entryBehind = (post: Post): Entry | undefined => (post as Partial<Entry>)[ENTRY]?.();
+
+/** Compares contents. JSON turns a payload into an object with the same indexes. */
+export function isSamePost({ channel, key, deletes, payload }: Entry, post: Post): boolean {
+  if (post.channel !== channel || post.key !== key || post.deletes !== deletes || !post.payload) return false;
+  return post.payload[payload.length] === undefined && payload.every((byte, i) => post.payload[i] === byte);
+}
