@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,11 @@ type History struct {
 	node  *peer.Peer
 	query Query
 	end   End
+	// rest is what the loop has still to ask for, and hidden counts the records that its last read has skipped.
+	rest   Query
+	hidden int
+	// first is the span of the loop's first read.
+	first *wire.Span
 }
 
 // History reads a range. The answer holds every message of it that was acknowledged before the
@@ -96,6 +102,12 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
 		err := errOvertaken
 		for tries := 0; errors.Is(err, errOvertaken) && tries < overtakenTries; tries++ {
+			h.rest, h.first = h.query, nil
+			err = h.read(yield)
+		}
+		// The home has counted them toward the limit.
+		for err == nil && h.hidden > 0 && h.end.More {
+			h.rest.Limit = h.hidden
 			err = h.read(yield)
 		}
 		if err != nil && !errors.Is(err, errLoopEnded) {
@@ -106,7 +118,7 @@ func (h *History) Messages() iter.Seq2[Message, error] {
 
 // frame returns the query to send. That has one lower bound, so with two the home is first asked whether it has lost After.
 func (h *History) frame() (frame *wire.Query, reset *Cursor, err error) {
-	q := h.query
+	q := h.rest
 	if q.After.IsZero() || q.Since.IsZero() {
 		return q.frame(), nil, nil
 	}
@@ -136,52 +148,73 @@ func (h *History) read(yield func(Message, error) bool) error {
 	if err != nil {
 		return err
 	}
-	var first *wire.Span
-	begun := false
-	// Retention may overtake a descending read, and remove messages that it has yielded too.
-	unread := uint64(math.MaxUint64)
+	r := historyRead{History: h, yield: yield, reset: reset, begun: h.first != nil, unread: math.MaxUint64}
+	h.hidden = 0
 	return h.node.Fetch(h.ctx, peer.Download{
-		Queries: []*wire.Query{frame}, Descending: h.query.Descending, Patience: readPatience,
-		Span: func(_ int, span *wire.Span) error {
-			switch {
-			case span.Problem != nil:
-				return span.Problem
-			case first == nil:
-				first = span
-				h.end = End{More: span.More, CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC(), Reset: reset}
-				if span.ResetTo != nil {
-					h.end.Reset = new(cursorOf(span.ResetTo))
-				}
-			case span.Epoch != first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < first.Through:
-				return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
-			case span.ExpiredThrough == 0 || h.query.Descending:
-			case !begun:
-				return errOvertaken
-			default:
-				// Retention may have gone past the range's end.
-				h.end.ExpiredThrough = min(span.ExpiredThrough, first.Through)
-				if !yield(Message{}, &ExpiredError{Through: h.end.ExpiredThrough}) {
-					return errLoopEnded
-				}
-				return nil
-			}
-			h.end.ExpiredThrough = max(h.end.ExpiredThrough, min(span.ExpiredThrough, unread))
-			return nil
-		},
-		Run: func(_ int, run chain.Run) error {
-			if begun = true; h.query.Descending {
-				unread = run.After()
-			}
-			for i := range uint64(run.Len()) {
-				seq := run.After() + 1 + i
-				if h.query.Descending {
-					seq = run.Through() - i
-				}
-				if !yield(messageOf(h.query.Channel, run.Record(seq)), nil) {
-					return errLoopEnded
-				}
-			}
-			return nil
-		},
+		Queries: []*wire.Query{frame}, Descending: h.query.Descending, Patience: readPatience, Span: r.takeSpan, Run: r.takeRun,
 	})
+}
+
+// historyRead is one download of a History.
+type historyRead struct {
+	*History
+	yield func(Message, error) bool
+	reset *Cursor
+	// span is its first. Another comes whenever it resumes.
+	span  *wire.Span
+	begun bool
+	// Retention may overtake a descending read, and remove messages that it has yielded too.
+	unread uint64
+}
+
+func (r *historyRead) takeSpan(_ int, span *wire.Span) error {
+	switch {
+	case span.Problem != nil:
+		return span.Problem
+	case r.first == nil:
+		r.first = span
+		r.end = End{CompleteUntil: time.UnixMilli(span.CompleteUntilMs).UTC(), Reset: r.reset}
+		if span.ResetTo != nil {
+			r.end.Reset = new(cursorOf(span.ResetTo))
+		}
+	case span.Epoch != r.first.Epoch || span.ResetTo != nil || chain.IDFromBytes(span.HeadId).Seq() < cmp.Or(r.span, r.first).Through:
+		return fmt.Errorf("%w: the channel was restored during the read", ErrUnavailable)
+	}
+	resumed := r.span != nil
+	if !resumed {
+		r.span, r.end.More = span, span.More
+	}
+	switch {
+	case span.ExpiredThrough == 0 || r.query.Descending:
+	case r.begun:
+		// Retention may have gone past the range's end.
+		r.end.ExpiredThrough = min(span.ExpiredThrough, r.span.Through)
+		if !r.yield(Message{}, &ExpiredError{Through: r.end.ExpiredThrough}) {
+			return errLoopEnded
+		}
+		return nil
+	case resumed:
+		return errOvertaken
+	}
+	r.end.ExpiredThrough = max(r.end.ExpiredThrough, min(span.ExpiredThrough, r.unread))
+	return nil
+}
+
+func (r *historyRead) takeRun(_ int, run chain.Run) error {
+	r.begun = true
+	for i := range uint64(run.Len()) {
+		record := run.Record(run.After() + 1 + i)
+		if r.query.Descending {
+			record = run.Record(run.Through() - i)
+			r.unread, r.rest.Before = run.After(), record.ID()
+		} else {
+			r.rest.After, r.rest.Since = record.ID(), time.Time{}
+		}
+		if !record.Shown() {
+			r.hidden++
+		} else if !r.yield(messageOf(r.query.Channel, record), nil) {
+			return errLoopEnded
+		}
+	}
+	return nil
 }

@@ -28,7 +28,7 @@ func ParseID(text string) (ID, error) {
 type Message struct {
 	ID      ID
 	Channel string
-	// Seq numbers a channel's messages from 1, without gaps.
+	// Seq numbers a channel's messages from 1. Only a record of a kind that this release does not know leaves a gap.
 	Seq uint64
 	// Time is when the channel's home saved it.
 	Time   time.Time

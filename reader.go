@@ -45,13 +45,31 @@ func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
 // Buffered reports whether another event is sure to come at once, so that a loop over Events can
 // put off a flush. Only that loop may call it.
 func (s *Subscription) Buffered() bool {
-	for len(s.ready) > 0 && s.ready[0].lane != nil && s.ready[0].lane.removed.Load() {
-		s.pop()
+	for len(s.ready) > 0 {
+		switch next := &s.ready[0]; {
+		case next.lane != nil && next.lane.removed.Load():
+			s.pop()
+		case next.run.Len() > 0 && !next.run.Record(next.run.After()+1).Shown():
+			l := next.lane
+			l.cursor.Store(new(CursorAt(s.takeRecord().ID())))
+		default:
+			return true
+		}
 	}
-	return len(s.ready) > 0
+	return false
 }
 
 func (s *Subscription) pop() { s.ready[0], s.ready = step{}, s.ready[1:] }
+
+// takeRecord removes the first record of the run that is next.
+func (s *Subscription) takeRecord() chain.Record {
+	run := s.ready[0].run
+	s.ready[0].run = run.Since(run.After() + 1)
+	if run.Len() == 1 {
+		s.pop()
+	}
+	return run.Record(run.After() + 1)
+}
 
 func (s *Subscription) take() (Event, bool) {
 	if !s.Buffered() {
@@ -60,11 +78,9 @@ func (s *Subscription) take() (Event, bool) {
 	next := &s.ready[0]
 	event, l := next.Event, next.lane
 	if next.run.Len() > 0 {
-		message := messageOf(l.channel, next.run.Record(next.run.After()+1))
+		message := messageOf(l.channel, s.takeRecord())
 		event = Event{Kind: EventMessage, Channel: l.channel, Message: message, Cursor: message.Cursor()}
-		next.run = next.run.Since(message.Seq)
-	}
-	if next.run.Len() == 0 {
+	} else {
 		s.pop()
 	}
 	if event.Kind == EventCaughtUp {

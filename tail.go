@@ -54,7 +54,11 @@ type tailAnswer struct {
 	err   error
 }
 
-func (a tailAnswer) onlyMovesCursor() bool { return !a.Undone && !a.Expired && len(a.Messages) == 0 }
+// onlyMovesCursor reports whether the answer's next step has no event.
+func (a tailAnswer) onlyMovesCursor() bool {
+	_, record, _, _ := chain.NextNamed(a.Messages)
+	return !a.Undone && !a.Expired && (record == nil || !record.Shown())
+}
 
 type tailedShard struct {
 	failingSince                time.Time
@@ -222,8 +226,12 @@ func (t *Tail) step() TailEvent {
 		event.Kind, event.Through, event.GivenUp = EventExpired, through, answer.GivenUp
 	case len(answer.Messages) > 0:
 		channel, record, rest, _ := chain.NextNamed(answer.Messages)
-		event.Kind, event.Message, answer.Messages = EventMessage, messageOf(string(channel), record), rest
-		if t.done++; len(rest) > 0 {
+		answer.Messages = rest
+		t.done++
+		if record.Shown() {
+			event.Kind, event.Message = EventMessage, messageOf(string(channel), record)
+		}
+		if len(rest) > 0 {
 			t.places[answer.shard] = &wire.TailPlace{Stamp: uint64(record.ID().Stamp()), Epoch: next.Epoch, Ends: next.Ends}
 			return event
 		}
@@ -239,8 +247,8 @@ func (t *Tail) noteProgress(answer tailAnswer) {
 	if !shard.answered || answer.Undone {
 		shard.goal = answer.Committed
 	}
-	// A reader that is slower than the posts never gets the last answer. A home of release 0.3.0 names no goal.
-	reached := !answer.More || shard.goal != 0 && answer.Next.Stamp >= shard.goal
+	// A reader that is slower than the posts never gets the last answer.
+	reached := !answer.More || answer.Next.Stamp >= shard.goal
 	shard.answered, shard.left, shard.caughtUp = true, answer.Left, shard.caughtUp || reached
 	if t.caughtUp || slices.ContainsFunc(t.shards, func(s tailedShard) bool { return !s.answered }) {
 		return
