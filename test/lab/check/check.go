@@ -42,6 +42,7 @@ func Records(records []*record.Record) (*Report, error) {
 	c.checkPresence(records)
 	c.buildLedgers(records)
 	c.checkAudited(records)
+	c.noteGroupTime(records)
 	figures := record.NewFigures(run.DurationMS, run.CalmMS)
 	for _, r := range records {
 		for _, stream := range r.AllStreams() {
@@ -148,6 +149,23 @@ func (c *checker) buildLedgers(records []*record.Record) {
 	}
 }
 
+// noteGroupTime tells of a home whose clock was further from the senders' than the checks allow for.
+func (c *checker) noteGroupTime(records []*record.Record) {
+	var furthest int64
+	for _, r := range records {
+		for _, peer := range r.Peers {
+			for _, post := range peer.Posts {
+				if post.Outcome == record.Saved {
+					furthest = max(furthest, post.Tried-post.Time, post.Time-post.Acked)
+				}
+			}
+		}
+	}
+	if furthest > groupTimeSlackMS {
+		c.report.Notes = append(c.report.Notes, fmt.Sprintf("the time in an ID is %d ms from when its post was under way", furthest))
+	}
+}
+
 // checkAudited wants each channel to have been read whole after its last acknowledgment.
 func (c *checker) checkAudited(records []*record.Record) {
 	audited := map[string]bool{}
@@ -197,8 +215,9 @@ func (c *checker) checkTimes(r *record.Record) record.Figures {
 	late, machine, all := &c.report.Broken.Late, r.Figures, record.NewFigures(r.Run.DurationMS, r.Run.CalmMS)
 	for _, slow := range machine.Slow {
 		if post := c.ledger(slow.Channel).post(slow.Seq); post != nil {
-			// A refusal or an absence moves the clock of no post that was already saved.
-			slow.Clock = min(post.Clock, post.Time+groupTimeSlackMS)
+			// A refusal or an absence moves the clock of no post that was already saved. Its ID tells when that
+			// was only by the home's clock, and nothing is saved before it is tried.
+			slow.Clock = min(post.Clock, max(post.Time+groupTimeSlackMS, post.Tried))
 		}
 		took := slow.Arrived - slow.Clock
 		if took >= 0 {

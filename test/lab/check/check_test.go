@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline/test/lab/check"
@@ -258,5 +259,20 @@ func TestRecordsMustBeOfOneRun(t *testing.T) {
 	r.receiver.Run.StartUnixMS++
 	if _, err := check.Records(r.records); err == nil {
 		t.Error("records of two runs were merged")
+	}
+}
+
+// A home's clock may lag the lab's, and so give a post an ID from before it was sent, or before the run.
+func TestAnEarlyIDMovesNoClockBeforeTheSend(t *testing.T) {
+	r := newRun()
+	r.posts[0].Time = -4000
+	r.arrives(backlog+1, postedAt(backlog+1)+5100)
+	r.receiver.Load.Busy = []int64{500, 500}
+	report := r.check(t)
+	if report.DeliveryMS.Max != 5100 || report.Timeline[0].AtMS != postedAt(backlog+1) || report.Broken != (check.Broken{Late: 1}) {
+		t.Errorf("the delivery took %v ms from %d ms, and broke %+v", report.DeliveryMS.Max, report.Timeline[0].AtMS, report.Broken)
+	}
+	if len(report.Notes) != 1 || !strings.Contains(report.Notes[0], "5000 ms") {
+		t.Errorf("the notes do not tell of the ID: %q", report.Notes)
 	}
 }

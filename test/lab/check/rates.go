@@ -140,7 +140,7 @@ func (r *Report) summarizeLoad(records []*record.Record) {
 		step := &r.Timeline[i]
 		var bridgeHosts, peerHosts, cores []float64
 		for _, machine := range records {
-			if index := int(step.AtMS / r.StepMS); index < len(machine.Load.Busy) {
+			if index := int(step.AtMS / r.StepMS); index >= 0 && index < len(machine.Load.Busy) {
 				busy := ratio(machine.Load.Busy[index], 1000)
 				if index < len(machine.Load.BridgeCores) {
 					bridgeHosts, cores = append(bridgeHosts, busy), append(cores, ratio(machine.Load.BridgeCores[index], 1000))

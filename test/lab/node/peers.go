@@ -19,6 +19,8 @@ type cast struct {
 	*Process
 	clock  atomic.Pointer[Stopwatch]
 	actors []*actor
+	// started is closed once clock is the run's own. Other processes may have posted by then.
+	started chan struct{}
 	// counts may be read once counted is closed.
 	counts  [record.Moments]record.Counts
 	counted chan struct{}
@@ -29,7 +31,7 @@ func (c *cast) newFigures() record.Figures {
 }
 
 func (p *Process) runPeers() error {
-	c := &cast{Process: p, counted: make(chan struct{})}
+	c := &cast{Process: p, started: make(chan struct{}), counted: make(chan struct{})}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))
@@ -41,6 +43,7 @@ func (p *Process) runPeers() error {
 			go c.join(order.Step == StepJoinOffline, order.Within)
 		case StepPlay:
 			c.clock.Store(order.Clock.Start())
+			close(c.started)
 			go c.takeCounts()
 			for _, a := range c.actors {
 				a.busy.Add(1)

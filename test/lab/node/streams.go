@@ -129,6 +129,7 @@ func (a *actor) consume(s *session, subscription *shardline.Subscription, stream
 	for _, st := range streams {
 		byChannel[st.Channel] = st
 	}
+	<-a.cast.started
 	for event, err := range subscription.Events(s.ctx) {
 		a.mu.Lock()
 		st := byChannel[event.Channel]
