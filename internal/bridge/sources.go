@@ -153,6 +153,17 @@ func (b *Bridge) rebuilt(shard uint32) {
 	b.sources.with(shard, func(_ time.Duration, s *feed.Source) { s.Rebuilt() })
 }
 
+// AssumeAudiences has channels wait for rounds as they would with so many members. It is for the lab, to measure one
+// seat of a large network (journal/lab-phones.md). A real bridge counts its audiences.
+func (b *Bridge) AssumeAudiences(members map[string]int) {
+	for shard := range b.sources.byShard {
+		one := &b.sources.byShard[shard]
+		one.Lock()
+		one.AssumedAudiences = members
+		one.Unlock()
+	}
+}
+
 // audience does not wait for the source, which may be reading the disk.
 func (b *Bridge) audience(shard uint32, channel string) (peers int, known bool) {
 	one := &b.sources.byShard[shard]
