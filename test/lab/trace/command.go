@@ -23,6 +23,7 @@ func Command() *cobra.Command {
 					return fmt.Errorf("--%s must be above zero", name)
 				}
 			}
+			spec.NoPhones = command.Flag("phones").Changed && spec.Phones == 0
 			trace, err := Generate(spec)
 			if err != nil {
 				return err
@@ -41,8 +42,9 @@ func Command() *cobra.Command {
 	flags.Float64Var(&spec.RateFactor, "rate-factor", 1, "multiplies every post rate")
 	flags.Float64Var(&spec.Rate, "rate", 0, "posts a second, for one-channel and saving")
 	flags.Float64Var(&spec.JoinShare, "joins", 0, "the `SHARE` of peers that join a channel each second (default: the scenario's own)")
+	flags.Float64Var(&spec.Phones, "phones", 0, "the `SHARE` of peers that are phones on wss:// (default: 0.8 in commonhall, or else none)")
 	flags.IntVar(&spec.PeerHosts, "peer-hosts", 0, "round a partition of the last fifth to whole hosts, of `N` that carry peers")
-	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the 0.1% of peers that reconnect each second")
+	flags.BoolVar(&spec.NoChurn, "no-churn", false, "leave out the peers that reconnect each second")
 	return command
 }
 

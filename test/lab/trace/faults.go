@@ -75,6 +75,7 @@ func everyOp(g *generator) {
 	order := g.random.Perm(g.spec.Peers)
 	twentieth := func(n int) []int { return slices.Sorted(slices.Values(order[n*len(order)/20 : (n+1)*len(order)/20])) }
 	g.addBacklog(TownSquare, 500)
+	g.trace.Audiences = []Audience{{TownSquare, len(g.channels[0].members)}}
 	g.returnAt(0.15, twentieth(0))
 	g.takeAway(twentieth(1), OpOffline, OpOnline, 0.2, 0.35)
 	g.takeAway(twentieth(2), OpPause, OpResume, 0.4, 0.5)

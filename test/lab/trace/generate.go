@@ -38,6 +38,7 @@ func Generate(spec Spec) (*Trace, error) {
 		faulted:  map[int]bool{},
 	}
 	scenario.build(&g)
+	g.makePhones()
 	if g.posts > maxPosts {
 		return nil, fmt.Errorf("the trace would hold %d posts, over the limit of %d: shorten it or lower its rate", g.posts, maxPosts)
 	}
@@ -113,6 +114,8 @@ func (g *generator) populate(channels []channel) {
 		}
 		g.trace.Peers[peer] = Peer{Channels: names, Reachable: g.random.Float64() >= unreachableShare}
 	}
+	// Faults that hit relays must know which are left.
+	g.makePhones()
 }
 
 // markAway keeps peers from posting in a period.
@@ -165,16 +168,27 @@ func (g *generator) payloadBytes() int {
 
 func (g *generator) churn() {
 	for range g.round(reconnectRate * float64(g.spec.Peers) * g.spec.Duration.Seconds()) {
-		peer, fromMS := g.random.IntN(g.spec.Peers), g.random.Int64N(g.at(1))
-		away := period{fromMS, min(fromMS+200+g.random.Int64N(1_800), g.at(1))}
-		if g.faulted[peer] || g.isAway(peer, away) {
-			continue
+		peer, away := g.random.IntN(g.spec.Peers), g.briefAbsence()
+		if !g.faulted[peer] {
+			g.reconnect(peer, away)
 		}
-		g.markAway([]int{peer}, away)
-		g.trace.Events = append(g.trace.Events,
-			Event{AtMS: away.fromMS, Op: OpOffline, Peers: []int{peer}},
-			Event{AtMS: away.toMS, Op: OpOnline, Peers: []int{peer}})
 	}
+}
+
+func (g *generator) briefAbsence() period {
+	fromMS := g.random.Int64N(g.at(1))
+	return period{fromMS, min(fromMS+200+g.random.Int64N(1_800), g.at(1))}
+}
+
+// reconnect has a peer drop out and come back, unless it is away then in any case.
+func (g *generator) reconnect(peer int, away period) {
+	if g.isAway(peer, away) {
+		return
+	}
+	g.markAway([]int{peer}, away)
+	g.trace.Events = append(g.trace.Events,
+		Event{AtMS: away.fromMS, Op: OpOffline, Peers: []int{peer}},
+		Event{AtMS: away.toMS, Op: OpOnline, Peers: []int{peer}})
 }
 
 // talk adds a channel's posts in bursts, at a multiple of its rate.

@@ -134,7 +134,7 @@ func TestEveryScenarioIsRepeatableAndPlayable(t *testing.T) {
 }
 
 // queuesPosts matches the scenarios in which a crowd goes on posting while it is away.
-var queuesPosts = regexp.MustCompile("^million|^slice|returning crowd")
+var queuesPosts = regexp.MustCompile("^million|^commonhall|^slice|returning crowd")
 
 func checkAbsentPeersDoNothing(t *testing.T, trace *Trace) {
 	t.Helper()
@@ -176,6 +176,7 @@ func TestCommandRefusesBadFlags(t *testing.T) {
 		"--peers 0":                       "--peers must be above zero",
 		"--peers -4":                      "peers is -4",
 		"--peers 99000000":                "peers is 99000000",
+		"--phones 1.5":                    "the share of phones is 1.5",
 		"--bridges 2":                     "bridges is 2",
 		"--scenario calm":                 `unknown scenario "calm": use one of steady, `,
 		"--rate 5":                        "takes a rate factor",

@@ -19,16 +19,21 @@ type line struct {
 	Shards     *int           `json:"shards,omitzero"`
 	Bridges    jsontext.Value `json:"bridges,omitzero"`
 	BridgeOf   *string        `json:"bridge_of,omitzero"`
+	Zone       *int           `json:"zone,omitzero"`
 	DurationMS *int64         `json:"duration_ms,omitzero"`
 	Channels   []string       `json:"channels,omitzero"`
 	Reachable  *bool          `json:"reachable,omitzero"`
 	Offline    *bool          `json:"offline,omitzero"`
+	Phone      *bool          `json:"phone,omitzero"`
+	StandIn    *bool          `json:"stand_in,omitzero"`
 	Channel    *string        `json:"channel,omitzero"`
+	Members    *int           `json:"members,omitzero"`
 	Messages   *int           `json:"messages,omitzero"`
 	Bytes      *int           `json:"bytes,omitzero"`
 	Retry      *bool          `json:"retry,omitzero"`
 	FromMS     *int64         `json:"from_ms,omitzero"`
 	ToMS       *int64         `json:"to_ms,omitzero"`
+	Newest     *int           `json:"newest,omitzero"`
 	Disk       *Disk          `json:"disk,omitzero"`
 }
 
@@ -37,20 +42,21 @@ const lastBridges = `"last"`
 // grammar lists the fields that each op needs, and the others that it may have.
 var grammar = map[Op]struct{ needs, may []string }{
 	opNetwork:   {[]string{"peers", "shards", "bridges", "duration_ms"}, []string{"name", "seed"}},
-	opPeer:      {[]string{"peer"}, []string{"channels", "reachable", "offline"}},
+	opPeer:      {[]string{"peer"}, []string{"channels", "reachable", "offline", "phone", "stand_in"}},
+	opAudience:  {[]string{"channel", "members"}, nil},
 	opBacklog:   {[]string{"channel", "messages", "bytes"}, nil},
 	OpSend:      {[]string{"at_ms", "peer", "channel", "bytes"}, []string{"retry"}},
 	OpJoin:      {[]string{"at_ms", "peer", "channel"}, nil},
 	OpLeave:     {[]string{"at_ms", "peer", "channel"}, nil},
-	OpHistory:   {[]string{"at_ms", "peer", "channel"}, []string{"from_ms", "to_ms"}},
+	OpHistory:   {[]string{"at_ms", "peer", "channel"}, []string{"from_ms", "to_ms", "newest"}},
 	OpOffline:   {[]string{"at_ms", "peers"}, nil},
 	OpOnline:    {[]string{"at_ms", "peers"}, nil},
-	OpPause:     {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of"}},
-	OpResume:    {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of"}},
-	OpKill:      {[]string{"at_ms"}, []string{"bridges", "bridge_of"}},
-	OpSnapshot:  {[]string{"at_ms"}, []string{"bridges", "bridge_of"}},
-	OpStart:     {[]string{"at_ms"}, []string{"bridges", "bridge_of", "disk"}},
-	OpPartition: {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of"}},
+	OpPause:     {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of", "zone"}},
+	OpResume:    {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of", "zone"}},
+	OpKill:      {[]string{"at_ms"}, []string{"bridges", "bridge_of", "zone"}},
+	OpSnapshot:  {[]string{"at_ms"}, []string{"bridges", "bridge_of", "zone"}},
+	OpStart:     {[]string{"at_ms"}, []string{"bridges", "bridge_of", "zone", "disk"}},
+	OpPartition: {[]string{"at_ms"}, []string{"peers", "bridges", "bridge_of", "zone"}},
 	OpHeal:      {[]string{"at_ms"}, nil},
 }
 
@@ -68,7 +74,8 @@ func (l *line) checkFields() error {
 		{"bridge_of", l.BridgeOf != nil}, {"duration_ms", l.DurationMS != nil}, {"channels", l.Channels != nil},
 		{"reachable", l.Reachable != nil}, {"offline", l.Offline != nil}, {"channel", l.Channel != nil},
 		{"messages", l.Messages != nil}, {"bytes", l.Bytes != nil}, {"retry", l.Retry != nil},
-		{"from_ms", l.FromMS != nil}, {"to_ms", l.ToMS != nil}, {"disk", l.Disk != nil},
+		{"from_ms", l.FromMS != nil}, {"to_ms", l.ToMS != nil}, {"disk", l.Disk != nil}, {"zone", l.Zone != nil},
+		{"phone", l.Phone != nil}, {"stand_in", l.StandIn != nil}, {"members", l.Members != nil}, {"newest", l.Newest != nil},
 	}
 	for _, field := range fields {
 		needed := slices.Contains(rule.needs, field.name)

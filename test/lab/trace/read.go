@@ -108,6 +108,10 @@ func (r *reader) add(content []byte) error {
 		return r.addPeer(&l)
 	}
 	channel, err := r.channel(l.Channel)
+	if l.Op == opAudience {
+		r.trace.Audiences = append(r.trace.Audiences, Audience{Channel: channel, Members: *l.Members})
+		return cmp.Or(err, within("members", *l.Members, 1, MaxPeers))
+	}
 	r.trace.Backlog = append(r.trace.Backlog, Backlog{Channel: channel, Messages: *l.Messages, Bytes: *l.Bytes})
 	return cmp.Or(err, within("messages", *l.Messages, 0, math.MaxInt32), within("bytes", *l.Bytes, 0, chain.MaxPayloadBytes))
 }
@@ -150,7 +154,11 @@ func (r *reader) addPeer(l *line) error {
 	if r.declared[*l.Peer] {
 		return fmt.Errorf("peer %d already has a peer line", *l.Peer)
 	}
-	peer := Peer{Reachable: valueOr(l.Reachable, true), Offline: valueOr(l.Offline, false)}
+	peer := Peer{Offline: valueOr(l.Offline, false), Phone: valueOr(l.Phone, false), StandIn: valueOr(l.StandIn, false)}
+	peer.Reachable = valueOr(l.Reachable, !peer.Phone)
+	if peer.Phone && peer.Reachable {
+		return errors.New("a phone cannot be reachable")
+	}
 	peer.Channels = slices.Grow(peer.Channels, len(l.Channels))
 	for i := range l.Channels {
 		channel, err := r.channel(&l.Channels[i])
@@ -168,7 +176,10 @@ func (r *reader) addPeer(l *line) error {
 func (r *reader) addEvent(l *line) error {
 	event := Event{
 		AtMS: *l.AtMS, Op: l.Op, Peer: valueOr(l.Peer, 0), Bytes: valueOr(l.Bytes, 0), NoRetry: !valueOr(l.Retry, true),
-		FromMS: l.FromMS, ToMS: l.ToMS,
+		FromMS: l.FromMS, ToMS: l.ToMS, Newest: valueOr(l.Newest, 0),
+	}
+	if l.Newest != nil && (l.FromMS != nil || l.ToMS != nil) {
+		return errors.New(`give "newest" or a range, not both`)
 	}
 	if count := len(r.trace.Events); count > 0 && event.AtMS < r.trace.Events[count-1].AtMS {
 		return fmt.Errorf("at_ms goes back from %d to %d", r.trace.Events[count-1].AtMS, event.AtMS)
@@ -180,6 +191,7 @@ func (r *reader) addEvent(l *line) error {
 		within("at_ms", event.AtMS, 0, maxMS),
 		within("peer", event.Peer, 0, r.trace.Network.Peers-1),
 		within("bytes", event.Bytes, 0, chain.MaxPayloadBytes),
+		within("newest", valueOr(l.Newest, 1), 1, math.MaxInt32),
 		within("from_ms", valueOr(l.FromMS, 0), -maxMS, maxMS),
 		within("to_ms", valueOr(l.ToMS, 0), -maxMS, maxMS))
 	r.trace.Events = append(r.trace.Events, event)
@@ -190,6 +202,10 @@ func (r *reader) pickBridges(l *line, event *Event) (err error) {
 	switch {
 	case l.Bridges != nil && l.BridgeOf != nil:
 		return errors.New(`give "bridges" or "bridge_of", not both`)
+	case l.Zone != nil && (l.Bridges != nil || l.BridgeOf != nil):
+		return errors.New(`"zone" takes the place of "bridges" and "bridge_of"`)
+	case l.Zone != nil:
+		event.Zone, event.Bridges, err = l.Zone, r.trace.Network.bridgesIn(*l.Zone), within("zone", *l.Zone, 0, Zones-1)
 	case l.BridgeOf != nil:
 		event.BridgeOf, err = r.channel(l.BridgeOf)
 	case string(l.Bridges) == lastBridges && !r.bridgesNamed:

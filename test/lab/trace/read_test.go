@@ -66,24 +66,29 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		`{"op":"network","peers":99999999999,"shards":1,"bridges":3,"duration_ms":1}`: "line 1: peers is 99999999999",
 		string(gzipped([]byte(sample))[:150]):                                         "unexpected EOF",
 
-		setUp + `{"op":"shout"}`:                                            `line 4: unknown op "shout"`,
-		setUp + `[1]`:                                                       "line 4: a line must be a JSON object",
-		setUp + `{"op":"heal","at_ms":1,"colour":2}`:                        `line 4: unknown field "colour"`,
-		setUp + `{"op":"heal","at_ms":1,"peer":1}`:                          `line 4: op "heal" takes no field "peer"`,
-		setUp + `{"op":"heal","at_ms":1,"at_ms":2}`:                         "line 4: jsontext: duplicate",
-		setUp + `{"op":"heal","at_ms":"1"}`:                                 `line 4: field "at_ms" has a value of the wrong type`,
-		setUp + `{"op":"heal"}`:                                             `line 4: op "heal" needs the field "at_ms"`,
-		setUp + `{"op":"peer","peer":0}`:                                    "line 4: peer 0 already has",
-		setUp + `{"op":"join","at_ms":1,"peer":2,"channel":"a"}`:            "line 4: peer is 2",
-		setUp + `{"op":"join","at_ms":1,"peer":1,"channel":""}`:             "line 4: the channel name is empty",
-		setUp + `{"op":"backlog","channel":"a","messages":1,"bytes":-1}`:    "line 4: bytes is -1",
-		setUp + `{"op":"kill","at_ms":1}`:                                   "line 4: op \"kill\" names no node",
-		setUp + `{"op":"kill","at_ms":1,"bridges":[3]}`:                     "line 4: a number in bridges is 3",
-		setUp + `{"op":"kill","at_ms":1,"bridges":"last"}`:                  "no earlier line names a bridge",
-		setUp + `{"op":"kill","at_ms":1,"bridges":[0],"bridge_of":"a"}`:     "not both",
-		setUp + `{"op":"start","at_ms":1,"bridges":[0],"disk":"new"}`:       `line 4: disk is "new"`,
-		sample + "\n" + `{"op":"heal","at_ms":3}`:                           "line 12: at_ms goes back from 4 to 3",
-		sample + `{"op":"backlog","channel":"a","messages":1,"bytes":1000}`: "line 11: a backlog line must come before",
+		setUp + `{"op":"shout"}`:                                               `line 4: unknown op "shout"`,
+		setUp + `[1]`:                                                          "line 4: a line must be a JSON object",
+		setUp + `{"op":"heal","at_ms":1,"colour":2}`:                           `line 4: unknown field "colour"`,
+		setUp + `{"op":"heal","at_ms":1,"peer":1}`:                             `line 4: op "heal" takes no field "peer"`,
+		setUp + `{"op":"heal","at_ms":1,"at_ms":2}`:                            "line 4: jsontext: duplicate",
+		setUp + `{"op":"heal","at_ms":"1"}`:                                    `line 4: field "at_ms" has a value of the wrong type`,
+		setUp + `{"op":"heal"}`:                                                `line 4: op "heal" needs the field "at_ms"`,
+		setUp + `{"op":"peer","peer":0}`:                                       "line 4: peer 0 already has",
+		setUp + `{"op":"join","at_ms":1,"peer":2,"channel":"a"}`:               "line 4: peer is 2",
+		setUp + `{"op":"join","at_ms":1,"peer":1,"channel":""}`:                "line 4: the channel name is empty",
+		setUp + `{"op":"backlog","channel":"a","messages":1,"bytes":-1}`:       "line 4: bytes is -1",
+		setUp + `{"op":"kill","at_ms":1}`:                                      "line 4: op \"kill\" names no node",
+		setUp + `{"op":"kill","at_ms":1,"bridges":[3]}`:                        "line 4: a number in bridges is 3",
+		setUp + `{"op":"kill","at_ms":1,"bridges":"last"}`:                     "no earlier line names a bridge",
+		setUp + `{"op":"kill","at_ms":1,"bridges":[0],"bridge_of":"a"}`:        "not both",
+		setUp + `{"op":"start","at_ms":1,"bridges":[0],"disk":"new"}`:          `line 4: disk is "new"`,
+		setUp + `{"op":"kill","at_ms":1,"zone":3}`:                             "line 4: zone is 3",
+		setUp + `{"op":"kill","at_ms":1,"zone":0,"bridges":[0]}`:               `"zone" takes the place`,
+		setUp + `{"op":"history","at_ms":1,"peer":0,"channel":"a","newest":0}`: "line 4: newest is 0",
+		setUp + `{"op":"audience","channel":"a","members":0}`:                  "line 4: members is 0",
+		strings.Replace(setUp, `false,"offline"`, `true,"phone"`, 1):           "line 2: a phone cannot be reachable",
+		sample + "\n" + `{"op":"heal","at_ms":3}`:                              "line 12: at_ms goes back from 4 to 3",
+		sample + `{"op":"backlog","channel":"a","messages":1,"bytes":1000}`:    "line 11: a backlog line must come before",
 	} {
 		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -105,6 +110,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Add(gzipped([]byte(sample)))
 	f.Add([]byte(setUp + `{"op":"pause","at_ms":1,"peers":[]}`))
+	f.Add([]byte(setUp + `{"op":"pause","at_ms":1,"zone":0}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		trace, err := Read(bytes.NewReader(text))
 		if err != nil {

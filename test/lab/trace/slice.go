@@ -21,7 +21,7 @@ const (
 func sliceOf(build func(*generator)) func(*generator) {
 	return func(g *generator) {
 		build(g)
-		layout := g.layout()
+		layout := g.layout(false)
 		inSlice, sizes := sliceShards(layout), map[string]float64{}
 		for _, known := range g.channels {
 			sizes[known.name] = known.size
@@ -44,10 +44,13 @@ func sliceOf(build func(*generator)) func(*generator) {
 }
 
 // layout returns a map with nothing but the seats that the lab will give the bridges.
-func (g *generator) layout() *netmap.Map {
+func (g *generator) layout(zoned bool) *netmap.Map {
 	bridges := make([]netmap.Bridge, g.spec.Bridges)
 	for i := range bridges {
 		bridges[i].Name = strconv.Itoa(i)
+		if zoned {
+			bridges[i].Zone = ZoneName(i)
+		}
 	}
 	shards, _ := netmap.Layout(bridges, g.spec.Shards) // A checked spec has enough bridges.
 	return &netmap.Map{Shards: shards}

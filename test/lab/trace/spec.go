@@ -29,12 +29,18 @@ type Spec struct {
 	RateFactor float64
 	// Rate is posts a second, in the scenarios that post evenly: one-channel and saving.
 	Rate float64
-	// NoChurn leaves out the 0.1% of peers that reconnect each second.
+	// Phones is the share of peers that are phones. NoPhones leaves out those that a scenario has by default.
+	Phones   float64
+	NoPhones bool
+	// NoChurn leaves out the peers that reconnect each second.
 	NoChurn bool
 	// JoinShare is the share of peers that join a channel each second.
 	JoinShare float64
 	// PeerHosts, if set, rounds a partition of the last fifth to whole hosts of that many.
 	PeerHosts int
+
+	// zoned, in a scenario's defaults, rounds the bridges up to zones of equal size.
+	zoned bool
 }
 
 // resolve fills in a spec's defaults, checks it, and returns its scenario.
@@ -56,7 +62,14 @@ func (s *Spec) resolve() (*Scenario, error) {
 	s.Peers = cmp.Or(s.Peers, defaults.Peers, 2_000)
 	s.Duration = cmp.Or(s.Duration, defaults.Duration, time.Minute)
 	s.Shards = cmp.Or(s.Shards, defaults.Shards, sized(s.Peers, 4, 16, 128))
-	s.Bridges = cmp.Or(s.Bridges, defaults.Bridges, sized(s.Peers, 4, 12, 192))
+	bridges := sized(s.Peers, 4, 12, 192)
+	if defaults.zoned {
+		bridges = (bridges + Zones - 1) / Zones * Zones
+	}
+	s.Bridges = cmp.Or(s.Bridges, defaults.Bridges, bridges)
+	if !s.NoPhones {
+		s.Phones = cmp.Or(s.Phones, defaults.Phones)
+	}
 	s.Exponent = cmp.Or(s.Exponent, defaultExponent)
 	s.RateFactor = cmp.Or(s.RateFactor, 1)
 	s.JoinShare = cmp.Or(s.JoinShare, defaults.JoinShare)
@@ -66,6 +79,7 @@ func (s *Spec) resolve() (*Scenario, error) {
 		within("the exponent", s.Exponent, 0, 2),
 		within("the rate factor", s.RateFactor, 0, 1_000),
 		within("the share that joins", s.JoinShare, 0, 1),
+		within("the share of phones", s.Phones, 0, 1),
 		within("the number of hosts", s.PeerHosts, 0, s.Peers),
 		within("the rate", s.Rate, 0, 999_999))
 }

@@ -15,8 +15,25 @@ type Trace struct {
 	// Peers is indexed by peer number.
 	Peers   []Peer
 	Backlog []Backlog
+	// Audiences are set if the trace is cut from a larger network.
+	Audiences []Audience
 	// Events are in order of AtMS.
 	Events []Event
+}
+
+// Phones returns how many of the peers are phones.
+func (t *Trace) Phones() int { return t.count(func(p *Peer) bool { return p.Phone }) }
+
+// StandIns returns how many of the peers are stand-ins.
+func (t *Trace) StandIns() int { return t.count(func(p *Peer) bool { return p.StandIn }) }
+
+func (t *Trace) count(is func(*Peer) bool) (count int) {
+	for i := range t.Peers {
+		if is(&t.Peers[i]) {
+			count++
+		}
+	}
+	return count
 }
 
 // Network gives the size of the network and the length of the run.
@@ -36,6 +53,16 @@ type Peer struct {
 	Reachable bool
 	// Offline peers subscribe before the backlog is posted, then are away until an OpOnline.
 	Offline bool
+	// Phone peers connect over wss://, as the TypeScript client does. None is reachable.
+	Phone bool
+	// StandIn peers post for those that were cut from the trace, and count in no figure of a peer.
+	StandIn bool
+}
+
+// Audience is how many members a channel has in the network from which the trace was cut.
+type Audience struct {
+	Channel string
+	Members int
 }
 
 // Backlog is a run of equal-sized messages that is posted before the clock starts.
@@ -48,9 +75,10 @@ type Backlog struct {
 type Op string
 
 const (
-	opNetwork Op = "network"
-	opPeer    Op = "peer"
-	opBacklog Op = "backlog"
+	opNetwork  Op = "network"
+	opPeer     Op = "peer"
+	opBacklog  Op = "backlog"
+	opAudience Op = "audience"
 )
 
 // The kinds of event.
@@ -93,6 +121,8 @@ type Event struct {
 	NoRetry bool
 	// FromMS and ToMS bound a history query on the trace's clock. Nil leaves that end open.
 	FromMS, ToMS *int64
+	// Newest, in their place, asks for that many of the newest messages.
+	Newest int
 
 	// Peers belongs to offline, online, pause, resume and partition.
 	Peers []int
@@ -101,7 +131,9 @@ type Event struct {
 	Bridges     []int
 	BridgeOf    string
 	LastBridges bool
-	Disk        Disk
+	// Zone is set if the line named its Bridges as a zone.
+	Zone *int
+	Disk Disk
 }
 
 // NamesBridges reports whether the event picks bridges in any of the three ways.

@@ -33,6 +33,9 @@ func (t *Trace) lines() iter.Seq[line] {
 			backlog := &t.Backlog[i]
 			more = yield(line{Op: opBacklog, Channel: &backlog.Channel, Messages: &backlog.Messages, Bytes: &backlog.Bytes})
 		}
+		for i := 0; more && i < len(t.Audiences); i++ {
+			more = yield(line{Op: opAudience, Channel: &t.Audiences[i].Channel, Members: &t.Audiences[i].Members})
+		}
 		for i := 0; more && i < len(t.Events); i++ {
 			more = yield(t.Events[i].line())
 		}
@@ -48,7 +51,8 @@ func (n Network) line() line {
 
 func (p *Peer) line(number int) line {
 	l := line{Op: opPeer, Peer: &number, Channels: append([]string{}, p.Channels...), Offline: unlessZero(p.Offline)}
-	if !p.Reachable {
+	l.Phone, l.StandIn = unlessZero(p.Phone), unlessZero(p.StandIn)
+	if !p.Reachable && !p.Phone {
 		l.Reachable = new(false)
 	}
 	return l
@@ -57,7 +61,7 @@ func (p *Peer) line(number int) line {
 func (e *Event) line() line {
 	l := line{
 		Op: e.Op, AtMS: &e.AtMS, Channel: unlessZero(e.Channel), FromMS: e.FromMS, ToMS: e.ToMS,
-		BridgeOf: unlessZero(e.BridgeOf), Disk: unlessZero(e.Disk),
+		BridgeOf: unlessZero(e.BridgeOf), Disk: unlessZero(e.Disk), Newest: unlessZero(e.Newest),
 	}
 	rule := grammar[e.Op]
 	if slices.Contains(rule.needs, "peer") {
@@ -73,6 +77,8 @@ func (e *Event) line() line {
 		l.Peers = list(e.Peers)
 	}
 	switch {
+	case e.Zone != nil:
+		l.Zone = e.Zone
 	case e.LastBridges:
 		l.Bridges = jsontext.Value(lastBridges)
 	case len(e.Bridges) > 0, l.Peers == nil && l.BridgeOf == nil && slices.Contains(rule.may, "bridges"):
