@@ -41,7 +41,9 @@ const (
 
 // writeTrace writes 12 s of steady posts in which the town square's bridge is killed, and later
 // starts again on an empty disk. Every other op comes in extra, or in the lines here.
-func writeTrace(t *testing.T, extra ...trace.Event) string {
+func writeTrace(t *testing.T, extra ...trace.Event) string { return saveTrace(t, smallTrace(extra...)) }
+
+func smallTrace(extra ...trace.Event) *trace.Trace {
 	from := int64(1000)
 	faults := append(extra,
 		trace.Event{AtMS: 1000, Op: trace.OpJoin, Peer: 2, Channel: "club-1"},
@@ -68,7 +70,7 @@ func writeTrace(t *testing.T, extra ...trace.Event) string {
 		}
 		small.Events = append(small.Events, trace.Event{AtMS: at, Op: trace.OpSend, Peer: sender, Bytes: 900, Channel: small.Peers[sender].Channels[post%2]})
 	}
-	return saveTrace(t, small)
+	return small
 }
 
 func saveTrace(t *testing.T, small *trace.Trace) string {
@@ -134,11 +136,11 @@ func TestRunWithABridgeKilled(t *testing.T) {
 func TestThreeMachinesPlayOneTrace(t *testing.T) {
 	t.Parallel()
 	t.Run("from a fixed start", func(t *testing.T) {
-		playOnThreeMachines(t, "--start", strconv.FormatInt(time.Now().Unix()+12, 10))
+		playOnThreeMachines(t, partitioned(), "--start", strconv.FormatInt(time.Now().Unix()+12, 10))
 	})
 	t.Run("once all have joined", func(t *testing.T) {
 		profiles := t.TempDir()
-		playOnThreeMachines(t, "--keep-warm", "1s", "--warm-up", "0s", "--profile", profiles)
+		playOnThreeMachines(t, partitioned(), "--keep-warm", "1s", "--warm-up", "0s", "--profile", profiles)
 		for _, name := range []string{"join-bridge-0.prof", "peer-0.000s.prof", "bridge-1.counters.jsonl", "peer-0.counters.jsonl"} {
 			if file, err := os.Stat(filepath.Join(profiles, name)); err != nil || file.Size() == 0 {
 				t.Errorf("%s is missing or empty: %v", name, err)
@@ -147,11 +149,14 @@ func TestThreeMachinesPlayOneTrace(t *testing.T) {
 	})
 }
 
-func playOnThreeMachines(t *testing.T, flags ...string) {
-	folder := t.TempDir()
-	small := writeTrace(t,
+func partitioned() *trace.Trace {
+	return smallTrace(
 		trace.Event{AtMS: 6000, Op: trace.OpPartition, Peers: []int{0, 7}},
 		trace.Event{AtMS: 7500, Op: trace.OpHeal})
+}
+
+func playOnThreeMachines(t *testing.T, played *trace.Trace, flags ...string) {
+	folder, small := t.TempDir(), saveTrace(t, played)
 	// Addresses of this process's own keep two test runs apart.
 	prefix := fmt.Sprintf("127.%d.%d.", 200+os.Getpid()>>8%50, os.Getpid()%256)
 	var machines []*exec.Cmd

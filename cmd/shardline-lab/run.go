@@ -70,6 +70,7 @@ func runCommand() *cobra.Command {
 func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.IntVar(&o.PeersPerProcess, "peers-per-process", 1, "pack up to `N` peers in each process")
 	flags.IntVar(&o.ShardPeers, "shard-peers", 0, "cap a shard at `N` peers (default: 1.25 times the mean)")
+	flags.BoolVar(&o.Zones, "zones", false, "put bridge b in zone b mod 3, with a seat of every shard in each (default: if the trace names a zone)")
 	flags.StringVar(&o.PeerProgram, "peer-program", "", "run the peers from this `FILE`, a build of shardline-lab-peer")
 	flags.DurationVar(&o.RoundTrip, "round-trip", 0, "add this to the round trip of every link")
 	flags.Float64Var(&o.PeerMbits, "peer-mbits", 0, "cap each way of a peer's own link, in Mbit/s")

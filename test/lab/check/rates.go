@@ -14,7 +14,7 @@ type Rates struct {
 	CPUUSPerDelivery       float64 `json:"cpu_us_per_delivery"`
 	BridgeCPUUSPerDelivery float64 `json:"bridge_cpu_us_per_delivery"`
 	BridgeBytesPerDelivery float64 `json:"bridge_bytes_per_delivery"`
-	// PeerSecond is for each of the trace's peers, and leaves out traffic between bridges.
+	// PeerSecond is for each of the trace's peers but the stand-ins, and leaves out traffic between bridges.
 	PeerSecond struct {
 		CPUUS           float64 `json:"cpu_us"`
 		Deliveries      float64 `json:"deliveries"`
@@ -25,7 +25,8 @@ type Rates struct {
 		BridgeDials     float64 `json:"bridge_dials"`
 		PeerDials       float64 `json:"peer_dials"`
 	} `json:"peer_second"`
-	BridgeCores Level `json:"bridge_cores"`
+	BridgeSecond BridgeSecond `json:"bridge_second"`
+	BridgeCores  Level        `json:"bridge_cores"`
 	// BridgeWritesPerS are from one bridge to the others.
 	BridgeWritesPerS Level `json:"bridge_writes_per_s"`
 	// A machine that carries both counts as both.
@@ -56,7 +57,7 @@ func busyBetween(machine *record.Record, from, to int) float64 {
 
 // ratesBetween divides each machine's totals by its own time between two moments.
 func ratesBetween(records []*record.Record, from, to int) (rates Rates) {
-	peers, each := float64(records[0].Run.Peers), &rates.PeerSecond
+	peers, each := float64(max(records[0].Run.Peers-records[0].Run.StandIns, 1)), &rates.PeerSecond
 	cores, writes := map[int]float64{}, map[int]float64{}
 	var bridgeHosts, peerHosts []float64
 	var bridgeUS, bridgeBytes float64
@@ -99,6 +100,7 @@ func ratesBetween(records []*record.Record, from, to int) (rates Rates) {
 	}
 	rates.BridgeCores, rates.BridgeWritesPerS = levelOf(slices.Collect(maps.Values(cores))), levelOf(slices.Collect(maps.Values(writes)))
 	rates.BridgeHostsBusy, rates.PeerHostsBusy = levelOf(bridgeHosts), levelOf(peerHosts)
+	rates.BridgeSecond = bridgeSecondBetween(records, from, to)
 	return rates
 }
 
@@ -144,6 +146,9 @@ func (r *Report) summarizeLoad(records []*record.Record) {
 				busy := ratio(machine.Load.Busy[index], 1000)
 				if index < len(machine.Load.BridgeCores) {
 					bridgeHosts, cores = append(bridgeHosts, busy), append(cores, ratio(machine.Load.BridgeCores[index], 1000))
+				}
+				if index < len(machine.Load.Handshakes) {
+					step.Handshakes += machine.Load.Handshakes[index]
 				}
 				if len(machine.Peers) > 0 {
 					peerHosts = append(peerHosts, busy)

@@ -16,6 +16,7 @@ type Report struct {
 	DurationMS    int64  `json:"duration_ms"`
 	Machines      int    `json:"machines"`
 	Peers         int    `json:"peers"`
+	Phones        int    `json:"phones"`
 	Shards        int    `json:"shards"`
 	Processes     int    `json:"processes"`
 	Deliveries    int64  `json:"deliveries"`
@@ -121,6 +122,7 @@ type Cost struct {
 	PeerShare            float64 `json:"peer_share"`
 	CopiesPerBridge      float64 `json:"copies_per_bridge"`
 	BridgeCores          float64 `json:"bridge_cores"`
+	BridgeKBPerLink      float64 `json:"bridge_kb_per_link"`
 	PeerCores            float64 `json:"peer_cores"`
 }
 
@@ -145,6 +147,7 @@ type BridgeCost struct {
 	WireMBPerS float64         `json:"wire_mb_per_s"`
 	ResidentMB float64         `json:"resident_mb"`
 	Copies     float64         `json:"copies"`
+	Links      int64           `json:"links"`
 	OpenFiles  int64           `json:"open_files"`
 	Counters   record.Counters `json:"counters"`
 }
@@ -183,12 +186,14 @@ type Step struct {
 	PeerHostsBusy   Level  `json:"peer_hosts_busy"`
 	// BridgeCores is over each machine's busiest bridge.
 	BridgeCores Level `json:"bridge_cores"`
+	// Handshakes are those of all bridges in the step.
+	Handshakes int64 `json:"handshakes"`
 }
 
 func newReport(run record.Run) *Report {
 	return &Report{Name: run.Name, Seed: run.Seed, Conditions: run.Conditions,
 		StartedUnixMS: run.StartUnixMS, DurationMS: run.DurationMS,
-		Machines: run.Machines, Peers: run.Peers, Shards: run.Shards, Calm: Calm{UntilMS: run.CalmMS},
+		Machines: run.Machines, Peers: run.Peers, Phones: run.Phones, Shards: run.Shards, Calm: Calm{UntilMS: run.CalmMS},
 		Returns: []Return{}, BySize: []SizeClass{}, Faults: []FaultWindow{}, Timeline: []Step{}}
 }
 

@@ -11,6 +11,7 @@ import (
 
 const (
 	usPerMS       = 1_000
+	kilobyte      = 1_000
 	megabyte      = 1_000_000
 	faultWindowMS = 10_000
 	listedReturns = 10
@@ -96,7 +97,8 @@ func (r *Report) summarizeFaults(records []*record.Record, figures record.Figure
 func (r *Report) summarizeCost(records []*record.Record, figures record.Figures) {
 	var peers record.PeerUsage
 	var bridges record.Usage
-	durationUS := r.DurationMS * usPerMS
+	var links int64
+	durationUS, measured := r.DurationMS*usPerMS, int64(r.Peers-records[0].Run.StandIns)
 	for _, machine := range records {
 		peers.CPUUS += machine.Usage.CPUUS
 		peers.WireBytes += machine.Usage.WireBytes
@@ -111,9 +113,11 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 		for _, used := range machine.Bridges {
 			bridges.CPUUS += used.CPUUS
 			bridges.WireBytes += used.WireBytes
+			bridges.PrivateBytes += used.PrivateBytes - used.EmptyBytes
+			links += used.Links
 			cost := BridgeCost{Bridge: used.Bridge, Cores: ratio(used.CPUUS, durationUS), WireMBPerS: ratio(used.WireBytes, durationUS),
 				ResidentMB: ratio(used.ResidentBytes, megabyte), Copies: ratio(used.FeedReceived, used.FeedReceived-used.FeedDuplicates),
-				OpenFiles: used.OpenFiles, Counters: used.Counters}
+				Links: used.Links, OpenFiles: used.OpenFiles, Counters: used.Counters}
 			r.BridgeCounters.Add(used.Counters)
 			r.Bridges = append(r.Bridges, cost)
 			r.Cost.CopiesPerBridge = max(r.Cost.CopiesPerBridge, cost.Copies)
@@ -122,11 +126,12 @@ func (r *Report) summarizeCost(records []*record.Record, figures record.Figures)
 	slices.SortStableFunc(r.Bridges, func(a, b BridgeCost) int { return cmp.Compare(b.Cores, a.Cores) })
 	r.Peer = PeerCost{spread(peers.CPUUSPerS, 1), spread(peers.WireBytesPerS, 1),
 		spread(peers.ResidentBytes, megabyte), spread(peers.PrivateBytes, megabyte), spread(peers.IdleCPUUSPerS, 1),
-		ratio(peers.PrivateTotal, int64(r.Peers)*megabyte), ratio(peers.OpenFiles, int64(r.Peers)), peers.MostOpenFiles}
+		ratio(peers.PrivateTotal, measured*megabyte), ratio(peers.OpenFiles, measured), peers.MostOpenFiles}
 	copies := figures.Copies
 	r.Cost.CPUUSPerDelivery = ratio(peers.CPUUS+bridges.CPUUS, figures.InWindow)
 	r.Cost.WireBytesPerDelivery = ratio(peers.WireBytes+bridges.WireBytes, figures.InWindow)
 	r.Cost.CopiesPerDelivery = ratio(int64(copies.Received), figures.Deliveries)
 	r.Cost.PeerShare = ratio(copies.FromPeers, copies.FromPeers+copies.FromBridge)
+	r.Cost.BridgeKBPerLink = ratio(bridges.PrivateBytes, links*kilobyte)
 	r.Cost.BridgeCores, r.Cost.PeerCores = ratio(bridges.CPUUS, durationUS), ratio(peers.CPUUS, durationUS)
 }

@@ -64,7 +64,8 @@ func (n *Network) between(from, to site.Node) shape.Way {
 
 // Dialer returns a node's dial function. Without conditions, its connections are bare.
 func (n *Network) Dialer(from site.Node) func(context.Context, string) (net.Conn, error) {
-	var dialer net.Dialer
+	// The product sets its own keep-alive, and a browser's is too rare to count.
+	dialer := net.Dialer{KeepAlive: -1}
 	if own := n.site.Address(from).Addr(); own.IsLoopback() {
 		// Bridges dial a peer back at the address that it called from.
 		dialer.LocalAddr = &net.TCPAddr{IP: own.AsSlice()}

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -33,11 +33,17 @@ func Options(layout *site.Site, name string) shardline.Options {
 			return access.Issue(layout.IssuerKey(), name, grant, time.Now(), grantLifetime)
 		},
 	}
-	for i := range min(knownBridges, layout.Bridges) {
-		bridge := (int(identity.Of(key).Signer()) + i) % layout.Bridges
+	for _, bridge := range bridgesKnownTo(layout, key) {
 		options.Bridges = append(options.Bridges, layout.Address(site.BridgeNode(bridge)).String())
 	}
 	return options
+}
+
+func bridgesKnownTo(layout *site.Site, key ed25519.PrivateKey) (bridges []int) {
+	for i := range min(knownBridges, layout.Bridges) {
+		bridges = append(bridges, (int(identity.Of(key).Signer())+i)%layout.Bridges)
+	}
+	return bridges
 }
 
 // Hint reports whether an error invites another attempt, and after how long.
@@ -64,7 +70,7 @@ func Persist(ctx context.Context, request func() error) error {
 
 // Query runs the history query that read describes, and fills in the answer. It shows each message
 // to see, if that is not nil.
-func Query(ctx context.Context, client *shardline.Peer, clock *Stopwatch, read *record.Read, see func(*shardline.Message, Key)) error {
+func Query(ctx context.Context, client Historian, clock *Stopwatch, read *record.Read, see func(*shardline.Message, Key)) error {
 	query := shardline.Query{Channel: read.Channel, Limit: read.Newest, Descending: read.Newest > 0}
 	if read.From != record.Always {
 		query.Since = clock.Wall(read.From)
@@ -74,25 +80,19 @@ func Query(ctx context.Context, client *shardline.Peer, clock *Stopwatch, read *
 	}
 	read.Asked, read.Tape = clock.Now(), record.Tape{}
 	tape := recorder{tape: &read.Tape}
-	history := client.History(ctx, query)
-	var newestFirst []shardline.Message
-	for message, err := range history.Messages() {
-		if err != nil {
-			return err
-		}
+	end, err := client.history(ctx, query, func(message *shardline.Message) {
 		if saved := clock.Of(message.Time); saved < read.From || saved >= read.To {
 			read.Garbled++
 		}
-		if query.Descending {
-			newestFirst = append(newestFirst, message)
-		} else if key := tape.add(&message); see != nil {
-			see(&message, key)
+		key := tape.add(message)
+		if see != nil {
+			see(message, key)
 		}
+	})
+	if err != nil {
+		return err
 	}
-	for _, message := range slices.Backward(newestFirst) {
-		tape.add(&message)
-	}
-	read.Answered, read.CutShort = true, history.End().More && query.Limit == 0
-	read.CompleteUntil = max(clock.Of(history.End().CompleteUntil), record.Always)
+	read.Answered, read.CutShort = true, end.More && query.Limit == 0
+	read.CompleteUntil = max(clock.Of(end.CompleteUntil), record.Always)
 	return nil
 }

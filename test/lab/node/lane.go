@@ -27,7 +27,7 @@ type post struct {
 	// attempt that was saved all the same then shows, where a repeat under its key would hide it.
 	key     string
 	doubted bool
-	pending *shardline.Pending
+	pending pending
 	// turnedAway is whether pending has been refused.
 	turnedAway bool
 	began      int64
@@ -113,11 +113,11 @@ func (l *lane) attempt(p, ahead *post) {
 		key.Absentee = len(a.Absences) > 0
 		p.key, p.Tried = key.String(), p.began
 	}
-	options := []shardline.SendOption{shardline.WithKey(p.key)}
+	var behind pending
 	if ahead != nil {
-		options = append(options, shardline.Behind(ahead.pending))
+		behind = ahead.pending
 	}
-	p.pending, p.turnedAway = a.session.client.SendAsync(p.Channel, payload, options...), false
+	p.pending, p.turnedAway = a.session.client.send(p.Channel, p.key, payload, behind), false
 }
 
 // watch takes answers in order until no attempt is under way.

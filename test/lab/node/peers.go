@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/test/lab/phone"
 	"github.com/shardline/shardline/test/lab/record"
 )
 
@@ -19,6 +20,7 @@ type cast struct {
 	*Process
 	clock  atomic.Pointer[Stopwatch]
 	actors []*actor
+	seals  *phone.Seals
 	// started is closed once clock is the run's own. Other processes may have posted by then.
 	started chan struct{}
 	// counts may be read once counted is closed.
@@ -31,7 +33,7 @@ func (c *cast) newFigures() record.Figures {
 }
 
 func (p *Process) runPeers() error {
-	c := &cast{Process: p, started: make(chan struct{}), counted: make(chan struct{})}
+	c := &cast{Process: p, seals: phone.NewSeals(), started: make(chan struct{}), counted: make(chan struct{})}
 	c.clock.Store(p.Clock.Start())
 	for _, script := range p.Scripts {
 		c.actors = append(c.actors, newActor(c, script))

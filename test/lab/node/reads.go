@@ -12,8 +12,8 @@ import (
 func (a *actor) ask(line Line) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	read := &record.Read{Channel: line.Channel, From: line.From, To: line.To, Asked: line.At}
-	a.reads = append(a.reads, read)
+	read := &record.Read{Channel: line.Channel, From: line.From, To: line.To, Newest: line.Newest, Asked: line.At}
+	a.reads, a.asked = append(a.reads, read), append(a.asked, read)
 	if a.session != nil {
 		a.startQuery(a.session, read, line.At)
 	}

@@ -15,7 +15,7 @@ type stream struct {
 	// cursor is what an app would store. It means nothing until the stream is placed.
 	cursor       shardline.Cursor
 	placed       bool
-	subscription *shardline.Subscription
+	subscription subscription
 	samples      []sample
 	// lastMissed is when the last message came that was saved during an absence.
 	lastMissed int64
@@ -83,18 +83,20 @@ func (a *actor) follow(s *session, streams []*stream) {
 }
 
 // subscribe returns nil if there is nothing to subscribe to, or the session ended first.
-func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardline.Subscription) {
+func (a *actor) subscribe(s *session, streams []*stream) (subscription subscription) {
 	if len(streams) == 0 {
 		return nil
 	}
-	from := map[string]shardline.Position{}
+	from := map[string]*shardline.Cursor{}
 	for _, st := range streams {
-		if from[st.Channel] = shardline.Now(); st.placed {
-			from[st.Channel] = shardline.At(st.cursor)
+		from[st.Channel] = nil
+		if st.placed {
+			from[st.Channel] = new(st.cursor)
 		}
 	}
+	var cursors map[string]shardline.Cursor
 	err := Persist(s.ctx, func() (err error) {
-		subscription, err = s.client.Subscribe(s.ctx, from)
+		subscription, cursors, err = s.client.subscribe(s.ctx, from)
 		return err
 	})
 	a.mu.Lock()
@@ -105,7 +107,7 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardlin
 		}
 		return nil
 	}
-	now, cursors := a.clock().NowUS(), subscription.Cursors()
+	now := a.clock().NowUS()
 	for _, st := range streams {
 		if st.subscription = subscription; !st.placed {
 			st.place(cursors[st.Channel], now/1000)
@@ -124,7 +126,7 @@ func (a *actor) subscribe(s *session, streams []*stream) (subscription *shardlin
 	return subscription
 }
 
-func (a *actor) consume(s *session, subscription *shardline.Subscription, streams []*stream) {
+func (a *actor) consume(s *session, subscription subscription, streams []*stream) {
 	byChannel := map[string]*stream{}
 	for _, st := range streams {
 		byChannel[st.Channel] = st

@@ -1,8 +1,12 @@
 package page
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/test/lab/check"
 )
@@ -42,12 +46,15 @@ func Summarize(out io.Writer, r *check.Report) {
 		line("worst host", "machine %d, %.0f%% busy: %s; %d late", worst.Machine, 100*worst.Busy, waits(worst.DeliveryMS), worst.Late)
 	}
 	rates := func(name string, rates check.Rates) {
-		if each := rates.PeerSecond; rates != (check.Rates{}) {
+		if each := rates.PeerSecond; each.CPUUS > 0 {
 			line(name, "a peer-second: %.0f µs, %.2f writes, %.2f segments, %.2f checks, %.3f + %.3f dials of bridges + peers; %.1f µs a delivery",
 				each.CPUUS, each.Writes, each.Segments, each.SignatureChecks, each.BridgeDials, each.PeerDials, rates.CPUUSPerDelivery)
 			line("", "a bridge: %.3f cores (most %.3f), %.0f writes a second to others (most %.0f); machines busy: bridges' %.0f%%, peers' %.0f%%",
 				rates.BridgeCores.Mean, rates.BridgeCores.Max, rates.BridgeWritesPerS.Mean, rates.BridgeWritesPerS.Max,
 				100*rates.BridgeHostsBusy.Mean, 100*rates.PeerHostsBusy.Mean)
+			second := rates.BridgeSecond
+			line("", "a bridge-second: %.0f writes to peers (%s), %.1f handshakes, %.0f segments, %.1f resent",
+				second.WritesToPeers.Mean, commonest(second.WritesByKind), second.Handshakes.Mean, second.Segments.Mean, second.Resent.Mean)
 		}
 	}
 	if rates("idle", r.Idle); r.Calm.UntilMS > 0 && r.Calm.UntilMS < r.DurationMS {
@@ -58,7 +65,16 @@ func Summarize(out io.Writer, r *check.Report) {
 		r.Cost.CPUUSPerDelivery, r.Cost.WireBytesPerDelivery, r.Cost.CopiesPerDelivery, 100*r.Cost.PeerShare)
 }
 
-const listedFaults = 16
+const listedFaults, listedKinds = 16, 4
+
+func commonest(rates map[string]float64) string {
+	kinds := slices.SortedFunc(maps.Keys(rates), func(a, b string) int { return cmp.Or(cmp.Compare(rates[b], rates[a]), cmp.Compare(a, b)) })
+	var parts []string
+	for _, kind := range kinds[:min(len(kinds), listedKinds)] {
+		parts = append(parts, fmt.Sprintf("%s %.0f", kind, rates[kind]))
+	}
+	return strings.Join(parts, ", ")
+}
 
 func waits(s check.Spread) string {
 	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f ms", s.P50, s.P99, s.Max)

@@ -25,11 +25,13 @@ const repliedSteps = 4
 
 // child is a node process.
 type child struct {
-	name    string
-	process *os.Process
-	control net.Conn
-	replies chan node.Reply
-	counts  atomic.Pointer[node.BridgeCounts]
+	name string
+	// standIns is set for a process of such peers, whose costs are left out.
+	standIns bool
+	process  *os.Process
+	control  net.Conn
+	replies  chan node.Reply
+	counts   atomic.Pointer[node.BridgeCounts]
 	// killed is set if the lab ended the process. Otherwise failure says why it ended.
 	killed  atomic.Bool
 	failure error

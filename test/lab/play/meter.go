@@ -38,25 +38,29 @@ func (m *machine) moments() [record.Moments]int64 {
 func (m *machine) read(traffic *trafficMeter) reading {
 	r := reading{bridges: map[int]record.BridgeUsage{}}
 	r.AtUS, r.Ticks, r.BridgeCPUUS = m.stopwatch.NowUS(), machineTicks(), map[int]int64{}
+	r.BridgeCounters = map[int]record.Counters{}
 	processes := map[int]*child{}
 	m.mu.Lock()
 	for number, local := range m.bridges {
 		r.bridges[number], processes[number] = local.usage(), local.child
-		r.BridgeCPUUS[number] = r.bridges[number].CPUUS
+		r.BridgeCPUUS[number], r.BridgeCounters[number] = r.bridges[number].CPUUS, r.bridges[number].Counters
 	}
 	m.mu.Unlock()
 	for i, process := range m.peers {
 		r.peers = append(r.peers, process.usage())
-		r.PeerCPUUS += r.peers[i].CPUUS
+		if !process.standIns {
+			r.PeerCPUUS += r.peers[i].CPUUS
+		}
 	}
 	traffic.read(m.peers, processes)
 	r.Traffic, r.BridgeBytes, r.BridgeWrites = traffic.peerFacing, traffic.bridgeBytes, maps.Clone(traffic.bridgeWrites)
+	r.BridgeTraffic = maps.Clone(traffic.bridgeSent)
 	return r
 }
 
 // meter records what the nodes use while the clock runs, and shows progress meanwhile.
 func (m *machine) meter(ctx context.Context) {
-	traffic := &trafficMeter{site: m.site, bridgeWrites: map[int]int64{}}
+	traffic := &trafficMeter{site: m.site, bridgeWrites: map[int]int64{}, bridgeSent: map[int]record.Traffic{}}
 	var readings [record.Moments]reading
 	moments, next := m.moments(), max(m.stopwatch.Now(), 0)/readingInterval*readingInterval+readingInterval
 	for moment, at := range moments {
@@ -85,6 +89,9 @@ func (m *machine) meter(ctx context.Context) {
 
 func (m *machine) peerUsage(idle, first, last reading) (peers record.PeerUsage) {
 	for i, cast := range m.plan.casts[:len(m.peers)] {
+		if m.peers[i].standIns {
+			continue
+		}
 		count, before, after := int64(len(cast)), first.peers[i], last.peers[i]
 		cpu, wire := max(after.CPUUS-before.CPUUS, 0), max(after.WireBytes-before.WireBytes, 0)
 		peers.CPUUS += cpu
@@ -123,14 +130,16 @@ func machineTicks() record.Ticks {
 func (m *machine) watchLoad(ctx context.Context) {
 	step, load := m.record.Figures.StepMS, &m.record.Load
 	var ticks record.Ticks
+	var handshakes int64
 	used := map[int]int64{}
 	for at := int64(0); at <= m.plan.endMS && node.Sleep(ctx, m.stopwatch.Until(at)) == nil; at += step {
-		before, busiest := ticks, int64(0)
-		ticks = machineTicks()
+		before, earlierHandshakes, busiest := ticks, handshakes, int64(0)
+		ticks, handshakes = machineTicks(), 0
 		m.mu.Lock()
 		for number, local := range m.bridges {
 			now := local.past.CPUUS + local.child.cpuUS()
 			busiest, used[number] = max(busiest, now-used[number]), now
+			handshakes += local.handshakes()
 		}
 		m.mu.Unlock()
 		if at == 0 {
@@ -138,6 +147,7 @@ func (m *machine) watchLoad(ctx context.Context) {
 		}
 		if load.Busy = append(load.Busy, 1000*(ticks.Busy-before.Busy)/max(ticks.All-before.All, 1)); len(used) > 0 {
 			load.BridgeCores = append(load.BridgeCores, busiest/step)
+			load.Handshakes = append(load.Handshakes, handshakes-earlierHandshakes)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type Options struct {
 
 	PeersPerProcess int
 	ShardPeers      int
+	Zones           bool
 	// Dir holds the nodes' data. If it is empty, a temporary folder does.
 	Dir, Log, ProfileDir string
 
@@ -89,9 +90,11 @@ func (o *Options) check() error {
 
 // layOut places the nodes. On one machine it holds their port until release is called, so that
 // another run picks a different one.
-func (o *Options) layOut(ctx context.Context, network trace.Network) (layout *site.Site, release func() error, err error) {
+func (o *Options) layOut(ctx context.Context, t *trace.Trace) (layout *site.Site, release func() error, err error) {
+	network := t.Network
 	layout = &site.Site{Peers: network.Peers, Bridges: network.Bridges, ShardPeers: o.ShardPeers, BridgeHosts: o.BridgeHosts, Port: o.Port,
 		Secret: fmt.Sprint(o.Secret, " ", network.Seed, " ", o.Start.UnixMilli())}
+	layout.Phones, layout.Zoned = t.Phones() > 0, o.Zones || t.NamesZones()
 	if len(o.Hosts) == 0 {
 		layout.Secret = rand.Text()
 		for layout.Port = firstLocalPort; layout.Port <= lastLocalPort; layout.Port++ {
@@ -122,6 +125,7 @@ func (o *Options) describe(unlimited bool) string {
 	}
 	add(o.PeersPerProcess > 1, "up to %d peers a process", o.PeersPerProcess)
 	add(o.ShardPeers > 0, "shards capped at %d peers", o.ShardPeers)
+	add(o.Zones, "three zones, each with a seat of every shard")
 	add(o.RoundTrip > 0, "%v added to every round trip", o.RoundTrip)
 	add(o.PeerMbits > 0, "peers' links capped at %g Mbit/s", o.PeerMbits)
 	add(o.Withhold > 0, "%g%% of relays withhold", 100*o.Withhold)

@@ -61,7 +61,7 @@ func Run(ctx context.Context, t *trace.Trace, options Options, keep func(*record
 	if err := options.check(); err != nil {
 		return err
 	}
-	layout, release, err := options.layOut(ctx, t.Network)
+	layout, release, err := options.layOut(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,8 @@ func newMachine(t *trace.Trace, layout *site.Site, options Options) (m *machine,
 	m.conditions = netem.Conditions{RoundTrip: m.RoundTrip, PeerBytesPerS: m.PeerMbits * 1e6 / 8,
 		Partitions: m.plan.has(trace.OpPartition) && !m.isExternal(trace.OpPartition)}
 	m.record = record.Record{Machine: m.Index, Run: record.Run{Name: t.Network.Name, Seed: t.Network.Seed, DurationMS: m.plan.endMS,
-		Peers: t.Network.Peers, Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
+		Peers: t.Network.Peers, Phones: t.Phones(), StandIns: t.StandIns(),
+		Shards: t.Network.Shards, Bridges: t.Network.Bridges, Machines: layout.Machines(),
 		Sends: m.plan.sends, TraceDigest: m.plan.digest, Conditions: m.describe(unlimited)}}
 	m.record.Run.CalmMS, m.record.Cores = m.plan.calmUntil(m.Withhold > 0), runtime.NumCPU()
 	m.record.Figures = record.NewFigures(m.plan.endMS, m.record.Run.CalmMS)
@@ -170,6 +171,9 @@ func (m *machine) setUp(ctx context.Context) error {
 		return err
 	}
 	m.say("the bridges are ready")
+	for _, local := range m.bridges {
+		local.past.EmptyBytes = local.child.usage().PrivateBytes
+	}
 	began := time.Now()
 	if err := m.spawnPeers(ctx); err != nil {
 		return err
@@ -233,6 +237,7 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		process.standIns = scripts[0].StandIn
 		m.peers = append(m.peers, process)
 		for _, script := range scripts {
 			m.processOf[script.Number] = process

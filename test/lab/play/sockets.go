@@ -75,6 +75,7 @@ type trafficMeter struct {
 	// peerFacing is right only when summed over all machines.
 	peerFacing   record.Traffic
 	bridgeWrites map[int]int64
+	bridgeSent   map[int]record.Traffic
 	bridgeBytes  int64
 }
 
@@ -90,7 +91,11 @@ func (t *trafficMeter) read(peers []*child, bridges map[int]*child) {
 		maps.Copy(t.last, found)
 	}
 	for _, process := range peers {
-		visit(process, t.countPeerFacing)
+		if process.standIns {
+			visit(process, t.discountOtherEnd)
+		} else {
+			visit(process, t.countPeerFacing)
+		}
 	}
 	for number, process := range bridges {
 		visit(process, func(now, before socket) { t.countOfBridge(number, now, before) })
@@ -98,9 +103,7 @@ func (t *trafficMeter) read(peers []*child, bridges map[int]*child) {
 }
 
 func (t *trafficMeter) countPeerFacing(now, before socket) {
-	t.peerFacing.Writes += now.sent.Writes - before.sent.Writes
-	t.peerFacing.Segments += now.sent.Segments - before.sent.Segments
-	t.peerFacing.Resent += now.sent.Resent - before.sent.Resent
+	t.peerFacing = t.peerFacing.Plus(now.sent, before.sent)
 }
 
 // countOfBridge counts a link between bridges at the end that dialled, since only there do the
@@ -108,6 +111,7 @@ func (t *trafficMeter) countPeerFacing(now, before socket) {
 // traffic, into which its machine has put it.
 func (t *trafficMeter) countOfBridge(bridge int, now, before socket) {
 	t.bridgeBytes += now.sentBytes - before.sentBytes
+	t.bridgeSent[bridge] = t.bridgeSent[bridge].Plus(now.sent, before.sent)
 	answered := now.localPort == t.site.Address(site.BridgeNode(bridge)).Port()
 	other := t.site.NodeAt(now.remote)
 	if answered || !other.Bridge || other.Number < 0 || other.Number >= t.site.Bridges {
@@ -116,6 +120,11 @@ func (t *trafficMeter) countOfBridge(bridge int, now, before socket) {
 	}
 	t.bridgeWrites[bridge] += now.sent.Writes - before.sent.Writes
 	t.bridgeWrites[other.Number] += now.received - before.received
+	t.discountOtherEnd(now, before)
+}
+
+// discountOtherEnd takes out of the peers' traffic what a bridge sent to a caller that is no measured peer.
+func (t *trafficMeter) discountOtherEnd(now, before socket) {
 	t.peerFacing.Writes -= now.received - before.received
 	t.peerFacing.Segments -= now.receivedAll - before.receivedAll
 }

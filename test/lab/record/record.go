@@ -56,7 +56,7 @@ type Run struct {
 	// CalmMS is how long the run is free of faults.
 	CalmMS                           int64
 	Peers, Shards, Bridges, Machines int
-	Sends                            int
+	Phones, StandIns, Sends          int
 	// Conditions says in words what the lab added to the trace.
 	Conditions string
 }
@@ -175,6 +175,8 @@ type Usage struct {
 type BridgeUsage struct {
 	Bridge int
 	Usage
+	// Links are those of peers at the end, and EmptyBytes is PrivateBytes from before any peer came.
+	Links, EmptyBytes            int64
 	FeedReceived, FeedDuplicates uint64
 	Counters                     Counters `json:",omitempty"`
 }

@@ -24,6 +24,9 @@ type Totals struct {
 	BridgeCPUUS map[int]int64 `json:",omitempty"`
 	// BridgeWrites are by their writer, on the links that this machine's bridges dialled.
 	BridgeWrites map[int]int64 `json:",omitempty"`
+	// BridgeTraffic is what each of its bridges sent, to anyone.
+	BridgeTraffic  map[int]Traffic  `json:",omitempty"`
+	BridgeCounters map[int]Counters `json:",omitempty"`
 }
 
 // Ticks are a whole machine's processor time, as its kernel counts it.
@@ -31,6 +34,11 @@ type Ticks struct{ Busy, All int64 }
 
 // Traffic is TCP segments sent, as the kernel counts them. Writes are those with new data.
 type Traffic struct{ Writes, Segments, Resent int64 }
+
+// Plus returns the sum with what a socket sent between two readings.
+func (t Traffic) Plus(now, before Traffic) Traffic {
+	return Traffic{t.Writes + now.Writes - before.Writes, t.Segments + now.Segments - before.Segments, t.Resent + now.Resent - before.Resent}
+}
 
 // Counts are what peers have done, as their processes count it.
 type Counts struct{ Deliveries, SignatureChecks, BridgeDials, PeerDials int64 }
@@ -43,15 +51,23 @@ func (c *Counts) Add(other Counts) {
 	c.PeerDials += other.PeerDials
 }
 
-// Load is a machine's load in each step of the run, in thousandths.
+// Load is a machine's load in each step of the run. Busy and BridgeCores are in thousandths.
 type Load struct {
 	Busy []int64
 	// BridgeCores is of its busiest bridge.
 	BridgeCores []int64 `json:",omitempty"`
+	// Handshakes are those of all its bridges.
+	Handshakes []int64 `json:",omitempty"`
 }
 
 // Counters are the nodes' own, by their JSON names, summed over the whole run.
 type Counters map[string]int64
+
+// The names of a bridge's counters for its handshakes, and for each kind of write to peers.
+const (
+	Handshakes   = "handshakes"
+	WritesPrefix = "writes."
+)
 
 // Add adds other's counters.
 func (c *Counters) Add(other Counters) {

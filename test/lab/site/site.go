@@ -13,9 +13,10 @@ import (
 )
 
 // With a list of hosts, a machine's nodes listen on ports counted from the first: its bridges,
-// then their admin handlers, then the referee, then its peers.
+// then their WebSockets, their admin handlers, the referee and its peers.
 const (
-	maxLocalBridges  = 99
+	maxLocalBridges  = 50
+	webPortsOffset   = 50
 	adminPortsOffset = 100
 	peerPortsOffset  = 200
 )
@@ -23,6 +24,7 @@ const (
 // Without one, each node has a loopback address of its own, and all use the same port.
 var (
 	firstBridgeIP = netip.MustParseAddr("127.0.64.1")
+	firstWebIP    = netip.MustParseAddr("127.0.96.1")
 	firstAdminIP  = netip.MustParseAddr("127.0.128.1")
 	firstPeerIP   = netip.MustParseAddr("127.1.0.1")
 )
@@ -51,6 +53,8 @@ type Site struct {
 	Secret         string
 	Peers, Bridges int
 	ShardPeers     int
+	// With Phones the bridges serve wss://, and with Zoned the map gives them zones.
+	Phones, Zoned bool
 	// Hosts is empty for a run on one machine.
 	Hosts []netip.Addr
 	// BridgeHosts is how many of the first hosts carry the bridges and no peers. With 0, every
@@ -116,6 +120,18 @@ func (s *Site) Address(node Node) netip.AddrPort {
 	return netip.AddrPortFrom(s.Hosts[s.MachineOf(node)], s.Port+peerPortsOffset+uint16(node.Number%s.peersPerMachine()))
 }
 
+// Web returns where a bridge accepts phones.
+func (s *Site) Web(bridge int) netip.AddrPort {
+	if len(s.Hosts) == 0 {
+		return netip.AddrPortFrom(advance(firstWebIP, bridge), s.Port)
+	}
+	links := s.Address(BridgeNode(bridge))
+	return netip.AddrPortFrom(links.Addr(), links.Port()+webPortsOffset)
+}
+
+// WebURL is Web as a map has it.
+func (s *Site) WebURL(bridge int) string { return "wss://" + s.Web(bridge).String() }
+
 // Admin returns where a bridge serves its admin handler.
 func (s *Site) Admin(bridge int) netip.AddrPort {
 	if len(s.Hosts) == 0 {
@@ -130,17 +146,20 @@ func (s *Site) Referee() netip.AddrPort {
 	return netip.AddrPortFrom(s.Hosts[0], s.Port+peerPortsOffset-1)
 }
 
-// NodeAt is the inverse of Address.
+// NodeAt is the inverse of Address and of Web.
 func (s *Site) NodeAt(address netip.AddrPort) Node {
 	if len(s.Hosts) == 0 {
-		if address.Addr().Less(firstPeerIP) {
+		if address.Addr().Less(firstWebIP) {
 			return BridgeNode(int(number(address.Addr()) - number(firstBridgeIP)))
+		}
+		if address.Addr().Less(firstPeerIP) {
+			return BridgeNode(int(number(address.Addr()) - number(firstWebIP)))
 		}
 		return PeerNode(int(number(address.Addr()) - number(firstPeerIP)))
 	}
 	machine, offset := slices.Index(s.Hosts, address.Addr()), int(address.Port()-s.Port)
 	if offset < peerPortsOffset {
-		return BridgeNode(offset*s.bridgeMachines() + machine)
+		return BridgeNode(offset%webPortsOffset*s.bridgeMachines() + machine)
 	}
 	return PeerNode((machine-s.BridgeHosts)*s.peersPerMachine() + offset - peerPortsOffset)
 }

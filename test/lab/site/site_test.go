@@ -30,6 +30,10 @@ func TestEveryNodeHasAnAddressThatLeadsBackToIt(t *testing.T) {
 			if i < s.Bridges {
 				node = BridgeNode(i)
 				claim(s.Admin(i))
+				claim(s.Web(i))
+				if back := s.NodeAt(s.Web(i)); back != node {
+					t.Fatalf("%s: the WebSocket address of %v leads to %v", name, node, back)
+				}
 			}
 			claim(s.Address(node))
 			if back := s.NodeAt(s.Address(node)); back != node {
@@ -54,6 +58,25 @@ func TestShardCapLeavesRoomForTheLabsOwnPeers(t *testing.T) {
 		}
 		if m.Limits.ShardPeers != test.want {
 			t.Errorf("%+v: the cap is %d", test, m.Limits.ShardPeers)
+		}
+	}
+}
+
+func TestEachZoneHasOneSeatOfEveryShard(t *testing.T) {
+	for bridges, shards := range map[int]int{3: 1, 4: 4, 6: 4, 10: 13, 192: 128} {
+		s := &Site{Peers: 1, Bridges: bridges, Port: 7000, Zoned: true}
+		m, err := s.Map(shards, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, shard := range m.Shards {
+			zones := map[int]bool{}
+			for _, seat := range shard.Seats {
+				zones[s.NodeAt(netip.MustParseAddrPort(m.Named(seat).Address)).Number%3] = true
+			}
+			if len(zones) != 3 {
+				t.Errorf("of %d bridges, one shard has %v", bridges, shard.Seats)
+			}
 		}
 	}
 }

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/test/lab/check"
+	"github.com/shardline/shardline/test/lab/trace"
+)
+
+func TestPhonesPlayEveryOpOnThreeMachines(t *testing.T) {
+	t.Parallel()
+	played := partitioned()
+	for i := range played.Peers {
+		played.Peers[i].Phone, played.Peers[i].Reachable = true, false
+	}
+	playOnThreeMachines(t, played, "--port", "7500", "--warm-up", "0s")
+}
+
+func playGenerated(t *testing.T, spec trace.Spec) (report check.Report) {
+	generated, err := trace.Generate(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := lab(t, "run", saveTrace(t, generated), "--peers-per-process", "100", "--warm-up", "1s").Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	if err := json.Unmarshal(text, &report); err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestCommonhallInSmall(t *testing.T) {
+	t.Parallel()
+	report := playGenerated(t, trace.Spec{Scenario: "commonhall", Peers: 40, Shards: 2, Duration: 15 * time.Second, RateFactor: 0.5})
+	if frozen := report.Faults[0].Bridges; report.Phones != 32 || len(frozen) != 2 || frozen[1] != frozen[0]+trace.Zones || report.HistoryMS.Count == 0 {
+		t.Errorf("%d phones opened %d channels, and bridges %v froze", report.Phones, report.HistoryMS.Count, frozen)
+	}
+	each := report.Rates.BridgeSecond
+	if each.WritesByKind["run"] == 0 || each.WritesByKind["echo"] == 0 || each.Segments.Mean < each.WritesToPeers.Mean || each.Handshakes.Mean == 0 ||
+		!slices.ContainsFunc(report.Timeline, func(step check.Step) bool { return step.Handshakes > 0 }) {
+		t.Errorf("a figure of the bridges is missing: %+v", each)
+	}
+}
+
+func TestASeatsChannelsWaitByTheirTrueAudiences(t *testing.T) {
+	t.Parallel()
+	report := playGenerated(t, trace.Spec{Scenario: "seat", Peers: 40, Duration: 5 * time.Second})
+	// The median wait for a round is half a tick.
+	if largest := report.BySize[len(report.BySize)-1]; largest.MinMembers != 1000 || largest.P50 < 100 {
+		t.Errorf("the largest channels are %+v", largest)
+	}
+}
