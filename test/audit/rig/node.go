@@ -1,11 +1,9 @@
 package rig
 
 import (
-	"bytes"
-	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,9 +13,8 @@ import (
 
 	"github.com/shardline/shardline/internal/cli/localnet"
 	"github.com/shardline/shardline/test/audit/fault"
+	"github.com/shardline/shardline/test/rig/launch"
 )
-
-var admin = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // node is a bridge's or a peer's process.
 type node struct {
@@ -94,18 +91,9 @@ func (n *node) set(conditions fault.Conditions) {
 }
 
 func (n *node) ask(method, path string, body []byte) ([]byte, error) {
-	request := need(http.NewRequest(method, cmp.Or(n.Admin, n.API)+path, bytes.NewReader(body)))
-	request.Header.Set("Authorization", "Bearer "+n.Token)
-	response, err := admin.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s", response.Status, text)
-	}
-	return text, err
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	return launch.Ask(ctx, n.Node, method, path, body)
 }
 
 func (n *node) ready() error {

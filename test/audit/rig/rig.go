@@ -4,13 +4,12 @@ package rig
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +24,7 @@ import (
 	"github.com/shardline/shardline/test/audit/fault"
 	"github.com/shardline/shardline/test/audit/load"
 	"github.com/shardline/shardline/test/audit/record"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 const (
@@ -44,11 +44,7 @@ type Options struct {
 
 // Build compiles the product and the audit into a folder.
 func Build(bin string) error {
-	const module = "github.com/shardline/shardline"
-	if output, err := exec.Command("go", "build", "-o", bin+"/", module+"/cmd/shardline", module+"/test/audit").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w\n%s", err, output)
-	}
-	return nil
+	return launch.Build(context.Background(), bin, launch.Program, "github.com/shardline/shardline/test/audit")
 }
 
 type rig struct {
@@ -135,18 +131,11 @@ func (r *rig) program() string { return filepath.Join(r.Bin, "shardline") }
 // startNodes has `up` lay the network out, then runs each node itself, to see how each one ends.
 func (r *rig) startNodes() {
 	must(os.MkdirAll(r.dir, 0o700))
-	up := need(localnet.Launch([]string{
-		r.program(), "up", "--dir", r.dir, fmt.Sprint("--shards=", shards), "--bridges=4", fmt.Sprint("--peers=", cmp.Or(r.peerCount, 8)),
-	}, filepath.Join(r.dir, "up.log")))
-	var listed []localnet.Node
-	err := attempt(func() {
-		await("nodes.json", func() (err error) {
-			listed, err = localnet.ReadNodes(r.dir)
-			return err
-		})
-	})
-	up.Stop()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	up, listed, err := launch.Up(ctx, r.program(), r.dir, launch.Size{Shards: shards, Bridges: 4, Peers: cmp.Or(r.peerCount, 8)})
 	must(err)
+	up.Stop()
 	for _, entry := range listed {
 		n := &node{Node: entry}
 		for _, address := range []string{n.Address, strings.TrimPrefix(cmp.Or(n.Admin, n.API), "http://")} {

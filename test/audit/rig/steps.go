@@ -5,20 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/audit/record"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // operate runs an operator's command, which must succeed.
 func (r *rig) operate(args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, r.program(), args...)
+	cmd := launch.Command(ctx, r.program(), args...)
 	cmd.Env = append(os.Environ(), "SHARDLINE_DIR="+r.dir)
 	output, err := cmd.CombinedOutput()
 	if err != nil {

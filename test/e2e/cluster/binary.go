@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -19,13 +18,12 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
-const (
-	program = "github.com/shardline/shardline/cmd/shardline"
-	// Patience bounds every wait. It is far more than any promise, so that only a hang reaches it.
-	Patience = 90 * time.Second
-)
+// Patience bounds every wait. It is far more than any promise, so that only a hang reaches it.
+const Patience = 90 * time.Second
 
 var binaryDir string
 
@@ -45,17 +43,16 @@ var build = sync.OnceValues(func() (_ string, err error) {
 	if binaryDir, err = os.MkdirTemp("", "shardline-e2e-"); err != nil {
 		return "", err
 	}
-	binary := filepath.Join(binaryDir, "shardline")
-	if output, err := exec.Command("go", "build", "-o", binary, program).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, output)
+	if err := launch.Build(context.Background(), binaryDir, launch.Program); err != nil {
+		return "", err
 	}
 	// The go command caches a test's result against the files that it has looked at.
 	sources, err := exec.Command("go", "list", "-deps", "-f",
-		`{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`, program).Output()
+		`{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`, launch.Program).Output()
 	for source := range strings.Lines(string(sources)) {
 		_, _ = os.Stat(strings.TrimSpace(source))
 	}
-	return binary, err
+	return filepath.Join(binaryDir, "shardline"), err
 })
 
 // Binary returns the path of the shardline command, built once.
@@ -63,7 +60,7 @@ func Binary(t testing.TB) string {
 	t.Helper()
 	binary, err := build()
 	if err != nil {
-		t.Fatalf("building shardline: %v", err)
+		t.Fatal(err)
 	}
 	return binary
 }
@@ -71,11 +68,11 @@ func Binary(t testing.TB) string {
 // Build compiles another program for one test, and returns its path.
 func Build(t testing.TB, pkg string) string {
 	t.Helper()
-	binary := filepath.Join(t.TempDir(), filepath.Base(pkg))
-	if output, err := exec.Command("go", "build", "-o", binary, pkg).CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", pkg, err, output)
+	folder := t.TempDir()
+	if err := launch.Build(t.Context(), folder, pkg); err != nil {
+		t.Fatal(err)
 	}
-	return binary
+	return filepath.Join(folder, filepath.Base(pkg))
 }
 
 // Result is how a command ended.

@@ -18,10 +18,11 @@ import (
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 // Size is the flags of `shardline up`.
-type Size struct{ Shards, Bridges, Peers int }
+type Size launch.Size
 
 // Cluster is a network that `shardline up` runs until the test ends. A failed test prints its logs.
 type Cluster struct {
@@ -56,22 +57,14 @@ func UpIn(t testing.TB, dir string, size Size) *Cluster {
 // Start runs `up` again after Stop. Nodes keep their pointers.
 func (c *Cluster) Start() {
 	c.t.Helper()
-	// `up` removes it too, but perhaps not before the first look below.
-	_ = os.Remove(filepath.Join(c.Dir, localnet.NodesFile))
-	c.up = Must(localnet.Launch([]string{
-		Binary(c.t), "up", "--dir", c.Dir,
-		"--shards", fmt.Sprint(c.size.Shards), "--bridges", fmt.Sprint(c.size.Bridges), "--peers", fmt.Sprint(c.size.Peers),
-	}, filepath.Join(c.Dir, "up.log")))
-	var nodes []localnet.Node
-	Eventually(c.t, func() (err error) {
-		select {
-		case <-c.up.Ended:
-			c.t.Fatalf("up has ended: %s", c.up.Outcome())
-		default:
-		}
-		nodes, err = localnet.ReadNodes(c.Dir)
-		return err
-	})
+	program := Binary(c.t)
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	up, nodes, err := launch.Up(ctx, program, c.Dir, launch.Size(c.size))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.up = up
 	for _, entry := range nodes {
 		c.register(entry)
 	}

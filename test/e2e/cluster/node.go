@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"syscall"
@@ -107,14 +106,6 @@ func (n *Node) AwaitReady() {
 
 // Get returns the body of a page at a bridge's admin address.
 func (n *Node) Get(path string) (string, error) {
-	response, err := http.Get(n.Admin + path)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s %s: %s %s", n.Name, path, response.Status, body)
-	}
+	body, err := launch.Ask(context.Background(), n.Node, http.MethodGet, path, nil)
 	return string(body), err
 }

@@ -1,5 +1,5 @@
-// Package launch starts the harnesses' processes as `shardline up` starts nodes, so that none outlives
-// its parent. It also freezes them, and reads their CPU clocks.
+// Package launch is how every rig runs real processes. It builds the programs, starts them so that none
+// outlives its parent, brings up a local network, and asks, freezes and times its nodes.
 package launch
 
 import (

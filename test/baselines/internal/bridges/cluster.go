@@ -4,7 +4,6 @@ package bridges
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/baselines/internal/store"
+	"github.com/shardline/shardline/test/rig/launch"
 )
 
 type cluster struct {
@@ -26,13 +26,11 @@ type cluster struct {
 
 // Start runs `up` from the shardline program at a path, with its data in dir.
 func Start(ctx context.Context, program, dir string, shards int) (store.Cluster, error) {
-	up, err := localnet.Launch([]string{
-		program, "up", "--dir", dir, "--shards", strconv.Itoa(shards), "--bridges", strconv.Itoa(store.Servers), "--peers", "0",
-	}, filepath.Join(dir, "up.log"))
+	up, nodes, err := launch.Up(ctx, program, dir, launch.Size{Shards: shards, Bridges: store.Servers})
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{up: up}
+	c := &cluster{up: up, nodes: nodes}
 	if err := c.prepare(ctx, dir); err != nil {
 		c.Close()
 		return nil, err
@@ -41,15 +39,6 @@ func Start(ctx context.Context, program, dir string, shards int) (store.Cluster,
 }
 
 func (c *cluster) prepare(ctx context.Context, dir string) (err error) {
-	for c.nodes, err = localnet.ReadNodes(dir); err != nil; c.nodes, err = localnet.ReadNodes(dir) {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-c.up.Ended:
-			return fmt.Errorf("shardline up has ended: %s", c.up.Outcome())
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
 	if c.network, err = operate.Open(dir); err != nil {
 		return err
 	}
