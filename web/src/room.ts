@@ -28,6 +28,8 @@ export class Room {
   private readonly savedAt = new Map<string, number>();
   private caughtUp = false;
   private resetTo = 0;
+  /** The seq from which the subscription goes on. */
+  private nextLive?: number;
   private resubscribe?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -94,7 +96,9 @@ export class Room {
     if (event.kind === "stalled") this.stopped = event.error;
     if (event.kind === "caught-up" || event.kind === "resumed") this.stopped = this.earlierProblem = undefined;
     if (event.kind === "caught-up") this.caughtUp = true;
-    if (event.kind === "messages") this.merge(event.messages);
+    if (event.kind === "messages") this.merge(event.messages, { first: this.nextLive });
+    if (event.kind === "messages") this.nextLive = (event.messages.at(-1)?.seq ?? 0) + 1;
+    if ("cursor" in event) this.nextLive = undefined;
     if (event.kind === "expired") this.expiredThrough = event.cursor.seq;
     if (event.kind === "reset") {
       this.messages = this.messages.filter(({ seq }) => seq <= event.cursor.seq);
@@ -129,9 +133,11 @@ export class Room {
     return this.messages.some(({ sender, key }) => key === post.key && sender === this.client.identity);
   }
 
-  /** The newest screenful can arrive before the catch-up that leads to it, and then the newer stretch wins. */
-  merge(batch: readonly Message[]): void {
-    const [first, last] = [batch[0]?.seq, batch.at(-1)?.seq];
+  /**
+   * The newest screenful can arrive before the catch-up that leads to it, and then the newer stretch wins.
+   * A batch can stand for more seqs than its messages have, since the client skips kinds that it does not know.
+   */
+  merge(batch: readonly Message[], { first = batch[0]?.seq, last = batch.at(-1)?.seq } = {}): void {
     if (first === undefined || last === undefined) return;
     for (const { sender, key } of batch) if (sender === this.client.identity) this.posts.delete(key);
     const undone = batch.find(({ seq, id }) => (this.at(seq)?.id ?? id) !== id);
@@ -162,7 +168,7 @@ export class Room {
   }
 
   private at(seq: number): Message | undefined {
-    return this.messages[seq - (this.messages[0]?.seq ?? 0)];
+    return this.messages.findLast((message) => message.seq === seq);
   }
 
   async loadEarlier(): Promise<void> {
@@ -180,9 +186,10 @@ export class Room {
   }
 
   private async fetchEarlier(): Promise<void> {
-    const page = await this.client.history(this.name, { before: this.messages[0]?.id, limit: SCREENFUL });
+    const [before] = this.messages;
+    const page = await this.client.history(this.name, { before: before?.id, limit: SCREENFUL });
     if (!page.more) this.expiredThrough = (page.messages[0]?.seq ?? this.start) - 1;
-    this.merge(page.messages);
+    this.merge(page.messages, { last: before && before.seq - 1 });
   }
 
   private async recallEarlier(): Promise<void> {

@@ -48,7 +48,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 			"channel": send.Channel, "key": send.Key, "salt": send.Salt, "payload": send.Payload,
 			"signature": ed25519.Sign(device, chain.SendStatement(m.Network, send)),
 		},
-		"first_id": object{"time": moment.UnixMilli(), "id": chain.FirstIDAt(moment)},
+		"later_kind": laterKindVector(t),
+		"first_id":   object{"time": moment.UnixMilli(), "id": chain.FirstIDAt(moment)},
 		"runs": []object{
 			vectorRun(t, m, "town-square", 0, "hello", "", "\x00\xff", strings.Repeat("long ", 40)),
 			vectorRun(t, m, "\ufeffmarked", 1<<32-1, "across 32 bits", "of seq"),

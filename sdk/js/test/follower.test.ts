@@ -29,7 +29,7 @@ function follow() {
     undefined,
     "beginning",
     Object.assign(sink, {
-      messages: (_: Run, messages: { seq: number }[]) => seqs.push(...messages.map(({ seq }) => seq)),
+      messages: (run: Run, after: number) => seqs.push(...run.messagesSince(after).map(({ seq }) => seq)),
     }),
   );
   return { follower, sink, seqs };

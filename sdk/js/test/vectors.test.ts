@@ -1,5 +1,6 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import { Run } from "../src/protocol/chain.js";
 import { decodeFrames } from "../src/protocol/frames.js";
 import { firstIdAt, formatId, parseId } from "../src/protocol/id.js";
 import { Identity } from "../src/protocol/identity.js";
@@ -56,6 +57,15 @@ test("sealed runs give the messages that Go put in", async () => {
     expect(run.messagesSince(0)).toEqual(
       messages.map((m: { payload: string }) => ({ ...m, payload: bytes(m.payload) })),
     );
+  }
+});
+
+test("a later kind is hashed, erased and skipped as in Go", () => {
+  const { records, first_erased, hash } = vectors.later_kind;
+  for (const encoded of [records, first_erased]) {
+    const run = new Run("club", 0, new Uint8Array(32), bytes(encoded));
+    expect([run.hashAt(3), run.erase([1]).bytes]).toEqual([bytes(hash), bytes(first_erased)]);
+    expect(run.messagesSince(0).map(({ seq }) => seq)).toEqual([2]);
   }
 });
 

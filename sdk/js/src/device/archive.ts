@@ -90,7 +90,7 @@ export class Archive {
 
   private async timeOfKept(channel: string, seq: number): Promise<number | undefined> {
     for await (const records of this.backward(channel, 1)) {
-      return records.through === seq ? records.messagesSince(seq - 1)[0]?.time : undefined;
+      return records.through === seq ? records.cursorAt(seq)?.time : undefined;
     }
     return undefined;
   }
@@ -262,7 +262,8 @@ export class Archive {
     const runs: Message[][] = [];
     let count = 0;
     for await (const { records, after } of this.backwardFrom(channel, steps)) {
-      const messages = records.erase(deleted).messagesSince(Math.max(records.through - (limit - count), after));
+      const shown = records.erase(deleted).messagesSince(after);
+      const messages = shown.slice(Math.max(shown.length - (limit - count), 0));
       runs.push(messages);
       count += messages.length;
       if (count >= limit) break;

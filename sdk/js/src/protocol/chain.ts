@@ -16,7 +16,9 @@ const SENDER = ID + ID_BYTES;
 const USER = SENDER + KEY_BYTES;
 const KIND_MESSAGE = 1;
 const KIND_DELETION = 2;
-const KIND_ERASED = 3;
+const ERASED_MESSAGE = 3;
+/** It marks an erased record of a later kind. Those have the same layout and hash, and are skipped. */
+const ERASED_BIT = 0x80;
 const TAG_BYTES = 8;
 const NO_PAYLOAD = new Uint8Array();
 export const HASH_BYTES = 32;
@@ -44,7 +46,9 @@ export interface Message extends Cursor {
 }
 
 interface Offsets {
+  /** As it was before any erasure. */
   kind: number;
+  erased: boolean;
   start: number;
   key: number;
   salt: number;
@@ -60,24 +64,31 @@ function locate(data: DataView, start: number): Offsets {
   const end = fits(start + KIND + data.getUint32(start), data.byteLength);
   const key = fits(start + USER + 1 + data.getUint8(start + USER), end - 1);
   const salt = fits(key + 1 + data.getUint8(key), end - SALT_BYTES);
-  const kind = data.getUint8(start + KIND);
-  const sound =
-    kind === KIND_MESSAGE ||
-    (kind === KIND_DELETION && end - salt === SALT_BYTES + ID_BYTES) ||
-    (kind === KIND_ERASED && end - salt === HASH_BYTES + TAG_BYTES);
-  if (!sound) throw new Error("a record is of an unknown kind");
-  return { kind, start, key, salt, end };
+  const mark = data.getUint8(start + KIND);
+  const kind = mark === ERASED_MESSAGE ? KIND_MESSAGE : mark & ~ERASED_BIT;
+  const erased = kind !== mark;
+  const sound = erased
+    ? (mark === ERASED_MESSAGE || kind > ERASED_MESSAGE) && end - salt === HASH_BYTES + TAG_BYTES
+    : kind > 0 && (kind !== KIND_DELETION || end - salt === SALT_BYTES + ID_BYTES);
+  if (!sound) throw new Error("garbled record");
+  return { kind, erased, start, key, salt, end };
 }
 
-function contentOf(bytes: Uint8Array, { kind, salt, end }: Offsets): Pick<Message, "payload" | "deleted" | "deletes"> {
-  if (kind === KIND_ERASED) return { payload: NO_PAYLOAD, deleted: true };
+const isShown = ({ kind }: Offsets) => kind === KIND_MESSAGE || kind === KIND_DELETION;
+
+function contentOf(
+  bytes: Uint8Array,
+  { kind, erased, salt, end }: Offsets,
+): Pick<Message, "payload" | "deleted" | "deletes"> {
+  if (erased) return { payload: NO_PAYLOAD, deleted: true };
   const payload = bytes.subarray(salt + SALT_BYTES, end);
   return kind === KIND_DELETION ? { payload: NO_PAYLOAD, deletes: formatId(payload) } : { payload };
 }
 
-function erasedRecord(bytes: Uint8Array, { start, salt, end }: Offsets): Uint8Array {
+function erasedRecord(bytes: Uint8Array, { kind, start, salt, end }: Offsets): Uint8Array {
   const tag = sha256(bytes.subarray(salt, salt + SALT_BYTES)).subarray(0, TAG_BYTES);
-  const rest = concat([KIND_ERASED], bytes.subarray(start + ID, salt), sha256(bytes.subarray(salt, end)), tag);
+  const mark = kind === KIND_MESSAGE ? ERASED_MESSAGE : kind | ERASED_BIT;
+  const rest = concat([mark], bytes.subarray(start + ID, salt), sha256(bytes.subarray(salt, end)), tag);
   return concat(bigEndian(rest.length, KIND), rest);
 }
 
@@ -125,7 +136,9 @@ export class Records {
   /** The same records without the payloads of some messages, or itself if it has none of those. */
   erase(seqs: readonly number[]): Records {
     const doomed = new Set(
-      seqs.map((seq) => this.offsets[seq - this.after - 1]).filter((at) => at?.kind === KIND_MESSAGE),
+      seqs
+        .map((seq) => this.offsets[seq - this.after - 1])
+        .filter((at) => at && !at.erased && at.kind !== KIND_DELETION),
     );
     if (doomed.size === 0) return this;
     const { bytes } = this;
@@ -146,9 +159,19 @@ export class Records {
     }
   }
 
+  /** The place just after a record of any kind, and that record's ID. */
+  cursorAt(seq: number): (Cursor & { id: Uint8Array }) | undefined {
+    const record = this.offsets[seq - this.after - 1];
+    if (!record) return undefined;
+    const [{ bytes, data }, at] = [this, record.start + ID];
+    return { seq, epoch: epochAt(data, at), time: timeAt(data, at), id: bytes.subarray(at, at + ID_BYTES) };
+  }
+
+  /** It leaves out the kinds that this release does not know. */
   messagesSince(seq: number): Message[] {
     const { bytes, data, channel } = this;
-    return this.offsets.slice(Math.max(seq - this.after, 0)).map((at) => {
+    const shown = this.offsets.slice(Math.max(seq - this.after, 0)).filter(isShown);
+    return shown.map((at) => {
       const { start, key, salt } = at;
       return {
         id: formatId(bytes.subarray(start + ID, start + SENDER)),
@@ -174,12 +197,12 @@ export class Run extends Records {
     if (previous.length !== HASH_BYTES) throw new Error("a run lacks its previous hash");
     let hash: Uint8Array = previous.slice();
     this.hashes = [hash];
-    for (const { kind, start, salt, end } of this.offsets) {
+    for (const { kind, erased, start, salt, end } of this.offsets) {
       const headerEnd = HASH_BYTES + salt - (start + KIND);
       linkInput.set(hash);
       linkInput.set(bytes.subarray(start + KIND, salt), HASH_BYTES);
-      if (kind === KIND_ERASED) linkInput[HASH_BYTES] = KIND_MESSAGE;
-      const salted = kind === KIND_ERASED ? bytes.subarray(salt, salt + HASH_BYTES) : sha256(bytes.subarray(salt, end));
+      linkInput[HASH_BYTES] = kind;
+      const salted = erased ? bytes.subarray(salt, salt + HASH_BYTES) : sha256(bytes.subarray(salt, end));
       linkInput.set(salted, headerEnd);
       hash = sha256(linkInput.subarray(0, headerEnd + HASH_BYTES));
       this.hashes.push(hash);

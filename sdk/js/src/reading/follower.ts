@@ -1,7 +1,7 @@
 import type { Anchor } from "../device/archive.js";
 import { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
-import type { Message, Run } from "../protocol/chain.js";
+import type { Run } from "../protocol/chain.js";
 import type { Place } from "../protocol/cursor.js";
 import { type Cursor, cursorFrame, toCursor } from "../protocol/cursor.js";
 import { firstIdOf, seqAt } from "../protocol/id.js";
@@ -20,7 +20,8 @@ export interface Sink {
   readonly congested: boolean;
   /** The starting place is fixed; `fresh` if it was only now worked out. */
   placed(place: Place, fresh: boolean): void;
-  messages(run: Run, messages: Message[], place: Place): void;
+  /** The run's records that follow `after` lead to the place. */
+  messages(run: Run, after: number, place: Place): void;
   jumped(why: "reset" | "expired", place: Place): void;
   /** The messages between the two places are left out. */
   skipped(from: Cursor, to: Place): void;
@@ -178,10 +179,9 @@ export class Follower {
 
   private advance(run: Run): boolean {
     if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
-    const messages = run.messagesSince(this.seq);
-    const last = messages.at(-1);
+    const [after, last] = [this.seq, run.cursorAt(run.through)];
     this.place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
-    this.sink.messages(run, messages, this.place);
+    this.sink.messages(run, after, this.place);
     return true;
   }
 

@@ -9,7 +9,7 @@ import type { Query } from "./reads.js";
 
 export interface HistoryPage {
   readonly channel: string;
-  /** Oldest first, with no gap. */
+  /** Oldest first, with none missing. */
   readonly messages: Message[];
   /** The limit left some of the range out. */
   readonly more: boolean;
@@ -30,6 +30,11 @@ export class Gathering {
   private span?: Span;
   private messages: Message[] = [];
   private hash?: Uint8Array;
+  /** The first and the last record that the span's pages have brought, of any kind. */
+  private first?: { id: Uint8Array };
+  private last?: Cursor;
+  /** Set once a span has been cut by a limit that counted skipped records: what it gave, and the query for the rest. */
+  private earlier?: { span: Span; messages: Message[]; rest: Query };
 
   constructor(private asked: Query) {}
 
@@ -41,20 +46,26 @@ export class Gathering {
     return this.span !== undefined && this.seq >= this.span.through;
   }
 
+  /** Its last read went well, and it has more to ask. */
+  get goesOn(): boolean {
+    return !!this.earlier && !this.span && !this.problem;
+  }
+
   private get seq(): number {
-    return this.messages.at(-1)?.seq ?? Number(this.span?.after?.seq ?? 0);
+    return this.last?.seq ?? Number(this.span?.after?.seq ?? 0);
   }
 
   /** Once pages have come, it asks for the rest of the same span. */
   query(): Query {
-    const last = this.messages.at(-1);
-    if (!last || !this.span) return this.asked;
+    const { last } = this;
+    if (!last || !this.span) return this.earlier?.rest ?? this.asked;
     return { channel: this.channel, after: cursorFrame(last), beforeSeq: this.span.through + 1n };
   }
 
   takeSpan(span: Span): void {
     const first = this.span;
-    if (this.messages.length === 0) {
+    if (this.earlier && (span.resetTo || span.epoch !== this.earlier.span.epoch)) return void this.startOver();
+    if (!this.last) {
       this.span = span;
       this.hash = undefined;
       return;
@@ -90,25 +101,48 @@ export class Gathering {
       if (message.seq <= span.through) this.messages.push(message);
     }
     this.hash = run.hashAt(run.through);
+    this.first ??= run.cursorAt(seq + 1);
+    this.last = run.cursorAt(Math.min(run.through, Number(span.through))) ?? this.last;
+    if (this.complete && span.more) this.fillLimit(span);
+  }
+
+  private fillLimit(span: Span): void {
+    const [{ asked }, messages] = [this, this.gathered()];
+    const limit = (asked.limit ?? 0n) - BigInt(messages.length);
+    if (limit <= 0n || !this.first || !this.last) return;
+    const bound = asked.newest ? { beforeId: this.first.id } : { after: cursorFrame(this.last), afterId: undefined };
+    // A reset has been told by the first span.
+    const start = span.resetTo && { after: span.resetTo, afterId: undefined };
+    const rest = { ...(this.earlier?.rest ?? asked), ...start, ...bound, limit } as Query;
+    const earlier = { span: this.earlier?.span ?? span, messages, rest };
+    this.startOver();
+    this.earlier = earlier;
+  }
+
+  private gathered(): Message[] {
+    if (!this.earlier) return this.messages;
+    return this.asked.newest
+      ? [...this.messages, ...this.earlier.messages]
+      : [...this.earlier.messages, ...this.messages];
   }
 
   /** Only once it is complete. */
   page(): HistoryPage | undefined {
     if (!this.span || !this.complete) return undefined;
-    const { headId, more, completeUntilMs, expiredThrough, resetTo } = this.span;
+    const { headId, completeUntilMs, expiredThrough, resetTo } = this.earlier?.span ?? this.span;
     return {
       channel: this.channel,
-      messages: this.messages,
-      more,
+      messages: this.gathered(),
+      more: this.span.more,
       head: headId.length > 0 ? { seq: seqAt(view(headId), 0), id: formatId(headId) } : { seq: 0 },
       completeUntil: Number(completeUntilMs),
-      expiredThrough: Number(expiredThrough),
+      expiredThrough: Math.max(Number(expiredThrough), Number(this.span.expiredThrough)),
       reset: resetTo && toCursor(resetTo),
     };
   }
 
   private startOver(): void {
-    this.span = undefined;
+    this.span = this.first = this.last = this.earlier = undefined;
     this.messages = [];
   }
 }

@@ -161,6 +161,7 @@ class Request implements Reader {
     const stragglersOnly = unsettled.every(({ problem }) => problem);
     if (stragglersOnly && this.gatherings.some(({ complete }) => complete)) this.partialAt ??= now + this.electingMs;
     this.state = "waiting";
+    if (!error && unsettled.every(({ goesOn }) => goesOn)) return;
     const problem = unsettled.find(({ problem }) => problem)?.problem;
     this.error = error ?? problem ?? new ShardlineError("unavailable", "the answer was cut short");
     // One failure is most likely an election, and the standby may be the bridge that caused it.

@@ -17,7 +17,7 @@ const TURN_MS = 100;
 const STALLED_MS = 1500;
 
 export type ChannelEvent =
-  /** The next messages, in order of `seq`, with no gap and no repeat. Deletions are among them. */
+  /** The next messages, in order of `seq`, with none missing and no repeat. Deletions are among them. */
   | { readonly kind: "messages"; readonly messages: readonly Message[] }
   /** Everything that was saved before the last (re)connection has been delivered. */
   | { readonly kind: "caught-up" }
@@ -119,10 +119,10 @@ export class Delivery implements Sink {
     this.fixed.resolve();
   }
 
-  messages(run: Run, messages: Message[], place: Place): void {
+  messages(run: Run, after: number, place: Place): void {
     if (this.backlogBytes === 0) this.movedAt = performance.now();
     this.backlogBytes += run.bytes.length;
-    const after = place.seq - messages.length;
+    const messages = run.messagesSince(after);
     const { deleted } = run;
     // First, so that a handler that is told of a deletion finds no payload in the storage.
     if (deleted.length > 0) this.interpose(() => this.archive.erase(this.channel, deleted, this.writes));
@@ -207,7 +207,8 @@ export class Delivery implements Sink {
       if (!this.open) return;
       this.inHand = { step };
       try {
-        await this.handler(event);
+        // Records that are all skipped only move the cursor.
+        if (event.kind !== "messages" || event.messages.length > 0) await this.handler(event);
       } catch (thrown) {
         this.fail(thrown);
         // What `stored` has shown must not come again.
