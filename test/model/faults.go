@@ -40,8 +40,8 @@ func (t *turn) rollBack(x int) {
 
 func (t *turn) goBack(x int, to disk) {
 	s, h, _ := t.fork(x, x)
-	// A seat stores a record before it takes the entries that were logged under it. A learner need not.
-	if change := s.lastChange(to.last); change != 0 && to.record < s.changeBefore(change) && !h.hasCopied {
+	// A host stores a record before it takes the entries that were logged under it.
+	if change := s.lastChange(to.last); change != 0 && to.record < s.changeBefore(change) {
 		return
 	}
 	format := "%[1]c GOES BACK to log %[3]v"

@@ -29,6 +29,8 @@ const (
 	learnerVotes
 	levelLearnerSkipsRollCall
 	copyOutlastsFill
+	copyHasUncommitted
+	copyLacksRecord
 
 	// oldMemory is a fault and no rule: a host goes back and nothing restarts, as when a virtual machine is resumed.
 	oldMemory

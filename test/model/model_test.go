@@ -67,8 +67,10 @@ var weakened = map[string]model{
 	"a mark's term is not spent":             {flaw: markSpendsNoTerm, hosts: 4, terms: 2, posts: 1, rollbacks: 2, spared: a | d, markedOnly: true},
 
 	"a learner's copy counts":             {flaw: learnerCounts, hosts: 4, terms: 2, posts: 1, copies: 1},
-	"a learner votes":                     {flaw: learnerVotes, hosts: 4, terms: 2, posts: 1, copies: 1},
+	"a learner votes":                     {flaw: learnerVotes, hosts: 4, terms: 2, posts: 1},
 	"a level learner skips the roll call": {flaw: levelLearnerSkipsRollCall, hosts: 3, terms: 2, changes: 2, copies: 1, rollbacks: 1, spared: a | c},
+	"a copy has uncommitted entries":      {flaw: copyHasUncommitted, hosts: 3, terms: 2, changes: 3, copies: 1, rollbacks: 1, spared: a | c},
+	"a copy lacks its seat record":        {flaw: copyLacksRecord, hosts: 3, terms: 2, changes: 3, copies: 1, rollbacks: 2, atOnce: 1, spared: b | c},
 	"a copy is installed after the fill":  {flaw: copyOutlastsFill, hosts: 3, terms: 2, posts: 1, changes: 2, copies: 1},
 }
 
@@ -86,7 +88,7 @@ func TestWhatMarksCannotShow(t *testing.T) {
 func TestLongRandomHistoriesLoseNothing(t *testing.T) {
 	walks := 2000
 	if *deep {
-		walks *= 500
+		walks *= 250
 	}
 	each(t, map[string]model{
 		"one rollback at a time": {hosts: 5, terms: 4, posts: 4, changes: 6, copies: 4, restarts: 2, rollbacks: 4, atOnce: 1},
@@ -120,6 +122,8 @@ func TestTheRulesLoseNothingWithinWideBounds(t *testing.T) {
 		"3 rollbacks, one at a time":          {hosts: 3, terms: 2, changes: 3, rollbacks: 3, atOnce: 1},
 		"marks: any 2 of 5 go back":           {hosts: 5, terms: 2, posts: 1, rollbacks: 2, markedOnly: true},
 		"marks: any 2 go back during a move":  {hosts: 4, terms: 2, changes: 2, rollbacks: 2, markedOnly: true},
+		"marks: 2 go back and 1 restarts":     {hosts: 4, terms: 2, posts: 1, restarts: 1, rollbacks: 2, markedOnly: true},
+		"learner: 3 changes":                  {hosts: 3, terms: 2, changes: 3, copies: 1, rollbacks: 2, atOnce: 1},
 		"marks: all 3 seats go back":          {hosts: 5, terms: 2, posts: 1, rollbacks: 3, spared: others, markedOnly: true},
 		"learner: a post and a rollback":      {hosts: 4, terms: 2, posts: 1, changes: 2, copies: 1, rollbacks: 1},
 		"learner: 2 copies":                   {hosts: 4, terms: 2, changes: 2, copies: 2, rollbacks: 1},

@@ -8,7 +8,7 @@ func (h *host) follow(term uint8) {
 // vote also has a seat stand, in any later term. Until its first vote a candidate could only block others.
 func (t *turn) vote(x, y int) {
 	c, v := &t.from.hosts[x], &t.from.hosts[y]
-	heard := t.talks(x, y) || t.flaw == learnerVotes && v.phase == seatless && v.hasCopied
+	heard := t.talks(x, y) || t.flaw == learnerVotes && v.phase == seatless
 	if c.phase != cleared || c.last < max(v.last, v.floor) || !heard {
 		return
 	}

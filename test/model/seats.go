@@ -57,32 +57,39 @@ func (t *turn) adopt(s *state, x int, record entry) {
 	if !stayed || h.phase == calling {
 		t.beginRollCall(s, x)
 	}
-	skips := t.flaw == newcomerSkipsRollCall || t.flaw == levelLearnerSkipsRollCall && h.hasCopied && h.last >= record
+	skips := t.flaw == newcomerSkipsRollCall || t.flaw == levelLearnerSkipsRollCall && h.last >= record
 	if !stayed && h.phase == calling && skips {
 		h.phase = cleared
 	}
 }
 
-// copyToLearner is the newcomer that copies first. Nothing is asked of the copy: it may come from any cleared seat,
-// stop anywhere, have entries that never commit, and replace a longer log. The rules are that it counts for nothing,
-// that the learner's term covers it, and that none is installed once the learner has its seat.
+// copyToLearner is the newcomer that copies first. A copy may come from any cleared seat, be stale, and replace a longer log.
+// It has only committed entries and their seat record, counts for nothing, and is not installed once the learner has its seat.
 func (t *turn) copyToLearner(x, y int) {
 	source, learner := &t.from.hosts[x], &t.from.hosts[y]
 	takes := learner.phase == seatless || t.flaw == copyOutlastsFill && t.from.kinds[learner.record] == fill+kind(y)
 	if t.from.copies >= t.copies || source.phase != cleared || !takes {
 		return
 	}
-	for e := source.last; ; e = t.from.parent(e) {
-		s, source, learner := t.fork(x, y)
-		s.copies++
-		s.replaceLog(learner, e)
-		learner.term, learner.office, learner.hasCopied = max(learner.term, e.term()), office{}, true
-		if t.flaw == learnerCounts && source.role == leader {
-			source.count(y, e)
-		}
-		t.yield(s, step{"%[2]c copies %[1]c's log through %[3]v", x, y, e}, safe)
-		if e == 0 {
-			return
+	for e := range source.last + 1 {
+		committed := t.from.holds(t.from.acked, e)
+		if t.from.holds(source.last, e) && (committed || t.flaw == copyHasUncommitted || t.flaw == learnerCounts) {
+			t.install(x, y, e)
 		}
 	}
+}
+
+func (t *turn) install(x, y int, log entry) {
+	s, source, learner := t.fork(x, y)
+	s.copies++
+	s.replaceLog(learner, log)
+	learner.term, learner.office = max(learner.term, log.term()), office{}
+	if t.flaw == learnerCounts && source.role == leader {
+		source.count(y, log)
+	}
+	// A learner that had its own later vacate, and not that record, could be elected and count itself for that entry.
+	if record := s.lastChange(log); t.flaw != copyLacksRecord && s.holds(s.acked, record) {
+		t.adopt(s, y, record)
+	}
+	t.yield(s, step{"%[2]c copies %[1]c's log through %[3]v", x, y, log}, safe)
 }

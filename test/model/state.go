@@ -97,8 +97,7 @@ type host struct {
 	// The rest is the checker's. overwritten is a tail that an old copy of the disk may still have.
 	overwritten entry
 	// behind is set from a rollback until the host is cleared.
-	behind    bool
-	hasCopied bool
+	behind bool
 }
 
 // A state's fields are all one byte wide, so that it has no padding and can be hashed as it lies.
