@@ -169,12 +169,14 @@ func (h *home) Transmit(m replica.Message) {
 	})
 }
 
-func (h *home) Offer(offer replica.Message, im seat.Image) {
+func (h *home) Offer(offer replica.Transfer) {
 	// A snapshot has a link of its own, and the seats first compare what they hold.
 	p, roundTrip := h.process, h.bridge.world.RoundTrip
 	h.Soon(3*roundTrip, func() {
-		h.tell(offer.To, func(other *seat.Process, from int) { other.Install(from, offer.Envelope, im) })
-		h.Soon(2*roundTrip+2*fsyncTime, func() { p.Core.SnapshotEnded(offer.To) })
+		if im, running := p.Snapshot(offer); running {
+			h.tell(offer.To, func(other *seat.Process, from int) { other.Install(from, offer.Envelope, im) })
+		}
+		h.Soon(2*roundTrip+2*fsyncTime, func() { p.EndTransfer(offer) })
 	})
 }
 

@@ -48,6 +48,8 @@ type seat struct {
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
+	// sending cancels the transfers that are under way, by their IDs.
+	sending map[uint64]context.CancelFunc
 	// asking is set while another bridge is asked about its copy.
 	asking bool
 	// disarmPulses is nil unless the seat led at its last tick.
@@ -102,6 +104,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
 		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
+		sending: map[uint64]context.CancelFunc{},
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
@@ -260,11 +263,7 @@ func (s *seat) perform(out replica.Output) {
 	for _, loss := range out.Losses {
 		s.logger.Info("lost the leader", "leader", s.status().Leader, "term", loss.Term, "reason", loss.Reason)
 	}
-	for _, offer := range out.Snapshots {
-		if _, ok := s.enter(); ok {
-			go s.sendSnapshot(s.netmap.Seated(s.shard)[offer.To], s.layout.Epoch, offer)
-		}
-	}
+	s.followTransfers(out)
 }
 
 func (s *seat) frame(e *savepb.Envelope) wire.Group {

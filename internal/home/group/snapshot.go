@@ -115,22 +115,54 @@ func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, e
 	return manifest, nil
 }
 
-func (s *seat) sendSnapshot(to *netmap.Bridge, epoch uint32, offer replica.Message) {
-	defer s.users.Done()
-	defer s.do(func() { s.core.SnapshotEnded(offer.To) })
+// followTransfers belongs to the loop.
+func (s *seat) followTransfers(out replica.Output) {
+	for _, t := range out.Transfers {
+		_, running := s.enter()
+		if !running {
+			return
+		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.sending[t.ID] = cancel
+		to, epoch := s.netmap.Seated(s.shard)[t.To], s.layout.Epoch
+		go func() {
+			defer s.users.Done()
+			defer cancel()
+			s.sendSnapshot(ctx, to, epoch, t)
+			s.do(func() {
+				delete(s.sending, t.ID)
+				s.core.TransferEnded(t.ID)
+			})
+		}()
+	}
+	for _, id := range out.Cancelled {
+		if cancel := s.sending[id]; cancel != nil {
+			cancel()
+		}
+	}
+}
+
+func (s *seat) sendSnapshot(ctx context.Context, to *netmap.Bridge, epoch uint32, offer replica.Transfer) {
 	if s.doubt.Load() != "" {
 		return
 	}
 	began := time.Now()
-	if err := s.consult(to, func(t transfer) error { return t.offer(epoch, offer.Envelope) }); err != nil {
+	err := s.consult(to, func(t transfer) error {
+		defer context.AfterFunc(ctx, t.link.Close)()
+		return t.offer(epoch, offer)
+	})
+	if err != nil && ctx.Err() != nil {
+		s.logger.Info("snapshot cancelled", "to", to.Name)
+		return
+	} else if err != nil {
 		s.logger.Warn("snapshot failed", "to", to.Name, "error", err)
 		return
 	}
 	s.logger.Info("sent a snapshot", "to", to.Name, "took", time.Since(began))
 }
 
-func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
-	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Offer{Offer: offer}}); err != nil {
+func (t transfer) offer(epoch uint32, offer replica.Transfer) error {
+	if err := t.send(&savepb.Packet{Kind: &savepb.Packet_Offer{Offer: offer.Envelope}}); err != nil {
 		return err
 	}
 	theirs, err := t.readTurn(nil)
@@ -148,7 +180,7 @@ func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
 		took = time.Since(began)
 	}
 	if err == nil {
-		err = t.finish(epoch, refill)
+		err = t.finish(epoch, offer, refill)
 	}
 	if err == nil {
 		_, err = t.readTurn(nil)
@@ -156,7 +188,7 @@ func (t transfer) offer(epoch uint32, offer *savepb.Envelope) error {
 	return err
 }
 
-func (t transfer) finish(epoch uint32, refill *store.Refill) error {
+func (t transfer) finish(epoch uint32, offer replica.Transfer, refill *store.Refill) error {
 	view, err := t.disk.View()
 	if err != nil {
 		return err
@@ -166,6 +198,9 @@ func (t transfer) finish(epoch uint32, refill *store.Refill) error {
 		return errors.New("the shard's epoch has changed")
 	} else if t.doubt.Load() != "" {
 		return errors.New("this seat's data is in doubt")
+	}
+	if !t.ask(func(int) bool { return t.core.MayFinish(offer) }) {
+		return errors.New("the leader or the seats have changed")
 	}
 	marks, err := refill.Finish(view)
 	if err != nil {

@@ -19,7 +19,6 @@ type peer struct {
 	last    *savepb.Envelope
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady                     int
-	snapshotting               bool
 	offerAt                    int
 	appended, probed, answered appended
 	chase                      chase

@@ -49,8 +49,9 @@ type Output struct {
 	Writes []*Write
 	// Applies are done in order, each reported by Applied. They need not be synced.
 	Applies []Apply
-	// Snapshots are offers to be streamed, each reported by SnapshotEnded.
-	Snapshots []Message
+	// Transfers are to be streamed, each reported by TransferEnded. Cancelled then has the IDs of those to break off.
+	Transfers []Transfer
+	Cancelled []uint64
 	// Losses are for the operator's log.
 	Losses []Loss
 }
@@ -114,6 +115,8 @@ type Replica struct {
 	copies   copies
 	evidence evidence
 	sender   sender
+
+	transfers transfers
 }
 
 // New starts a seat, which is suspect until its roll call clears it.
@@ -156,8 +159,9 @@ func (r *Replica) connectParts() {
 	r.sender = sender{
 		clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft,
 		members: &r.members, evidence: &r.evidence, health: &r.health, roll: &r.roll, strain: &r.strain,
-		out: &r.out,
+		transfers: &r.transfers, out: &r.out,
 	}
+	r.transfers = transfers{peers: &r.peers, raft: &r.raft, members: &r.members, out: &r.out}
 }
 
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
@@ -196,6 +200,7 @@ func (r *Replica) Take() Output {
 	r.drain()
 	r.reads.ask()
 	r.drain()
+	r.transfers.cancelStale()
 	out := r.out
 	r.out = Output{}
 	return out

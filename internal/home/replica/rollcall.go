@@ -144,7 +144,7 @@ func (rc *rollCall) answerCall(from int, boot uint64, call *savepb.Call) {
 			rc.sender.send(from, boot, &savepb.Envelope{Kind: &savepb.Envelope_Challenge{Challenge: p.nonce}})
 			return
 		}
-		*p = peer{boot: boot, called: true, nonce: rc.config.nonce(), heardAt: rc.pace.ticks, snapshotting: p.snapshotting}
+		*p = peer{boot: boot, called: true, nonce: rc.config.nonce(), heardAt: rc.pace.ticks}
 		if rc.raft.leads() && rc.countsOnMore(from, call) {
 			rc.vote.resign(FollowerLost)
 		}

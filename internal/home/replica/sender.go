@@ -13,17 +13,18 @@ import (
 
 // sender puts what a seat has to say in envelopes, and leaves out what would be wasted.
 type sender struct {
-	clock    *clock
-	pace     *pace
-	disk     *disk
-	peers    *peers
-	raft     *consensus
-	members  *membership
-	evidence *evidence
-	health   *health
-	roll     *rollCall
-	strain   *strain
-	out      *Output
+	clock     *clock
+	pace      *pace
+	disk      *disk
+	peers     *peers
+	raft      *consensus
+	members   *membership
+	evidence  *evidence
+	health    *health
+	roll      *rollCall
+	strain    *strain
+	transfers *transfers
+	out       *Output
 }
 
 func (s *sender) address(to int, boot uint64, e *savepb.Envelope) Message {
@@ -95,10 +96,10 @@ func (s *sender) sendRaft(m *raftpb.Message) {
 		}
 	case p.boot == 0 || full && (s.pace.ticks < p.offerAt || !s.needsToCommit(to, 0)):
 		s.raft.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-	case !p.snapshotting:
+	case !s.transfers.runsTo(to):
 		// If one is under way, its end frees Raft to ask again.
-		p.snapshotting, p.offerAt = true, s.pace.ticks+fullOfferTicks
-		s.out.Snapshots = append(s.out.Snapshots, s.address(to, p.boot, e))
+		p.offerAt = s.pace.ticks + fullOfferTicks
+		s.transfers.begin(s.address(to, p.boot, e), m.GetTerm())
 	}
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -20,19 +19,14 @@ func (r *Replica) InstallSnapshot(from int, offer *savepb.Envelope, manifest *sa
 		return false
 	}
 	m := r.open(from, offer)
+	if manifest.Progress.Term > m.GetTerm() {
+		// This seat would have a log of a term that it is not in. MayFinish is the sender's guard.
+		return false
+	}
 	m.Snapshot = describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
 	m.Snapshot.Data = savepb.Encode(manifest)
 	_ = r.raft.node.Step(m)
 	r.drain()
 	r.disk.afterWrites(installed)
 	return true
-}
-
-// SnapshotEnded reports that a transfer to a seat is over, whatever came of it. Raft then probes
-// that seat's log, and asks for another if it must.
-func (r *Replica) SnapshotEnded(to int) {
-	r.peers.of[to].snapshotting = false
-	if r.raft.node != nil {
-		r.raft.node.ReportSnapshot(raftID(to), raft.SnapshotFailure)
-	}
 }

@@ -187,14 +187,18 @@ func (b *bridge) Transmit(m replica.Message) {
 	b.transmit(b, b.withKey(b.layout.Keys[m.To]), m.Envelope)
 }
 
-func (b *bridge) Offer(offer replica.Message, im seat.Image) {
+func (b *bridge) Offer(offer replica.Transfer) {
 	p, to := b.process, b.withKey(b.layout.Keys[offer.To])
 	b.snapshots++
-	took := 4*b.latency() + b.upTo(200*ms)
-	if !b.blocked[b.number][to.number] && !b.chance(b.loss) {
-		to.Soon(took, func() { to.from(b, func(seat int) { to.process.Install(seat, offer.Envelope, im) }) })
-	}
-	b.Soon(took+b.latency(), func() { p.Core.SnapshotEnded(offer.To) })
+	took := b.transferTime + 3*b.latency() + b.upTo(200*ms)
+	arrives := !b.blocked[b.number][to.number] && !b.chance(b.loss)
+	b.Soon(took, func() {
+		lastLeg := b.latency()
+		if im, running := p.Snapshot(offer); running && arrives {
+			to.Soon(lastLeg, func() { to.from(b, func(seat int) { to.process.Install(seat, offer.Envelope, im) }) })
+		}
+		b.Soon(lastLeg+b.latency(), func() { p.EndTransfer(offer) })
+	})
 }
 
 func (b *bridge) Applied(job replica.Apply, changes *apply.Changes) {
@@ -205,6 +209,9 @@ func (b *bridge) Applied(job replica.Apply, changes *apply.Changes) {
 func (b *bridge) Rebuilt(rebuild *replica.Rebuild, before, after seat.Image) {
 	if !rebuild.Found && rebuild.Manifest != nil {
 		b.checkPrefix(before, after)
+	}
+	if after.Hard.BaseTerm > after.Hard.Term {
+		broken("%v has a log of term %d, and is in term %d", b, after.Hard.BaseTerm, after.Hard.Term)
 	}
 }
 

@@ -27,6 +27,8 @@ type weather struct {
 	// loss, echo and straggle are the chances that a message is lost, doubled, or seconds late.
 	loss, echo, straggle float64
 	keepBytes            int
+	// transferTime is added to each snapshot's.
+	transferTime time.Duration
 }
 
 var fair = weather{delay: ms, jitter: ms / 2, sync: ms, keepBytes: 1 << 20}

@@ -36,9 +36,9 @@ type Machine interface {
 	Soon(delay time.Duration, event func())
 	TimeFor(Job) time.Duration
 	Audience(channel string) (peers int, known bool)
-	// Transmit sends an envelope. Offer sends a snapshot, for Install, and must see to SnapshotEnded.
+	// Transmit sends an envelope. Offer takes a while, passes what Snapshot then returns to Install, and calls EndTransfer.
 	Transmit(replica.Message)
-	Offer(replica.Message, Image)
+	Offer(replica.Transfer)
 	// The rest tell what has been done to the disk. Written follows a sync.
 	Applied(replica.Apply, *apply.Changes)
 	Rebuilt(rebuild *replica.Rebuild, before, after Image)
@@ -54,6 +54,8 @@ type Process struct {
 	// Refusing makes it short of disk, and Budget overloaded.
 	Refusing bool
 	Budget   int
+	// Sending has the IDs of the transfers that are under way.
+	Sending map[uint64]bool
 
 	machine Machine
 	shard   uint32
@@ -84,6 +86,7 @@ func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process
 func New(machine Machine, shard uint32, disk *Disk, config replica.Config, layout replica.Layout) *Process {
 	config.Logger = silent
 	p := &Process{Core: replica.New(config, layout, disk.saved()), Seat: config.Seat, machine: machine, shard: shard, disk: disk}
+	p.Sending = map[uint64]bool{}
 	p.started, _ = machine.Clocks()
 	p.Desk = admit.NewDesk(deskLog{p.Core, p}, disk, machine.Audience)
 	return p
@@ -113,8 +116,12 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	for _, m := range out.Messages {
 		p.machine.Transmit(m)
 	}
-	for _, offer := range out.Snapshots {
-		p.machine.Offer(offer, p.disk.Now())
+	for _, transfer := range out.Transfers {
+		p.Sending[transfer.ID] = true
+		p.machine.Offer(transfer)
+	}
+	for _, id := range out.Cancelled {
+		delete(p.Sending, id)
 	}
 	for _, reply := range p.Desk.Replies() {
 		reply.Done(reply.Ack)
@@ -131,6 +138,17 @@ func (p *Process) Turn(event func()) []replica.Loss {
 
 // Read calls done once a quorum has confirmed that the seat is current. It is for an event.
 func (p *Process) Read(done func()) { p.reads = append(p.reads, read{p.Core.Confirm(), done}) }
+
+// Snapshot returns the state at a transfer's end, which is when the product reads it, unless the transfer was cancelled.
+func (p *Process) Snapshot(transfer replica.Transfer) (_ Image, running bool) {
+	return p.disk.Now(), p.Sending[transfer.ID] && p.Core.MayFinish(transfer)
+}
+
+// EndTransfer is for an event.
+func (p *Process) EndTransfer(transfer replica.Transfer) {
+	delete(p.Sending, transfer.ID)
+	p.Core.TransferEnded(transfer.ID)
+}
 
 // Install takes a whole snapshot. The manifest's one mark says which it is. It is for an event.
 func (p *Process) Install(from int, offer *savepb.Envelope, im Image) {
