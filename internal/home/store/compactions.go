@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,53 +11,85 @@ import (
 // restTime is how long no compaction begins after one has failed.
 const restTime = 5 * time.Second
 
-// compactions lets none begin until the database is open. Pebble flushes what it has replayed, and would
-// then also wait for the compaction that this sets off, which can rewrite hundreds of megabytes.
+// compactions is the store's pebble.CompactionScheduler. It lets none begin until the database is open. Pebble flushes what it
+// has replayed, and would then also wait for the compaction that this sets off, which can rewrite hundreds of megabytes.
 type compactions struct {
-	pebble.CompactionScheduler
+	db      pebble.DBForCompaction
 	allowed atomic.Bool
+	running atomic.Int32
+	// limit is how many Pebble wanted at once when it last said so.
+	limit atomic.Int32
+
+	// granting is held for the calls that take Pebble's lock, and guards closed.
+	granting sync.Mutex
+	closed   bool
 }
 
-// newCompactions wraps the only scheduler that Pebble exports. It lacks the default's timer, so it looks for
-// work only when a flush or a compaction ends, or one is asked for.
-func newCompactions() *compactions {
-	return &compactions{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+func (c *compactions) Register(_ int, db pebble.DBForCompaction) { c.db = db }
+
+func (c *compactions) Unregister() {
+	c.granting.Lock()
+	defer c.granting.Unlock()
+	c.closed = true
 }
 
+// TrySchedule runs under Pebble's lock.
 func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	if !c.allowed.Load() {
+	if !c.hasRoom() {
 		return false, nil
 	}
-	return c.CompactionScheduler.TrySchedule()
+	c.running.Add(1)
+	return true, grant{c}
 }
 
-// allow starts the compaction that waits, by handing a grant back unused.
+// UpdateGetAllowedWithoutPermission may run under Pebble's lock too.
+func (c *compactions) UpdateGetAllowedWithoutPermission() {
+	limit := int32(c.db.GetAllowedWithoutPermission())
+	before := c.limit.Swap(limit)
+	if limit > before {
+		go c.startWaiting()
+	}
+}
+
+func (c *compactions) hasRoom() bool {
+	return c.allowed.Load() && int(c.running.Load()) < c.db.GetAllowedWithoutPermission()
+}
+
+func (c *compactions) startWaiting() {
+	c.granting.Lock()
+	defer c.granting.Unlock()
+	for !c.closed && c.hasRoom() {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting {
+			return
+		}
+		started := c.db.Schedule(grant{c})
+		if !started {
+			return
+		}
+		c.running.Add(1)
+	}
+}
+
 func (c *compactions) allow() {
 	c.allowed.Store(true)
-	if granted, grant := c.TrySchedule(); granted {
-		grant.Done()
-	}
+	c.startWaiting()
 }
 
 func (c *compactions) rest() {
-	if c.allowed.Swap(false) {
+	wasAllowed := c.allowed.Swap(false)
+	if wasAllowed {
 		time.AfterFunc(restTime, c.allow)
 	}
 }
 
-func (c *compactions) Register(goroutines int, db pebble.DBForCompaction) {
-	c.CompactionScheduler.Register(goroutines, heldBack{db, &c.allowed})
-}
+// grant lets one compaction run.
+type grant struct{ by *compactions }
 
-// heldBack keeps the end of one compaction from starting the next while none is allowed.
-type heldBack struct {
-	pebble.DBForCompaction
-	allowed *atomic.Bool
-}
+func (grant) Started()                                          {}
+func (grant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (grant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 
-func (h heldBack) GetWaitingCompaction() (bool, pebble.WaitingCompaction) {
-	if !h.allowed.Load() {
-		return false, pebble.WaitingCompaction{}
-	}
-	return h.DBForCompaction.GetWaitingCompaction()
+func (g grant) Done() {
+	g.by.running.Add(-1)
+	g.by.startWaiting()
 }

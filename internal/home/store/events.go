@@ -40,7 +40,7 @@ var (
 func newEvents(logger *slog.Logger) *events {
 	return &events{
 		logger: logger, damage: make(chan error, 1), dead: make(chan struct{}),
-		compactions: newCompactions(), complaints: rate.Sometimes{Interval: time.Second},
+		compactions: new(compactions), complaints: rate.Sometimes{Interval: time.Second},
 	}
 }
 
