@@ -77,7 +77,7 @@ func (c stalled) logOnly(send *wire.Send) {
 	disk, saved, err := opened.Load(0)
 	must(0, err)
 	last := saved.Entries[len(saved.Entries)-1]
-	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(send)}}
+	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(send.Content)}}
 	entry := &raftpb.Entry{Term: last.Term, Index: new(last.GetIndex() + 1), Data: savepb.Encode(batch)}
 	must(0, disk.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}, Sync: true}}))
 }
@@ -184,7 +184,7 @@ func TestAForceGetsPastAnEntryThatWaitsForAMending(t *testing.T) {
 	c.start(c.survivor)
 	deletion := newSend("bees", "deletion", c.ids["bees"][4][:])
 	deletion.Content.Kind = wire.Kind_KIND_DELETION
-	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(deletion)}}
+	batch := &savepb.Batch{Stamp: uint64(chain.StampAt(time.Now())), Sends: [][]byte{savepb.Encode(deletion.Content)}}
 	seat := c.survivor.host.Load().seat(0)
 	view := must(seat.disk.View())
 	entry := &raftpb.Entry{Term: new(view.Progress.Term), Index: new(view.Progress.Index + 1), Data: savepb.Encode(batch)}
