@@ -113,14 +113,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 			l.Send(wire.Report(report))
 			return err
 		case *wire.Frame_Erase:
-			if !b.bans.inStep.Load() {
-				l.Send(&wire.Erased{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s has not reached a quorum yet", b.name).WithRetry(startingWait)})
-				return nil
-			}
-			if !b.inForce(rights).MayErase(b.guestClock().UnixMilli()) {
-				return wire.Problemf(wire.Code_CODE_DENIED, "erasing a user needs an operator's grant that moderates every channel")
-			}
-			l.Send(b.host.Erase(b.hub.Context(), rights.User, kind.Erase))
+			return b.erase(l, rights, kind.Erase)
 		}
 		return nil
 	})

@@ -191,7 +191,11 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	wantTexts("secret, kept")
 	c.Bridges[2].Kill()
 	cluster.Eventually(t, func() error {
-		return containing(networkIn(t, c.Dir, "check", "--wait", "0s").Stdout, "erased users again")
+		networkIn(t, c.Dir, "check", "--wait", "0s")
+		if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"club"}}); history[0].Text != nil {
+			return errors.New("the erased user's post is still served")
+		}
+		return nil
 	})
 	wantTexts("kept")
 	c.Bridges[2].Start()
@@ -203,6 +207,60 @@ func TestARestoreErasesAgainWhatWasErasedSinceItsBackup(t *testing.T) {
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
 	restore()
 	wantTexts("kept, later")
+}
+
+// Only a bridge without a seat is left with the deletions.
+func TestARestoreOfEverySeatBringsNoDeletedTextBack(t *testing.T) {
+	t.Parallel()
+	c, backup := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 4, Peers: 1}), filepath.Join(t.TempDir(), "backup")
+	seats := slices.DeleteFunc(slices.Clone(c.Bridges), func(b *cluster.Node) bool { return !c.Map().HasSeat(b.Name, 0) })
+	survivor, ada := seats[0], c.Open(c.Options("ada"))
+	restore := func() {
+		awaitMerges(t, c)
+		for _, bridge := range seats {
+			bridge.Kill()
+			bridge.Wipe()
+		}
+		must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+		eachNode(seats, (*cluster.Node).Launch)
+		awaitStall(t, c, "an operator")
+		c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+		c.AwaitHealthy()
+	}
+	wantTexts := func(want string) {
+		t.Helper()
+		history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"club"}})
+		if got := outline(slices.DeleteFunc(history, func(m httpapi.Message) bool { return m.Text == nil })); got != want {
+			t.Errorf("the texts are %q, not %q", got, want)
+		}
+	}
+	cluster.Must(ada.Send(patient(t), "club", []byte("secret")))
+	sendSurely(t, c.Peers[0], "club", "first", "kept")
+	regretted := sendSurely(t, c.Peers[0], "club", "second", "regretted").ID
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+	must(apiclient.Retry(patient(t), func() error { return c.Peers[0].Client.Delete(patient(t), "club", regretted) }))
+	c.Operate("erase", "ada", "--yes")
+	restore()
+	wantTexts("kept")
+
+	// What the user posts after the order outlasts the next restore.
+	cluster.Must(c.Open(c.Options("ada")).Send(patient(t), "club", []byte("later")))
+	backup += "-2"
+	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
+	restore()
+	wantTexts("kept, later")
+}
+
+// awaitMerges waits until every bridge's disk has the deletion that erase has saved last, under its user's name.
+func awaitMerges(t *testing.T, c *cluster.Cluster) {
+	for _, bridge := range c.Bridges {
+		cluster.Eventually(t, func() error {
+			if absentFrom(filepath.Join(bridge.Dir, "db"), "operator") == nil {
+				return errors.New(bridge.Name + " lacks a tombstone")
+			}
+			return nil
+		})
+	}
 }
 
 const regrettedPost = "a-post-that-is-regretted"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 func eraseCommand() *cobra.Command {
@@ -32,13 +33,10 @@ func eraseCommand() *cobra.Command {
 	})
 }
 
-func repeatErasures(ctx context.Context, network *operate.Network, survey operate.Survey) error {
-	deleted, err := network.RepeatErasures(ctx, survey)
-	if deleted > 0 {
-		say(fmt.Sprintf("deleted %d messages of erased users again", deleted))
-	}
-	if err != nil {
-		return fmt.Errorf("a force may have brought back messages of erased users, which `shardline network check` deletes again once the shards run: %w", err)
+// giveErasures has the bridge that to names for each shard delete what a force brings back of the users who were erased from this folder.
+func giveErasures(ctx context.Context, network *operate.Network, m *netmap.Map, to func(shard uint32) string) error {
+	if err := network.GiveErasures(ctx, m, to); err != nil {
+		return fmt.Errorf("a force may bring back messages of erased users, until `shardline network check` has passed: %w", err)
 	}
 	return nil
 }

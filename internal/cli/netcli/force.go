@@ -63,15 +63,25 @@ func forceCommand() *cobra.Command {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
 		repeatRevocations(cmd.Context(), network, draft, shards)
+		if err := giveErasures(cmd.Context(), network, draft, survivorsOf(draft, shards)); err != nil {
+			warn([]string{err.Error()})
+		}
 		if err := network.Impose(cmd.Context(), edit, say); err != nil {
 			return err
 		}
 		say("each forced shard goes on once all three of its bridges run with this map")
-		if err := repeatErasures(cmd.Context(), network, nil); err != nil {
-			warn([]string{err.Error()})
-		}
 		return nil
 	})
+}
+
+// survivorsOf names the survivor of each forced shard, and nobody for any other.
+func survivorsOf(draft *netmap.Map, forced []uint32) func(shard uint32) string {
+	return func(shard uint32) string {
+		if !slices.Contains(forced, shard) {
+			return ""
+		}
+		return draft.Shards[shard].Survivor
+	}
 }
 
 // repeatRevocations comes before the force, since no shard goes on without its survivor.

@@ -163,10 +163,8 @@ func checkCommand() *cobra.Command {
 		}
 		warn(survey.Warnings(network.Map))
 		faults := survey.Faults(network.Map)
-		// An upgrade goes on only after a check has passed.
-		if err := repeatErasures(cmd.Context(), network, survey); errors.Is(err, operate.ErrOlderLeader) {
-			warn([]string{err.Error()})
-		} else if err != nil {
+		leaderOf := func(shard uint32) string { return survey.Leader(network.Map, shard) }
+		if err := giveErasures(cmd.Context(), network, network.Map, leaderOf); err != nil {
 			faults = append(faults, err.Error())
 		}
 		if len(faults) > 0 {

@@ -3,13 +3,16 @@ package operate
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/keyfile"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -22,14 +25,11 @@ const (
 	// erasePatience without progress gives a shard up. It outlasts an election and any retry hint.
 	erasePatience = 30 * time.Second
 	eraseRetry    = 100 * time.Millisecond
-	// Each order looks through the whole shard, so it names as many users as fit a frame.
-	usersAnOrder = 10_000
+	// erasuresAnOrder fit a frame.
+	erasuresAnOrder = 5000
 )
 
-// ErrOlderLeader means that erasures cannot be repeated yet.
-var ErrOlderLeader = errors.New("this leader runs a release before 0.5.0, and must be upgraded first")
-
-// eraser deletes users' messages, and notes in the folder what it has done.
+// eraser gives bridges orders to erase.
 type eraser struct {
 	*Network
 	grant    string
@@ -47,91 +47,70 @@ func (n *Network) Erase(ctx context.Context, user string) (deleted uint64, err e
 	if _, err := n.Survey(ctx, ""); err != nil {
 		return 0, err
 	}
-	orders := make([][]*wire.Erase, len(n.Map.Shards))
-	for shard := range orders {
-		orders[shard] = []*wire.Erase{{User: user, Shard: uint32(shard)}}
-	}
-	if deleted, err = n.carryOut(ctx, orders); err != nil {
-		return deleted, err
-	}
-	// A force that came meanwhile found no note of this order. Any later one does.
-	if _, err := n.Survey(ctx, ""); err != nil {
-		return deleted, err
-	}
-	again, err := n.repeat(ctx, func(e erasure) bool { return e.User == user })
-	return deleted + again, err
+	return n.eraseEverywhere(ctx, user)
 }
 
-// RepeatErasures deletes again what a force has brought back of the users who were erased from this folder.
-// Given a survey, it leaves out the shards that have no leader.
-func (n *Network) RepeatErasures(ctx context.Context, survey Survey) (deleted uint64, err error) {
-	return n.repeat(ctx, func(e erasure) bool { return survey == nil || survey.Leader(n.Map, e.Shard) != "" })
-}
-
-func (n *Network) repeat(ctx context.Context, chosen func(erasure) bool) (deleted uint64, err error) {
-	erasures, err := n.readErasures()
-	due := map[uint32][]*wire.Erasure{}
-	for _, e := range erasures {
-		if e.due(n.Map) && chosen(e) {
-			due[e.Shard] = append(due[e.Shard], &wire.Erasure{User: e.User, ThroughMs: e.ThroughMs})
-		}
-	}
-	if err != nil || len(due) == 0 {
-		return 0, err
-	}
-	orders := make([][]*wire.Erase, len(n.Map.Shards))
-	for shard, all := range due {
-		for some := range slices.Chunk(all, usersAnOrder) {
-			orders[shard] = append(orders[shard], &wire.Erase{Shard: shard, Again: some})
-		}
-	}
-	return n.carryOut(ctx, orders)
-}
-
-// carryOut takes each shard's orders.
-func (n *Network) carryOut(ctx context.Context, orders [][]*wire.Erase) (deleted uint64, err error) {
+func (n *Network) newEraser() (e *eraser, err error) {
 	guest, e := identity.Generate(), &eraser{Network: n}
 	rights := access.Grant{Identity: identity.Of(guest), Operator: true, Moderate: access.Everything()}
 	if e.grant, err = n.Grant("operator", rights, 24*time.Hour); err != nil {
+		return nil, err
+	}
+	e.endpoint, err = link.NewEndpoint(guest, nil)
+	return e, err
+}
+
+// eraseEverywhere notes in the folder what it has done.
+func (n *Network) eraseEverywhere(ctx context.Context, user string) (deleted uint64, err error) {
+	e, err := n.newEraser()
+	if err != nil {
 		return 0, err
 	}
-	if e.endpoint, err = link.NewEndpoint(guest, nil); err != nil {
-		return 0, err
-	}
-	failures, done := make([]error, len(orders)), make([][]erasure, len(orders))
+	failures, done := make([]error, len(n.Map.Shards)), make([][]erasure, len(n.Map.Shards))
 	var shards sync.WaitGroup
-	for shard, own := range orders {
+	for shard := range uint32(len(n.Map.Shards)) {
 		shards.Go(func() {
-			for _, order := range own {
-				var last *wire.Erasure
-				if last, failures[shard] = e.eraseIn(ctx, order); failures[shard] != nil {
-					return
-				}
-				if last == nil {
-					// A bridge of release 0.4.0 does not say.
-					last = &wire.Erasure{User: order.User, Epoch: n.Map.Shards[shard].Epoch, ThroughMs: time.Now().UnixMilli()}
-				}
-				users := order.Again
-				if users == nil {
-					users = []*wire.Erasure{last}
-				}
-				for _, one := range users {
-					done[shard] = append(done[shard], erasure{User: one.User, Shard: order.Shard, Epoch: last.Epoch, ThroughMs: one.ThroughMs})
-				}
+			var last *wire.Erasure
+			if last, failures[shard] = e.eraseIn(ctx, &wire.Erase{User: user, Shard: shard}); last != nil {
+				done[shard] = []erasure{{User: user, Shard: shard, Epoch: last.Epoch, ThroughMs: last.ThroughMs}}
 			}
 		})
 	}
 	shards.Wait()
-	return e.deleted.Load(), joinFailures(append(failures, n.noteErasures(slices.Concat(done...))))
+	return e.deleted.Load(), errors.Join(append(failures, n.noteErasures(slices.Concat(done...)))...)
 }
 
-// joinFailures is ErrOlderLeader only if all of them are, since that one is excused.
-func joinFailures(failures []error) error {
-	all := errors.Join(failures...)
-	if errors.Is(all, ErrOlderLeader) && slices.ContainsFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, ErrOlderLeader) }) {
-		return errors.New(all.Error())
+// GiveErasures adds the folder's erasures to the shards' sets of deletions, at the bridge that to names for each, unless that is "".
+// The map may be the draft of a force.
+func (n *Network) GiveErasures(ctx context.Context, m *netmap.Map, to func(shard uint32) string) error {
+	all, err := n.readErasures()
+	byBridge := map[*netmap.Bridge][]*wire.Erasure{}
+	for _, one := range slices.DeleteFunc(all, func(one erasure) bool { return !one.due(m) }) {
+		if bridge := m.Named(to(one.Shard)); bridge != nil {
+			byBridge[bridge] = append(byBridge[bridge], one.encode())
+		}
 	}
-	return all
+	if err != nil || len(byBridge) == 0 {
+		return err
+	}
+	e, err := n.newEraser()
+	if err != nil {
+		return err
+	}
+	// A folder without the network's key cannot force, and its grant serves a shard that runs.
+	key, noKey := keyfile.Read(filepath.Join(n.Dir, NetworkKeyFile))
+	for bridge, erasures := range byBridge {
+		for some := range slices.Chunk(erasures, erasuresAnOrder) {
+			order := &wire.Erase{Known: some}
+			if noKey == nil {
+				order.Signature = ed25519.Sign(key, chain.ErasuresStatement(m.Network, some))
+			}
+			if _, failure := e.ask(ctx, bridge, order); failure != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", bridge.Name, failure))
+			}
+		}
+	}
+	return err
 }
 
 // eraseIn stays with a seat for as long as that makes progress.
@@ -144,19 +123,13 @@ func (e *eraser) eraseIn(ctx context.Context, order *wire.Erase) (done *wire.Era
 	for seat, movedAt := 0, time.Now(); ; {
 		answer, err := e.ask(ctx, seats[seat], order)
 		e.deleted.Add(answer.GetDeleted())
-		switch {
-		case err != nil || order.Again == nil:
-		case answer.Done == nil:
-			return nil, fmt.Errorf("shard %d: %s: %w", shard, seats[seat].Name, ErrOlderLeader)
-		case answer.Done.Epoch < e.Map.Shards[shard].Epoch:
-			err = errors.New("it is in an older epoch")
-		}
 		if err == nil || answer.GetDeleted() > 0 {
 			movedAt, refusal = time.Now(), nil
 		}
 		if err == nil {
 			forced := len(order.From) > 0 && answer.Done.GetEpoch() != epoch
-			if order.From, epoch = answer.Next, answer.Done.GetEpoch(); forced {
+			order.From, epoch = answer.Next, answer.Done.GetEpoch()
+			if forced {
 				order.From = nil
 			} else if len(answer.Next) == 0 {
 				return answer.Done, nil

@@ -13,10 +13,12 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// erasuresFile keeps the orders to erase outside the shards, whose copies from before an order know nothing of it.
+// erasuresFile keeps the orders to erase outside the bridges, all of which a restore can take back to before an order.
 const erasuresFile = MapFile + ".erasures.1"
 
 // erasure says that in an epoch a shard has deleted a user's messages through a group time.
@@ -32,6 +34,15 @@ type erasure struct {
 // due reports whether the shard may have the messages back.
 func (e erasure) due(m *netmap.Map) bool {
 	return int(e.Shard) < len(m.Shards) && (e.Undone || e.Epoch < m.Shards[e.Shard].Epoch)
+}
+
+// encode gives one of an epoch that was given up an epoch that no shard has, so that it counts in every other.
+func (e erasure) encode() *wire.Erasure {
+	encoded := &wire.Erasure{User: e.User, Shard: e.Shard, Epoch: e.Epoch, ThroughMs: e.ThroughMs}
+	if e.Undone {
+		encoded.Epoch = chain.MaxEpoch
+	}
+	return encoded
 }
 
 // undoErasures comes before the folder goes back to a map that lacks some of its forces.

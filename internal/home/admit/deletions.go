@@ -17,12 +17,17 @@ func (d *Desk) judgeDeletion(send *wire.Content, judge apply.Judge) (outcome app
 	if err == nil {
 		outcome, err = judge.Deletion(send)
 	}
-	switch {
-	case err != nil || outcome.Decided() || message == nil:
+	if err != nil || outcome.Decided() || message == nil {
 		return outcome, target, err
-	case message.Erased():
-		outcome.ID, err = judge.FirstDeletion(send, message.ID())
+	}
+	// A message that a former seat has erased has no deletion yet.
+	switch first, err := judge.DeletionOf(send.Channel, message); {
+	case err != nil:
 		return outcome, target, err
+	case first != nil && string(first.User()) == send.User:
+		return apply.Outcome{ID: first.ID()}, target, nil
+	case first != nil:
+		return apply.Outcome{ID: message.ID()}, target, nil
 	}
 	return outcome, apply.Name{Channel: send.Channel, ID: message.ID()}, nil
 }

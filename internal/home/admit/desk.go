@@ -172,7 +172,7 @@ func (d *Desk) TurnAway(why *wire.Problem) {
 }
 
 func (d *Desk) fillEntry() (more bool, err error) {
-	judge := apply.Judge{Find: d.ledger.Find, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch}
+	judge := apply.Judge{Find: d.ledger.Find, Tombstones: d.ledger.Tombstones, Now: d.log.Now(), Cutoff: chain.Stamp(d.log.Progress().Cutoff), Epoch: d.epoch}
 	var batch []*flight
 	defer func() { d.propose(batch) }()
 	for size := 0; size < replica.MaxBatchBytes; {

@@ -67,6 +67,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, nil
 	}
 	outcome, err := judge.Repeat(send)
+	if err == nil && !outcome.Decided() {
+		outcome, err = judge.HeldKey(name)
+	}
 	var target apply.Name
 	if err == nil && !outcome.Decided() && send.Deletes() {
 		outcome, target, err = d.judgeDeletion(send, judge)

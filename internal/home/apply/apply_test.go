@@ -12,7 +12,9 @@ import (
 
 type emptyLedger struct{}
 
-func (emptyLedger) Head(string) (Mark, error)       { return Mark{}, nil }
+func (emptyLedger) Head(string) (Mark, error)            { return Mark{}, nil }
+func (emptyLedger) Tombstones(Name) ([]Tombstone, error) { return nil, nil }
+
 func (emptyLedger) Find(Name) (chain.Record, error) { return nil, nil }
 
 func send(key, payload string, expiresMs int64, behind *wire.Behind) []byte {

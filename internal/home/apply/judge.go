@@ -27,7 +27,9 @@ func (o Outcome) Decided() bool { return o.Problem != nil || !o.ID.IsZero() }
 // Judge holds the rules for an attempt. They bind when its entry is applied; the leader also
 // consults them before the log, to turn away what cannot pass.
 type Judge struct {
-	Find        func(Name) (chain.Record, error)
+	Find func(Name) (chain.Record, error)
+	// Tombstones is not needed to apply an entry.
+	Tombstones  func(Name) ([]Tombstone, error)
 	Now, Cutoff chain.Stamp
 	Epoch       uint32
 }
@@ -41,10 +43,7 @@ func (j Judge) Repeat(send *wire.Content) (Outcome, error) {
 	case repeats(send, record):
 		return Outcome{ID: record.ID()}, nil
 	case record.Erased():
-		// The key stays used, so a retry does not bring the message back.
-		id, problem := record.ID(), wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key names a message that has been deleted")
-		problem.Deleted = id[:]
-		return Outcome{Problem: problem}, nil
+		return keyOfDeleted(record.ID()), nil
 	}
 	return Outcome{Problem: wire.Problemf(wire.Code_CODE_KEY_REUSED, "the send key already names another payload")}, nil
 }
@@ -79,20 +78,6 @@ func (j Judge) Retarget(send *wire.Content) (chain.Record, error) {
 		}
 	}
 	return nil, nil
-}
-
-// FirstDeletion returns the ID of the deletion by which a send's user has erased a message, under any ID that the message
-// has had. If it finds none, it returns the message's own.
-func (j Judge) FirstDeletion(send *wire.Content, erased chain.ID) (chain.ID, error) {
-	for epoch := range j.Epoch + 1 {
-		first, err := j.kept(Name{Channel: send.Channel, User: send.User, Key: chain.DeletionKey(inEpoch(erased, epoch))})
-		if err != nil {
-			return chain.ID{}, err
-		} else if first != nil && first.Deletes() == erased {
-			return first.ID(), nil
-		}
-	}
-	return erased, nil
 }
 
 // Obstacle decides an attempt that cannot be saved now. With inLine, the send that it is behind

@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// No deletion reaches a database that has been set aside, so it must go. But it can be the only good copy of
+// A database that has been set aside takes room, and has to be read again for each purge. But it can be the only good copy of
 // any shard that the bridge has ever held. So it stays until every shard has shown that it is whole, in the
 // epoch that it was in then.
 
@@ -61,6 +61,8 @@ func (h *Host) eraseAsides(ctx context.Context, s *store.Store, m *netmap.Map, n
 	if rots, err := s.Rots(); err != nil || len(rots) > 0 {
 		return errors.Join(err, store.ErrRotten)
 	}
+	h.asideMu.Lock()
+	defer h.asideMu.Unlock()
 	for _, name := range names {
 		if h.netmap.Load() != m {
 			return nil

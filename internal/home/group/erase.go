@@ -1,12 +1,13 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/admit"
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -26,47 +27,49 @@ func (h *Host) Erase(ctx context.Context, by string, order *wire.Erase) *wire.Er
 		return &wire.Erased{Problem: unavailable("shard %d is still saving posts from before the order", order.Shard)}
 	}
 	now, problem := s.await(ctx, 0, confirmTime)
-	done := &wire.Erasure{User: order.User, ThroughMs: now.groupMs, Epoch: now.Epoch}
-	throughMs := map[string]int64{order.User: math.MaxInt64}
-	if len(order.Again) > 0 {
-		clear(throughMs)
-	}
-	for _, again := range order.Again {
-		throughMs[again.User] = again.ThroughMs
-	}
 	var posts []store.Post
-	var next []byte
+	answer := &wire.Erased{Problem: problem, Done: &wire.Erasure{User: order.User, Shard: order.Shard, Epoch: now.Epoch, ThroughMs: now.groupMs}}
 	if problem == nil {
-		problem = s.read(now.Epoch, func() (err error) {
-			posts, next, err = s.disk.PostsBy(throughMs, order.From)
+		answer.Problem = s.read(now.Epoch, func() (err error) {
+			posts, answer.Next, err = s.disk.PostsBy(order.User, order.From)
 			return err
 		})
 	}
-	type result struct {
-		id      chain.ID
-		problem *wire.Problem
-	}
-	results := make(chan result, len(posts))
+	var deletions []*wire.Content
 	for _, post := range posts {
-		h.Save(order.Shard, &wire.Send{Epoch: now.Epoch, Content: &wire.Content{
+		deletions = append(deletions, &wire.Content{
 			Kind: wire.Kind_KIND_DELETION, Channel: post.Channel, Payload: post.ID[:], Moderates: true, User: by, Sender: h.self[:],
-			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]), ExpiresMs: now.groupMs + eraseLife.Milliseconds(),
-		}}, func(ack *wire.Ack) {
-			if !ack.Held {
-				results <- result{post.ID, ack.Problem}
-			}
+			Key: rand.Text(), Salt: []byte(rand.Text()[:chain.SaltBytes]),
 		})
 	}
-	answer := &wire.Erased{Problem: problem, Next: next, Done: done}
-	for range posts {
-		switch r := <-results; {
-		case r.problem == nil:
-			answer.Deleted++
-		case r.id.Stamp() >= chain.Stamp(s.disk.Cutoff()): // Or else retention has taken it meanwhile.
-			answer.Problem = r.problem
-		}
+	answer.Deleted, problem = s.saveDeletions(now, deletions)
+	answer.Problem = cmp.Or(problem, answer.Problem)
+	if answer.Problem == nil && answer.Next == nil {
+		answer.Problem = h.AddErasures(answer.Done)
 	}
 	return answer
+}
+
+// AddErasures puts erasures in the bridge's sets of deletions, with a sync. They cover the posts that a force brings back.
+func (h *Host) AddErasures(erasures ...*wire.Erasure) *wire.Problem {
+	byShard := map[uint32][]apply.Tombstone{}
+	for _, e := range erasures {
+		if int(e.Shard) >= len(h.netmap.Load().Shards) || e.Epoch > chain.MaxEpoch || e.ThroughMs < 0 || chain.CheckName("user name", e.User) != nil {
+			return wire.Problemf(wire.Code_CODE_INVALID, "an erasure names no user, time or shard of this network")
+		}
+		_, through := chain.StampsIn(e.ThroughMs)
+		byShard[e.Shard] = append(byShard[e.Shard], apply.NewErasure(e.User, chain.NewID(through, e.Shard, e.Epoch, 0)))
+	}
+	err := h.withOpenStore(func(s *store.Store) (err error) {
+		for shard, tombstones := range byShard {
+			err = cmp.Or(err, s.Deletions(shard).Add(tombstones...))
+		}
+		return cmp.Or(err, s.Sync())
+	})
+	if err != nil {
+		return unavailable("%v", err)
+	}
+	return nil
 }
 
 // settle waits out the attempts that are queued or in the log, since no revocation stops those.

@@ -91,14 +91,13 @@ func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing
 	}
 }
 
-// A 0.3.0 client gives each deletion a random key. See journal/bugs/senders-repeated-deletion-names-message.md.
+// A 0.3.0 client gave each deletion a random key. See journal/bugs/senders-repeated-deletion-names-message.md.
 func TestARepeatedDeletionGetsTheFirstAckWhateverItsKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	id := c.save("club", "k", nil)
 	first, again := c.send(deletionOf(id)), c.send(deletionOf(id))
-	if first.Problem != nil || chain.IDFromBytes(first.Id).Seq() != 2 || chain.IDFromBytes(again.Id) != id {
-		t.Fatalf("the deletion got %v, and its repeat %v: if they agree, make this an ordinary test", first, again)
+	if first.Problem != nil || chain.IDFromBytes(first.Id).Seq() != 2 || string(again.Id) != string(first.Id) {
+		t.Errorf("the deletion got %v, and its repeat %v", first, again)
 	}
-	t.Skip("expected to fail: the repeat's ack names the message, and not its deletion")
 }

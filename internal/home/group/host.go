@@ -48,6 +48,13 @@ type Host struct {
 	asideRetryAt time.Time
 	// kept is replaced, never changed.
 	kept atomic.Pointer[[]uint32]
+	// seating is held while seats start and stop, and asideMu while a damaged-N folder is purged or deleted.
+	seating, asideMu sync.Mutex
+	// strays are the shards of which the bridge has stray text, or nil until that is known. cutoffs has a toldCutoff for some shards.
+	strays  atomic.Pointer[map[uint32]bool]
+	cutoffs sync.Map
+	// setsCut counts the damaged tables that have been cut out of sets of deletions.
+	setsCut atomic.Uint32
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -223,6 +230,8 @@ func (h *Host) shutDown() error {
 
 // arrangeSeats makes the running seats those of the map.
 func (h *Host) arrangeSeats() error {
+	h.seating.Lock()
+	defer h.seating.Unlock()
 	m, seats := h.netmap.Load(), maps.Clone(*h.seats.Load())
 	defer h.links.follow()
 	defer h.seats.Store(&seats)

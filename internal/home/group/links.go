@@ -236,6 +236,10 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		}
 		return
 	}
+	if err == nil && packet.GetMerge() != nil {
+		h.serveMerges(l, packet)
+		return
+	}
 	if mend := packet.GetMend(); err == nil && mend != nil {
 		if s := h.seat(packet.Shard); !h.serveOutsider(l, packet) && s != nil {
 			s.helpMend(l, mend)

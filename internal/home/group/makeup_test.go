@@ -71,11 +71,10 @@ func TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain(t *testing.T) {
 	c.served.Store(true)
 	c.start(unseated...)
 	c.await("the deletion", func() bool { return len(c.history(survivor, "club")) > 3 })
-	for _, n := range unseated {
-		// As after its next start.
-		h := n.host.Load()
-		c.await(n.name+" to be done", func() bool { return h.returnDeletions(t.Context(), h.store, c.netmap, 0) == nil })
-	}
+	// As after their next start.
+	c.stop(unseated...)
+	c.start(unseated...)
+	c.awaitTombstones(3, c.nodes...)
 	got := c.history(survivor, "club")
 	if len(got) != 4 || !got[0].Erased() || got[1].Erased() || got[2].ID() != after || got[3].Deletes() != secret {
 		t.Errorf("the channel has %q", got)
@@ -168,25 +167,6 @@ func TestAForceThatSeatsAnUnseatedBridgeAgainKeepsItsDeletions(t *testing.T) {
 	if got := c.history(survivor, "club"); len(got) != 4 || !got[0].Erased() {
 		t.Errorf("the channel has %q", got)
 	}
-}
-
-// This is expected to fail.
-func TestARestoreKeepsTheKeyOfADeletedPostThatItLoses(t *testing.T) {
-	t.Parallel()
-	const entry = "journal/bugs/force-lost-deleted-post-frees-key.md"
-	c := startCluster(t, 1)
-	c.save("club", "kept", nil)
-	must(0, c.nodes[0].host.Load().Backup(t.Context(), "/backup"))
-	if ack := c.send(deletionOf(c.save("club", "secret", []byte("secret")))); ack.Problem != nil {
-		t.Fatal(ack)
-	}
-	c.restoreFrom(c.nodes[0], "/backup", time.Now())
-	retry := newSend("club", "secret", []byte("secret"))
-	retry.Epoch = 1
-	if ack := c.send(retry); ack.Problem != nil {
-		t.Fatal("the bug of "+entry+" has not shown: ", ack)
-	}
-	t.Skip("expected to fail, see " + entry + ": a retry has saved the text again")
 }
 
 func TestARestoreDoesNotServeWhatHasExpiredSinceItsBackup(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -30,7 +29,11 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
 		for _, rot := range rots {
-			if seat := h.seat(rot.Shard); seat == nil {
+			if rot.HasTombstones() {
+				err = errors.Join(err, s.DropTombstones(ctx, rot))
+				h.setsCut.Add(1)
+				signal(mended)
+			} else if seat := h.seat(rot.Shard); seat == nil {
 				// The data of a former seat waits until the seat is given back, or the data is discarded.
 				err = errors.Join(err, s.DropDiscarded(ctx, rot))
 			} else if seat.check.Load() != nil {
@@ -120,12 +123,6 @@ func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	if mend.HeadsAt != 0 {
 		if err := t.tellHeads(mend); err != nil {
 			s.logger.Debug("cannot tell another seat its heads", "error", err)
-		}
-		return
-	}
-	if mend.DeletionsAfter != nil {
-		if err := t.tellDeletions(mend.CopyEpoch, chain.Stamp(mend.GetDeletionsAfter())); err != nil {
-			s.logger.Warn("cannot tell the survivor this copy's deletions", "error", err)
 		}
 		return
 	}

@@ -52,6 +52,8 @@ type seat struct {
 	sending map[uint64]context.CancelFunc
 	// asking is set while another bridge is asked about its copy.
 	asking bool
+	// gathering is set while the other bridges are asked for their deletions.
+	gathering bool
 	// disarmPulses is nil unless the seat led at its last tick.
 	disarmPulses func()
 	// stopSparing is set from when a spare's job is queued, for as long as one is due.
@@ -77,6 +79,9 @@ type seat struct {
 	doubting sync.Mutex
 	// asked signals that another seat is comparing.
 	asked chan struct{}
+	// honoured is the store.Place through which the seat owes no deletion, and setGrew signals that there are more.
+	honoured atomic.Value
+	setGrew  chan struct{}
 	// receiving lets in one snapshot at a time.
 	receiving sync.Mutex
 	incoming  atomic.Pointer[link.Link]
@@ -102,7 +107,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	saved.Witnessed = h.witness.Of(shard)
 	s := &seat{
 		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
-		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](),
+		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](), setGrew: make(chan struct{}, 1),
 		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
 		sending: map[uint64]context.CancelFunc{},
 	}
@@ -134,6 +139,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 		s.changeState()
 	})
 	s.users.Go(s.sweep)
+	s.users.Go(s.keepHonouring)
 	s.users.Go(s.keepComparing)
 	return s, nil
 }
@@ -219,7 +225,8 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
-		s.askAboutCopies()
+		s.askUnseated()
+		s.gatherDeletions()
 		s.show()
 		s.release(now)
 		s.reply(now)

@@ -276,6 +276,10 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		}
 		return t.stage(epoch, packet.GetRun())
 	})
+	if err == nil && epoch > 0 {
+		// The records do not show the keys of deleted posts that a force has lost.
+		err = t.takeDeletions(t.host.netmap.Load().WithKey(t.link.Remote))
+	}
 	if err == nil {
 		err = t.inTime(func() error { return t.disk.CheckStaged(manifest.Marks) })
 	}

@@ -55,8 +55,8 @@ func (s *seat) copyAt(bridge *netmap.Bridge, epoch uint32) (held *savepb.Copy) {
 // serveOutsider takes the first packet of a link whose two ends need share no shard. It reports false for any other.
 func (h *Host) serveOutsider(l *link.Link, packet *savepb.Packet) bool {
 	switch mend := packet.GetMend(); {
-	case mend.GetReturned() != nil:
-		h.takeReturned(l, packet)
+	case packet.GetMerge() != nil:
+		h.serveMerges(l, packet)
 	case mend.GetOnlyCopy():
 		defer context.AfterFunc(h.ctx, l.Close)()
 		if copies, _ := h.Copies(); copies != nil {

@@ -132,6 +132,7 @@ func (s *seat) run(job stateJob) error {
 		}
 		s.logger.Info("rebuilt the state", "epoch", job.rebuild.Hard.Epoch, "index", progress.Index)
 		s.host.config.Rebuilt(s.shard)
+		s.honoured.Store(store.Place{})
 		s.doubting.Lock()
 		defer s.doubting.Unlock()
 		err = s.showDoubt("")

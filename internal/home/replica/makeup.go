@@ -9,24 +9,18 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// A survivor's copy can be old, and so have text that has since been deleted or has expired. It makes up for both
-// in entries that it adds to the rest of its log, so the epoch never serves that text.
+// A survivor's copy can be old, and so have text that has since been deleted or has expired. So it first gathers the other bridges'
+// deletions, which apply.Found saves, and adds an entry with the cutoff to the rest of its log. The epoch never serves that text.
 
-// Deletion is a deletion's record, with its channel.
-type Deletion struct {
-	Channel string
-	Record  chain.Record
-}
+// WaitingForDeletions is Status.Waiting while WantedDeletions is not nil.
+const WaitingForDeletions = "the other bridges to tell their deletions"
 
 // hearsay is what a survivor learns in one roll call of the copies that its epoch will replace.
 type hearsay struct {
-	// owed is set for a seat whose deletions are wanted, and told once they have come.
-	owed, told [netmap.Seats]bool
-	after      [netmap.Seats]chain.Stamp
-	deletions  []Deletion
+	// asksDeletions is set until hasDeletions is.
+	asksDeletions, hasDeletions bool
 	// asksUnseated is set until the copies of Layout.Unseated have come, of which nil is one that is not known.
 	asksUnseated bool
 	unseated     []*savepb.Copy
@@ -39,18 +33,14 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 	}
 	own, heard := CopyOf(rc.disk.hard, rc.disk.tail), &rc.hearsay
 	for _, seat := range rc.peers.others() {
-		answer := rc.answers[seat]
-		// An earlier epoch's copy may go on past where this one left that epoch.
-		theirs := decodeCopy(answer.Copy)
-		beyond := theirs.Later(own) || theirs.Index > 0 && theirs.Epoch < own.Epoch
-		heard.owed[seat] = own.Index > 0 && answer.TellsDeletions && beyond && !heard.told[seat]
-		heard.after[seat] = rc.sharedThrough(theirs.Epoch)
-		if heard.owed[seat] {
-			awaited = rc.members.layout.Names[seat] + " to tell the deletions in its later copy"
-		} else if rc.members.layout.ForcedAt != 0 && rc.peers.of[seat].last == nil {
+		if rc.members.layout.ForcedAt != 0 && rc.peers.of[seat].last == nil {
 			// Its clock and its retention are taken in after its answer.
-			awaited = cmp.Or(awaited, WaitingForAnswers)
+			awaited = WaitingForAnswers
 		}
+	}
+	heard.asksDeletions = !heard.hasDeletions
+	if heard.asksDeletions {
+		return WaitingForDeletions
 	}
 	if awaited != "" || rc.members.layout.Empty || rc.members.layout.Unseated == (netmap.Unseated{}) {
 		return awaited
@@ -65,19 +55,6 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 		}
 	}
 	return ""
-}
-
-// sharedThrough returns the stamp up to which this seat may have all that a copy of some epoch has.
-func (rc *rollCall) sharedThrough(epoch uint32) chain.Stamp {
-	if epoch >= rc.disk.hard.Epoch {
-		return chain.Stamp(rc.disk.progress.Stamp)
-	}
-	for _, end := range slices.Backward(rc.disk.progress.Ends) {
-		if end.Epoch == epoch {
-			return chain.Stamp(end.Stamp)
-		}
-	}
-	return 0
 }
 
 // WantedCopies is nil unless the bridges of Layout.Unseated must be asked for theirs. It is called as take is below.
@@ -96,16 +73,16 @@ func (r *Replica) WantedCopies() (take func([]*savepb.Copy)) {
 // EncodeCopy is the answer to that question.
 func EncodeCopy(c Copy) *savepb.Copy { return c.encode() }
 
-// WantedDeletions names a seat that must be asked for its deletions after a stamp, or Nobody. Its log stands still, since it has
-// answered under this epoch's map. The answer goes to take, in the goroutine of the Replica.
-func (r *Replica) WantedDeletions() (seat int, after chain.Stamp, take func([]Deletion)) {
-	if seat = slices.Index(r.roll.hearsay.owed[:], true); seat < 0 || !r.roll.calling {
-		return Nobody, 0, nil
+// WantedDeletions is nil unless the seat must add the other bridges' deletions to its own: those of the other seats, whose logs
+// stand still by now, and of any other that answers. The driver then calls done, in the goroutine of the Replica.
+func (r *Replica) WantedDeletions() (done func()) {
+	if !r.roll.hearsay.asksDeletions || !r.roll.calling {
+		return nil
 	}
 	boot := r.roll.boot
-	return seat, r.roll.hearsay.after[seat], func(deletions []Deletion) {
-		if heard := &r.roll.hearsay; r.roll.boot == boot {
-			heard.owed[seat], heard.told[seat], heard.deletions = false, true, append(heard.deletions, deletions...)
+	return func() {
+		if r.roll.boot == boot {
+			r.roll.hearsay.asksDeletions, r.roll.hearsay.hasDeletions = false, true
 		}
 	}
 }
@@ -113,42 +90,17 @@ func (r *Replica) WantedDeletions() (seat int, after chain.Stamp, take func([]De
 // makeUp adds to the rest of the log, from which the epoch begins.
 func (rc *rollCall) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
 	end, last := rc.endOfLog(), rc.disk.log.last()
-	if end.Stamp == 0 {
+	rc.hearsay = hearsay{}
+	aged, cutoff := rc.ageAtForce(end)
+	if end.Stamp == 0 || aged == 0 {
 		return tail
 	}
-	tail, stamp := slices.Clip(tail), end.Stamp
-	add := func(batch *savepb.Batch) {
-		batch.Stamp, stamp = stamp, stamp+uint64(len(batch.Sends))
-		batch.Aged, batch.SlowSince, batch.Lag, batch.LagSince = cmp.Or(batch.Aged, end.Aged), end.SlowSince, end.Lag, end.LagSince
-		last.Index++
-		tail = append(tail, &raftpb.Entry{Index: new(last.Index), Term: new(last.Term), Data: savepb.Encode(batch)})
+	// Whatever the clocks do next, the epoch's own messages are stamped after the cutoff.
+	batch := &savepb.Batch{
+		Stamp: end.Stamp, Cutoff: min(uint64(cutoff), end.Stamp+1),
+		Aged: uint64(aged), SlowSince: end.SlowSince, Lag: end.Lag, LagSince: end.LagSince,
 	}
-	deletions := rc.hearsay.deletions
-	rc.hearsay = hearsay{}
-	slices.SortFunc(deletions, func(a, b Deletion) int { return a.Record.ID().Compare(b.Record.ID()) })
-	for _, d := range slices.CompactFunc(deletions, func(a, b Deletion) bool { return a.Record.ID() == b.Record.ID() }) {
-		if uint64(d.Record.Deletes().Stamp()) <= end.Stamp {
-			// It keeps its time, so a reader that polls by time has it once.
-			stamp = max(stamp, uint64(d.Record.ID().Stamp())-1)
-			add(&savepb.Batch{Sends: [][]byte{savepb.Encode(d.Again(chain.Stamp(stamp + 1).UnixMilli()))}})
-		}
-	}
-	if aged, cutoff := rc.ageAtForce(end); aged != 0 {
-		// Whatever the clocks do next, the epoch's own messages are stamped after the cutoff.
-		add(&savepb.Batch{Aged: uint64(aged), Cutoff: min(uint64(cutoff), stamp+1)})
-	}
-	return tail
-}
-
-// Again is a send that saves the deletion in another epoch. Its right was checked when it was first saved.
-func (d Deletion) Again(expiresMs int64) *wire.Content {
-	named, sender, salt := d.Record.Deletes(), d.Record.Sender(), d.Record.Salt()
-	// The survivor may have the message under an earlier epoch, and looks for it from this one on.
-	target := chain.NewID(named.Stamp(), named.Shard(), 0, named.Seq())
-	return &wire.Content{
-		Channel: d.Channel, User: string(d.Record.User()), Sender: sender[:], Key: string(d.Record.Key()), Salt: salt[:],
-		Payload: target[:], Kind: wire.Kind_KIND_DELETION, Moderates: true, ExpiresMs: expiresMs,
-	}
+	return append(slices.Clip(tail), &raftpb.Entry{Index: new(last.Index + 1), Term: new(last.Term), Data: savepb.Encode(batch)})
 }
 
 // endOfLog returns the times that the whole log leads to. The stamp is as if all its sends were saved.

@@ -122,7 +122,7 @@ func (rc *rollCall) call(seat int) {
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (rc *rollCall) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: rc.disk.hard.Version, Seats: proto.CloneOf(rc.disk.hard).Seats, Damaged: rc.copies.setAside, TellsDeletions: true}
+	answer := &savepb.Answer{Version: rc.disk.hard.Version, Seats: proto.CloneOf(rc.disk.hard).Seats, Damaged: rc.copies.setAside}
 	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {

@@ -75,11 +75,7 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 		if !asideName.MatchString(name) {
 			continue
 		}
-		note := f.readEpochs(name)
-		owner, _, _ := strings.Cut(note, " ")
-		var network identity.Key
-		foreign := network.UnmarshalText([]byte(owner)) == nil && network != m.Network
-		if note == epochsNote(m) || !forced && !foreign {
+		if f.readEpochs(name) == epochsNote(m) || !forced && !f.isForeign(name, m) {
 			current = append(current, name)
 		} else {
 			doubtful = append(doubtful, name)
@@ -88,7 +84,14 @@ func (f *Folder) Asides(m *netmap.Map) (current, doubtful []string) {
 	return current, doubtful
 }
 
-// EraseAside deletes one of those. Its note goes last, so that an erasure that is cut short can go on.
+// isForeign reports whether a database's note names another network.
+func (f *Folder) isForeign(database string, m *netmap.Map) bool {
+	owner, _, _ := strings.Cut(f.readEpochs(database), " ")
+	var network identity.Key
+	return network.UnmarshalText([]byte(owner)) == nil && network != m.Network
+}
+
+// EraseAside deletes one of the Asides. Its note goes last, so that an erasure that is cut short can go on.
 func (f *Folder) EraseAside(ctx context.Context, name string) error {
 	dir := f.fs.PathJoin(f.dir, name)
 	files, err := f.fs.List(dir)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
@@ -15,7 +16,7 @@ import (
 // maxOwed send keys, 12 MB of them, are looked up at a time in their own order, which reads each block once.
 const maxOwed = 1 << 18
 
-// audit checks what checksums cannot: that every chain is whole, every deletion carried out and every send key
+// audit checks what checksums cannot: that every chain is whole, every deletion carried out and in the set, and every send key
 // known. It makes up for the last two from the records. A broken chain is ErrDamaged.
 type audit struct {
 	*Shard
@@ -24,7 +25,7 @@ type audit struct {
 	inherited bool
 	owed      []owedKey
 	// erased, unless it is nil, collects the erased messages whose deletions have yet to come.
-	erased map[Post]bool
+	erased map[Post]apply.Tombstone
 }
 
 // owedKey is an ID that the index of send keys must have.
@@ -78,9 +79,10 @@ func (a *audit) follow(l leg) error {
 		}
 		for after = run.After(); after < run.Through(); after++ {
 			record := run.Record(after + 1)
-			a.owed = append(a.owed, owedKey{hashName(nameOf(l.name, record)), record.ID(), l.name})
-			if delete(a.erased, Post{l.name, record.Deletes()}); a.erased != nil && record.Erased() {
-				a.erased[Post{l.name, record.ID()}] = true
+			a.owed = append(a.owed, owedKey{hashName(apply.NameOfRecord(l.name, record)), record.ID(), l.name})
+			delete(a.erased, Post{l.name, record.Deletes()})
+			if a.erased != nil && record.Erased() {
+				a.erased[Post{l.name, record.ID()}] = apply.NewTombstone(l.name, record, nil)
 			}
 		}
 		if len(a.owed) >= maxOwed {
@@ -121,7 +123,11 @@ func (a *audit) redoDeletions(name string, run chain.Run) error {
 			return err
 		}
 	}
-	return nil
+	tombstones, err := a.tombstonesIn(name, run)
+	if len(tombstones) == 0 {
+		return err
+	}
+	return Deletions{a.Shard}.Add(tombstones...)
 }
 
 func hasID(ids []byte, holds func(chain.ID) bool) bool {
@@ -179,7 +185,7 @@ func (a *audit) restoreKey(batch *pebble.Batch, o owedKey) error {
 		o.id.Stamp() < chain.Stamp(progress.Cutoff) || hasID(ids, func(id chain.ID) bool { return id == o.id }) {
 		return err
 	}
-	newest, err := a.Find(nameOf(o.channel, record))
+	newest, err := a.Find(apply.NameOfRecord(o.channel, record))
 	if err == nil && !a.inherited && newest != nil && newest.ID().Seq() > o.id.Seq() {
 		return a.store.events.check(damaged("channel %q lost the send key of seq %d, and saved it again", o.channel, o.id.Seq()))
 	}

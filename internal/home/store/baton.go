@@ -30,6 +30,8 @@ type part struct {
 	changing sync.Mutex
 	// batons are the numbers that were left last, or zero during a migration.
 	batons [writers]uint64
+	// lastPlace is that of the latest tombstone, or zero until one is added.
+	lastPlace Place
 	// swap is closed once the latest mending has put its range in place. It is nil before the first.
 	swap atomic.Pointer[chan struct{}]
 }

@@ -2,69 +2,304 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"encoding/binary"
-	"math"
+	"errors"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardline/shardline/internal/home/apply"
-	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// LoggedDeletions returns those that the rest of a log that stands still would save. Some may have been acknowledged.
-func (s *Shard) LoggedDeletions() (deletions []replica.Deletion, err error) {
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	var entries []*raftpb.Entry
-	err = s.store.scan(s.store.db, s.logKey(s.progress.Index+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
-		entries = append(entries, &raftpb.Entry{Index: new(binary.BigEndian.Uint64(key[prefixBytes:])), Data: slices.Clone(value[8:])})
-		return true, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	changes, err := apply.Entries(s, s.number, s.epoch, s.progress, entries)
-	if err != nil {
-		return nil, err
-	}
-	for _, added := range changes.Runs {
-		for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
-			if record := added.Run.Record(seq); !record.Deletes().IsZero() {
-				deletions = append(deletions, replica.Deletion{Channel: added.Channel, Record: record})
-			}
-		}
-	}
-	return deletions, nil
+// A shard's set of tombstones is no part of its copy. No discard, spare or snapshot touches it, and
+// a store can have one for a shard of which it has nothing else.
+
+// tombstonesPerPage make about 300 KB.
+const tombstonesPerPage = 1024
+
+// Place is where a tombstone lies in the order in which one store has learnt its set: a count, and a hash of all up to
+// there. So a store that has gone back to an old copy, and counted again, does not have the places that it lost.
+// The zero value lies before the first.
+type Place [16]byte
+
+// PlaceFromBytes reads a Place from a packet. Anything but 16 bytes gives the zero value.
+func PlaceFromBytes(raw []byte) Place { return Place(chain.IDFromBytes(raw)) }
+
+func (p Place) next(tombstone []byte) (next Place) {
+	sum := sha256.Sum256(append(p[:], tombstone...))
+	binary.BigEndian.PutUint64(next[:], binary.BigEndian.Uint64(p[:])+1)
+	copy(next[8:], sum[:])
+	return next
 }
 
-// EachDeletion passes on a shard's deletions that were stamped after a time, up to most in a call, whether or not its seat
-// runs. A call with none shows that the search goes on. It ends at a damaged table.
-func (s *Store) EachDeletion(number uint32, after chain.Stamp, most int, take func([]replica.Deletion) error) error {
-	const stepBytes = 4 << 20
-	shard := &Shard{store: s, number: number}
-	_, upper := shard.bounds(kindRecord)
-	for next := shard.periodKey(periodOf(after), 0); next != nil; {
-		var deletions []replica.Deletion
-		from, size := next, 0
-		next = nil
-		unread := s.scan(s.db, from, upper, func(key, value []byte) (bool, error) {
-			if size += len(value); size > stepBytes || len(deletions) == most {
-				next = slices.Clone(key)
-				return false, nil
-			}
-			record, _, err := decodeRecord(value)
-			if err != nil || record.Deletes().IsZero() || record.ID().Stamp() <= after {
-				return true, err
-			}
-			_, name, _, err := parseRecordKey(key)
-			deletions = append(deletions, replica.Deletion{Channel: name, Record: slices.Clone(record)})
-			return true, err
-		})
-		if err := cmp.Or(take(deletions), unread); err != nil {
+// Deletions is the set of one shard, whether or not its seat runs.
+type Deletions struct{ shard *Shard }
+
+// Deletions returns a shard's set.
+func (s *Store) Deletions(number uint32) Deletions { return Deletions{s.shard(number)} }
+
+func (s *Shard) setKey(kind byte, rest ...[]byte) []byte {
+	return append(prefix(kind, s.number, 32), slices.Concat(rest...)...)
+}
+
+func (s *Shard) tombstoneKey(name apply.Name) []byte {
+	hash := hashName(name)
+	return s.setKey(kindTombstone, hash[:])
+}
+
+func (s *Shard) byStampKey(stamp chain.Stamp) []byte {
+	return binary.BigEndian.AppendUint64(s.setKey(kindByStamp), uint64(stamp))
+}
+
+// Tombstones implements apply.Ledger.
+func (s *Shard) Tombstones(name apply.Name) ([]apply.Tombstone, error) {
+	return s.tombstonesUnder(s.tombstoneKey(name))
+}
+
+func (s *Shard) tombstonesUnder(key []byte) ([]apply.Tombstone, error) {
+	value, err := s.store.get(s.store.db, key)
+	if value == nil {
+		return nil, err
+	}
+	return s.decodeTombstones(value)
+}
+
+func (s *Shard) decodeTombstones(value []byte) ([]apply.Tombstone, error) {
+	var encoded savepb.Tombstones
+	unreadable := encoded.UnmarshalVTUnsafe(value)
+	all, err := apply.DecodeTombstones(&encoded)
+	if err = errors.Join(unreadable, err); err != nil {
+		return nil, s.store.events.check(damaged("%w", err))
+	}
+	return all, nil
+}
+
+// tombstonesAt returns those of the messages with a stamp, and any others under their send keys.
+func (s *Shard) tombstonesAt(stamp chain.Stamp) (all []apply.Tombstone, err error) {
+	err = s.store.scan(s.store.db, s.byStampKey(stamp), s.byStampKey(stamp+1), func(_, hash []byte) (bool, error) {
+		some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
+		all = append(all, some...)
+		return true, err
+	})
+	return all, err
+}
+
+// EachTombstone implements apply.Survivor.
+func (s *Shard) EachTombstone(visit func(apply.Tombstone) error) error {
+	lower, upper := s.bounds(kindTombstone)
+	return s.store.scan(s.store.db, lower, upper, func(_, value []byte) (bool, error) {
+		all, err := s.decodeTombstones(slices.Clone(value))
+		for i := 0; err == nil && i < len(all); i++ {
+			err = visit(all[i])
+		}
+		return true, err
+	})
+}
+
+// addTombstone needs the state to stand still. It only appends, so a damaged table of the set holds up no entry.
+func (s *Shard) addTombstone(batch *pebble.Batch, t apply.Tombstone) error {
+	key := s.tombstoneKey(t.Name())
+	known, err := s.tombstonesUnder(key)
+	if err != nil && !errors.Is(err, ErrRotten) || !t.AddsTo(known) {
+		return err
+	}
+	if s.lastPlace == (Place{}) {
+		ends, err := s.store.setEnds(s.bounds(kindByPlace))
+		if err != nil {
 			return err
 		}
+		s.lastPlace = ends[s.number]
 	}
+	encoded := savepb.Encode(apply.EncodeTombstones(t))
+	s.lastPlace = s.lastPlace.next(encoded)
+	_ = batch.Merge(key, encoded, nil)
+	_ = batch.Set(s.setKey(kindByPlace, s.lastPlace[:]), key[prefixBytes:], nil)
+	_ = batch.Set(append(s.byStampKey(t.Stamp()), s.lastPlace[:]...), key[prefixBytes:], nil)
 	return nil
+}
+
+func (s *Shard) addTombstones(batch *pebble.Batch, all []apply.Tombstone) (err error) {
+	for i := 0; err == nil && i < len(all); i++ {
+		err = s.addTombstone(batch, all[i])
+	}
+	return err
+}
+
+// Add adds tombstones, without a sync.
+func (d Deletions) Add(all ...apply.Tombstone) error {
+	return d.shard.repair(func(batch *pebble.Batch) error { return d.shard.addTombstones(batch, all) })
+}
+
+// DeletionEnds returns the last place of each shard's set, unless that has never had a member.
+func (s *Store) DeletionEnds() (map[uint32]Place, error) {
+	return s.setEnds([]byte{kindByPlace}, []byte{kindByPlace + 1})
+}
+
+func (s *Store) setEnds(lower, upper []byte) (map[uint32]Place, error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, s.events.check(err)
+	}
+	ends := map[uint32]Place{}
+	for more := iterator.Last(); more; more = iterator.SeekLT(prefix(kindByPlace, shardOf(iterator.Key()), 0)) {
+		ends[shardOf(iterator.Key())] = PlaceFromBytes(iterator.Key()[prefixBytes:])
+	}
+	return ends, s.events.check(iterator.Close())
+}
+
+// After returns the page of tombstones that follows a place, and the place that it reaches, which is zero if there are
+// no more. It begins afresh after a place that the set does not have. It passes over those in a damaged table.
+func (d Deletions) After(place Place) (page []apply.Tombstone, through Place, err error) {
+	s := d.shard
+	lower, upper := s.bounds(kindByPlace)
+	if hash, err := s.store.get(s.store.db, s.setKey(kindByPlace, place[:])); err != nil {
+		return nil, Place{}, err
+	} else if hash != nil {
+		lower = s.setKey(kindByPlace, place[:], []byte{0})
+	}
+	err = s.store.scan(s.store.db, lower, upper, func(key, hash []byte) (bool, error) {
+		some, err := s.tombstonesUnder(s.setKey(kindTombstone, hash))
+		if errors.Is(err, ErrRotten) {
+			// A read that fails can take a second, so the page ends here.
+			through = PlaceFromBytes(key[prefixBytes:])
+			return false, nil
+		}
+		page, through = append(page, some...), PlaceFromBytes(key[prefixBytes:])
+		return len(page) < tombstonesPerPage, err
+	})
+	return page, through, err
+}
+
+// Have returns the place in another bridge's set through which this one has it all.
+func (d Deletions) Have(of identity.Key) (Place, error) { return d.shard.cursor(of[:]) }
+
+// Merge adds a page of another bridge's set, with a sync.
+func (d Deletions) Merge(from identity.Key, page []apply.Tombstone, through Place) error {
+	s := d.shard
+	err := s.repair(func(batch *pebble.Batch) error {
+		_ = batch.Set(s.setKey(kindCursor, from[:]), through[:], nil)
+		return s.addTombstones(batch, page)
+	})
+	if err != nil {
+		return err
+	}
+	return s.store.events.unlessDead(s.store.Sync)
+}
+
+// The cursors that speak of the shard's copy, and go with it. The others are named by a bridge's key.
+var (
+	// honouredCursor is the place through which the copy has a deletion for each message that the set covers.
+	honouredCursor = []byte("honoured")
+	// purgedCursor is the place through which a former seat has erased those messages.
+	purgedCursor = []byte("purged")
+	// expiredCursor is the stamp before which a former seat has erased all its messages.
+	expiredCursor = []byte("expired")
+)
+
+func (s *Shard) cursor(name []byte) (Place, error) {
+	value, err := s.store.get(s.store.db, s.setKey(kindCursor, name))
+	return PlaceFromBytes(value), err
+}
+
+func (s *Shard) clearCopyCursors(batch *pebble.Batch) {
+	for _, name := range [][]byte{honouredCursor, purgedCursor, expiredCursor} {
+		_ = batch.Delete(s.setKey(kindCursor, name), nil)
+	}
+}
+
+// HasTombstones reports whether the range is one of a set.
+func (r Rot) HasTombstones() bool { return r.Lower[0] == kindTombstone }
+
+// DropTombstones cuts out a damaged table of a set, which merges and audits then fill again.
+func (s *Store) DropTombstones(ctx context.Context, rot Rot) error {
+	return s.shard(rot.Shard).Mend(ctx, rot, nil)
+}
+
+func (s *Shard) dropTombstones(ctx context.Context, rot Rot) error {
+	// A merge in between would take the tombstones that can still be read for known.
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if err := cmp.Or(s.forgetMerges(), s.store.db.Flush()); err != nil {
+		return err
+	}
+	s.store.events.excising.Store(&rot)
+	defer s.store.events.excising.Store(nil)
+	return s.store.events.check(s.store.db.Excise(ctx, pebble.KeyRange{Start: rot.Lower, End: rot.Upper}))
+}
+
+// forgetMerges has the other bridges tell their whole sets again, after this one has lost some of its own.
+func (s *Shard) forgetMerges() error {
+	lower, upper := s.bounds(kindCursor)
+	batch := s.store.db.NewBatch()
+	defer batch.Close()
+	err := s.store.scan(s.store.db, lower, upper, func(key, _ []byte) (bool, error) {
+		if len(key) == prefixBytes+len(identity.Key{}) {
+			_ = batch.Delete(key, nil)
+		}
+		return true, nil
+	})
+	return cmp.Or(err, s.commitState(batch, pebble.NoSync))
+}
+
+// Honoured returns the place through which the shard's copy is known to owe no deletion.
+func (d Deletions) Honoured() (Place, error) { return d.shard.cursor(honouredCursor) }
+
+// NoteHonoured moves that place, unless the copy has left an epoch meanwhile.
+func (s *Shard) NoteHonoured(epoch uint32, through Place) error {
+	return s.repair(func(batch *pebble.Batch) error {
+		if s.epoch != epoch {
+			return errEpochChanged
+		}
+		return batch.Set(s.setKey(kindCursor, honouredCursor), through[:], nil)
+	})
+}
+
+// Expire lets go of some tombstones whose messages lie before a cutoff, and reports whether there may be more.
+func (d Deletions) Expire(cutoff chain.Stamp) (more bool, err error) {
+	s, steps := d.shard, 0
+	err = s.repair(func(batch *pebble.Batch) error {
+		ends, err := s.store.setEnds(s.bounds(kindByPlace))
+		if err != nil {
+			return err
+		}
+		return s.store.scan(s.store.db, s.byStampKey(0), s.byStampKey(cutoff), func(key, hash []byte) (bool, error) {
+			// The last place stays, since every cursor that is up to date names it.
+			if place := Place(key[prefixBytes+8:]); place != ends[s.number] {
+				_ = batch.Delete(key, nil)
+				_ = batch.Delete(s.setKey(kindByPlace, place[:]), nil)
+			}
+			steps++
+			return steps < sweepSteps, s.expireUnder(batch, s.setKey(kindTombstone, hash), cutoff)
+		})
+	})
+	return steps == sweepSteps, err
+}
+
+func (s *Shard) expireUnder(batch *pebble.Batch, key []byte, cutoff chain.Stamp) error {
+	all, err := s.tombstonesUnder(key)
+	switch kept := slices.DeleteFunc(slices.Clone(all), func(t apply.Tombstone) bool { return t.Stamp() < cutoff }); len(kept) {
+	case len(all):
+		return err
+	case 0:
+		return batch.Delete(key, nil)
+	default:
+		return batch.Set(key, savepb.Encode(apply.EncodeTombstones(kept...)), nil)
+	}
+}
+
+// Drop deletes the set if it still ends at a place, through which other bridges have it.
+func (d Deletions) Drop(end Place) error {
+	s := d.shard
+	return s.repair(func(batch *pebble.Batch) error {
+		ends, err := s.store.setEnds(s.bounds(kindByPlace))
+		if err == nil && ends[s.number] == end {
+			s.clear(batch, kindByPlace, kindCursor, kindByStamp, kindTombstone)
+		}
+		return err
+	})
 }

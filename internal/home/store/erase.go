@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"sync/atomic"
@@ -40,9 +41,12 @@ func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, erro
 	return record, mark.Hash, nil
 }
 
-// erase carries a run's deletions out on the stored records, and returns the run as it is to be stored.
+// erase carries a run's deletions out on the stored records, adds their tombstones, and returns the run as it is to be stored.
 func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Run, error) {
 	deleted := run.Deleted()
+	if len(deleted) == 0 {
+		return run, nil
+	}
 	for _, id := range deleted {
 		if id.Seq() > run.After() {
 			s.noteResidue(batch, periodOf(id.Stamp()))
@@ -50,10 +54,9 @@ func (s *Shard) erase(batch *pebble.Batch, name string, run chain.Run) (chain.Ru
 			return run, err
 		}
 	}
-	if len(deleted) > 0 {
-		s.revised = append(s.revised, name)
-	}
-	return run.Erase(deleted), nil
+	s.revised = append(s.revised, name)
+	tombstones, err := s.tombstonesIn(name, run)
+	return run.Erase(deleted), cmp.Or(err, s.addTombstones(batch, tombstones))
 }
 
 func (s *Shard) eraseStored(batch *pebble.Batch, name string, id chain.ID) error {
@@ -82,9 +85,9 @@ type Post struct {
 	ID      chain.ID
 }
 
-// PostsBy looks through some of the records for users' messages, each through a time, that have their payloads. It
+// PostsBy looks through some of the records for a user's messages that have their payloads. It
 // starts at from, and returns where to go on, or nil at the end. That place means the same at every seat.
-func (s *Shard) PostsBy(throughMs map[string]int64, from []byte) (posts []Post, next []byte, err error) {
+func (s *Shard) PostsBy(user string, from []byte) (posts []Post, next []byte, err error) {
 	const maxPosts, maxBytes = 256, 64 << 20
 	lower, upper := s.bounds(kindRecord)
 	size := 0
@@ -94,7 +97,7 @@ func (s *Shard) PostsBy(throughMs map[string]int64, from []byte) (posts []Post, 
 			return false, nil
 		}
 		record, _, err := decodeRecord(value)
-		if err != nil || record.ID().Stamp().UnixMilli() > throughMs[string(record.User())] || record.Erased() ||
+		if err != nil || string(record.User()) != user || record.Erased() ||
 			feature.Of(record.Kind()).Retention != feature.UntilExpiredOrDeleted {
 			return true, err
 		}

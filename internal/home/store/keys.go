@@ -12,17 +12,21 @@ import (
 // A key is a kind, the shard (2 bytes) and what the kind adds. Numbers are big-endian. The kind
 // comes first so that the short-lived logs of all shards lie together, apart from the messages.
 const (
-	kindBaton    = 'b' // writer (1), number (8) → nothing
-	kindChannel  = 'c' // name → channel
-	kindGaps     = 'g' // → apply.Gaps, as two stamps (8) each
-	kindHard     = 'h' // → savepb.Hard
-	kindStretch  = 'i' // name's length (1), name, period (4) → the channel's first seq in the period (8)
-	kindName     = 'k' // hash of channel, user and send key (16) → IDs, end to end
-	kindLog      = 'l' // index (8) → term (8), data
-	kindRecord   = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
-	kindProgress = 'p' // → savepb.Progress
-	kindUnproven = 'u' // → 1
-	kindResidue  = 'x' // period (4), a random number (8) → nothing
+	kindBaton     = 'b' // writer (1), number (8) → nothing
+	kindChannel   = 'c' // name → channel
+	kindByPlace   = 'd' // Place (16) → the rest of a kindTombstone key
+	kindCursor    = 'e' // a bridge's key (32), or a word → Place
+	kindByStamp   = 'f' // the deleted message's stamp (8), Place (16) → the rest of a kindTombstone key
+	kindGaps      = 'g' // → apply.Gaps, as two stamps (8) each
+	kindHard      = 'h' // → savepb.Hard
+	kindStretch   = 'i' // name's length (1), name, period (4) → the channel's first seq in the period (8)
+	kindTombstone = 'j' // as for kindName → savepb.Tombstones
+	kindName      = 'k' // hash of channel, user and send key (16) → IDs, end to end
+	kindLog       = 'l' // index (8) → term (8), data
+	kindRecord    = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
+	kindProgress  = 'p' // → savepb.Progress
+	kindUnproven  = 'u' // → 1
+	kindResidue   = 'x' // period (4), a random number (8) → nothing
 
 	nameHashBytes = 16
 	periodBytes   = 4
@@ -87,12 +91,12 @@ func parseRecordKey(key []byte) (p period, channel string, seq uint64, err error
 
 func shardOf(key []byte) uint32 { return uint32(binary.BigEndian.Uint16(key[1:])) }
 
-// tableEnd returns where a table that begins with key must end, or nil. So the logs, each shard's send keys
+// tableEnd returns where a table that begins with key must end, or nil. So the logs, each shard's tombstones and send keys
 // and each period's records have tables of their own, which can be purged or mended without the rest.
 func tableEnd(key []byte) []byte {
 	switch {
-	case len(key) == 0 || key[0] < kindName:
-		return []byte{kindName, 0, 0}
+	case len(key) == 0 || key[0] < kindTombstone:
+		return []byte{kindTombstone, 0, 0}
 	case key[0] > kindRecord:
 		return nil
 	case key[0] == kindLog || len(key) < prefixBytes:
@@ -117,10 +121,6 @@ func hashName(name apply.Name) [nameHashBytes]byte {
 	}
 	sum := sha256.Sum256(text)
 	return [nameHashBytes]byte(sum[:])
-}
-
-func nameOf(channel string, record chain.Record) apply.Name {
-	return apply.Name{Channel: channel, User: string(record.User()), Key: string(record.Key())}
 }
 
 // channel says which of a channel's records count: those after gone, through head.

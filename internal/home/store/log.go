@@ -40,10 +40,6 @@ type Shard struct {
 	revisions *revisions
 	// chosen is set from the check of a force's survivor to the next Rebuild. Nothing is staged meanwhile.
 	chosen bool
-	// unannounced are the erased messages for which that check found no deletion.
-	unannounced map[Post]bool
-	// forfeited are the erased messages that it gave up, each under its ID and under its send key.
-	forfeited map[apply.Name]chain.Record
 }
 
 func (s *Store) shard(number uint32) *Shard {
@@ -140,6 +136,7 @@ func (s *Shard) clear(batch *pebble.Batch, kinds ...byte) {
 
 func (s *Shard) clearMessages(batch *pebble.Batch) {
 	s.clear(batch, kindChannel, kindStretch, kindName, kindRecord)
+	s.clearCopyCursors(batch)
 	s.putUnproven(batch, false)
 	s.noteResidue(batch, everyPeriod)
 }

@@ -22,9 +22,9 @@ import (
 // ErrBehind says that the other seat has swept messages which this one's log may yet ask for.
 var ErrBehind = errors.New("this seat has yet to apply the cutoff by which the other has deleted")
 
-// mendable reports whether the keys from first to last are one shard's records or send keys.
+// mendable reports whether the keys from first to last are one shard's records, send keys or tombstones.
 func mendable(first, last []byte) bool {
-	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName) &&
+	return len(first) >= prefixBytes && (first[0] == kindRecord || first[0] == kindName || first[0] == kindTombstone) &&
 		bytes.Compare(last, prefix(first[0], shardOf(first)+1, 0)) <= 0
 }
 
@@ -117,6 +117,9 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	s.store.mending.Lock()
 	defer s.store.mending.Unlock()
 	rot, err := s.store.widen(ctx, rot)
+	if err == nil && rot.HasTombstones() {
+		return s.dropTombstones(ctx, rot)
+	}
 	if err == nil {
 		err = s.replace(ctx, rot, fetch)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -326,7 +325,7 @@ func TestNoReadSeesTheRangeOfAMendingEmpty(t *testing.T) {
 		func() bool { _, err := p.Page("club", 0, 2); return err == nil },
 		func() bool { return must(p.Find(apply.Name{Channel: "club", User: "ada", Key: "club/0"})) != nil },
 		func() bool {
-			posts, _, _ := p.PostsBy(map[string]int64{"ada": math.MaxInt64}, nil)
+			posts, _, _ := p.PostsBy("ada", nil)
 			return len(posts) == 2
 		},
 	} {

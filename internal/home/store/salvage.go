@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -53,7 +54,7 @@ func (s *Shard) Rots() ([]Rot, error) {
 	return slices.DeleteFunc(rots, func(rot Rot) bool { return rot.Shard != s.number }), err
 }
 
-// HasRecords reports whether the range is one of records, and not of send keys.
+// HasRecords reports whether the range is one of records, and not of send keys or tombstones.
 func (r Rot) HasRecords() bool { return r.Lower[0] == kindRecord }
 
 // legsIn lists the records that count in a range of keys.
@@ -185,13 +186,11 @@ func (s *Shard) fill(batch *pebble.Batch, h *Hole, theirs map[string][]byte) err
 type Forfeit struct {
 	Messages uint64
 	Through  map[string]apply.Mark
-
-	holes []Hole
 }
 
 // ForfeitOf takes holes in their order.
 func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
-	f := Forfeit{Through: map[string]apply.Mark{}, holes: holes}
+	f := Forfeit{Through: map[string]apply.Mark{}}
 	for _, h := range slices.Backward(holes) {
 		if _, later := f.Through[h.name]; later {
 			continue
@@ -212,8 +211,8 @@ func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
 
 // GiveUp removes a Forfeit, of which readers are told as they are of retention.
 func (s *Shard) GiveUp(f Forfeit) error {
-	logged, err := s.loggedTargets()
-	if err != nil {
+	// The rest of the log may delete some of these, and has yet to learn their send keys.
+	if err := (Deletions{s}).AddLogged(math.MaxUint32); err != nil {
 		return err
 	}
 	return s.repair(func(batch *pebble.Batch) error {
@@ -231,9 +230,6 @@ func (s *Shard) GiveUp(f Forfeit) error {
 			end, kept := c.head.ID.Seq(), mark.ID.Seq()+1
 			for _, st := range slices.Backward(stretches) {
 				if st.first < kept {
-					if err := s.noteForfeited(leg{name, st.period, max(st.first, c.gone.ID.Seq()+1), min(end, kept-1)}, f.holes, logged); err != nil {
-						return err
-					}
 					_ = batch.DeleteRange(s.recordKey(st.period, name, 0), s.recordKey(st.period, name, kept), nil)
 					s.noteResidue(batch, st.period)
 				}
@@ -249,7 +245,7 @@ func (s *Shard) GiveUp(f Forfeit) error {
 	})
 }
 
-// Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys, which Prove restores.
+// Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys and tombstones, which Prove restores.
 func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
 	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 		legs, err := s.legsIn(span)
@@ -271,12 +267,11 @@ func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
 
 // Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.
 func (s *Shard) Prove(ctx context.Context) error {
-	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]bool{}}
-	err := a.run(s.bounds(kindRecord))
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	s.unannounced = a.erased
-	return err
+	a := audit{Shard: s, wait: untilDone(ctx), inherited: true, erased: map[Post]apply.Tombstone{}}
+	if err := a.run(s.bounds(kindRecord)); err != nil {
+		return err
+	}
+	return s.addUndeleted(a.erased)
 }
 
 // Renew replaces a Rot by this seat's own content, if no read of that meets the damage: as when all the table's keys are deleted.

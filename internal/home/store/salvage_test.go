@@ -127,9 +127,9 @@ func TestADamagedTableWhoseKeysAreAllDeletedNeedsNoOtherSeat(t *testing.T) {
 	}
 }
 
-func TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat(t *testing.T) {
+func TestADeletedMessageThatIsGivenUpKeepsItsSendKey(t *testing.T) {
 	t.Parallel()
-	s, other := open(t, vfs.NewMem(), "/data"), open(t, vfs.NewMem(), "/data")
+	s := open(t, vfs.NewMem(), "/data")
 	secret := s.save("club", "secret", []byte("text"))
 	for _, key := range []string{"lost", "damaged", "next"} {
 		s.save("club", key, []byte("text"))
@@ -141,17 +141,11 @@ func TestADeletedMessageThatIsGivenUpKeepsItsSendKeyAtEverySeat(t *testing.T) {
 	must(s.Rebuild(&replica.Write{
 		Hard: &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 7}, Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{retry}},
 	}))
-	other.refillFrom(s, 100)
-	for _, s := range []*seat{s, other} {
-		if run := must(s.Page("club", 4, must(s.Head("club")).ID.Seq())); !slices.Equal(run.Deleted(), []chain.ID{secret, secret}) || run.Len() != 2 {
-			t.Errorf("%d records are left, which delete %v", run.Len(), run.Deleted())
-		}
-		for key, used := range map[string]bool{"secret": true, "lost": false} {
-			if record := must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})); (record != nil) != used {
-				t.Errorf("the key %q names %v", key, record)
-			}
-		}
+	if run := must(s.Page("club", 4, must(s.Head("club")).ID.Seq())); !slices.Equal(run.Deleted(), []chain.ID{secret}) || run.Len() != 1 {
+		t.Errorf("%d records are left, which delete %v", run.Len(), run.Deleted())
 	}
+	s.wantKeyHeld(t, "secret", secret)
+	s.wantKeyHeld(t, "lost", chain.ID{})
 }
 
 // forceWithout gives up the channel through the record after a bad one, and begins the next epoch.
@@ -166,8 +160,18 @@ func (s *seat) forceWithout(bad chain.ID, tail ...*raftpb.Entry) {
 
 func (s *seat) wantKeyHeld(t *testing.T, key string, deleted chain.ID) {
 	t.Helper()
-	if record := must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})); record == nil || record.Deletes() != deleted {
-		t.Fatalf("in epoch %d the key names %v", s.epoch, record)
+	outcome := must(apply.Judge{Tombstones: s.Tombstones, Epoch: s.epoch}.HeldKey(apply.Name{Channel: "club", User: "ada", Key: key}))
+	if chain.IDFromBytes(outcome.Problem.GetDeleted()) != deleted {
+		t.Fatalf("in epoch %d a retry under the key %q gets %v", s.epoch, key, outcome)
+	}
+}
+
+// wantAnnounced checks that the channel ends with one deletion of a message, for the readers that have its text.
+func (s *seat) wantAnnounced(t *testing.T, deleted chain.ID) {
+	t.Helper()
+	c := must(s.channel(s.store.db, "club"))
+	if all := must(s.Page("club", c.gone.ID.Seq(), c.head.ID.Seq())).Deleted(); len(all) == 0 || slices.Index(all, deleted) != len(all)-1 {
+		t.Fatalf("in epoch %d the channel deletes %v", s.epoch, all)
 	}
 }
 
@@ -181,6 +185,7 @@ func TestADeletedMessageKeepsItsSendKeyHoweverOftenItIsGivenUp(t *testing.T) {
 		s.commit(slowEntry(s.last+1, "club", 0))
 		s.forceWithout(bad)
 		s.wantKeyHeld(t, "1", secret)
+		s.wantAnnounced(t, secret)
 	}
 }
 
@@ -191,25 +196,19 @@ func TestADeletionInTheRestOfTheLogCountsThoughItsMessageIsGivenUp(t *testing.T)
 	s.save("club", "next", nil)
 	s.forceWithout(bad, deletion(4, "ada", false, secret))
 	s.wantKeyHeld(t, "secret", secret)
-	s.wantKeyHeld(t, "4", secret)
+	s.wantAnnounced(t, secret)
 }
 
-// This is expected to fail. The tail has a deletion from another seat, which the survivor's own log lacks.
 func TestADeletedMessageKeepsItsSendKeyBetweenBadBlocksOrByAnotherSeatsWord(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem(), "/data")
 	told, bad, between := s.save("club", "told", nil), s.save("club", "bad", nil), s.save("club", "between", nil)
-	worse := s.save("club", "worse", nil)
+	worse, word := s.save("club", "worse", nil), apply.NewTombstone("club", must(s.Page("club", 0, 1)).Record(1), nil)
 	s.commit(deletion(5, "ada", false, between))
 	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq()}}}))))
-	must(s.Rebuild(&replica.Write{
-		Hard:    &savepb.Hard{Epoch: 1, BaseTerm: 2, BaseIndex: 7},
-		Rebuild: &replica.Rebuild{Found: true, Tail: []*raftpb.Entry{deletion(6, "ada", false, told)}},
-	}))
-	for _, key := range []string{"told", "between"} {
-		if must(s.Find(apply.Name{Channel: "club", User: "ada", Key: key})) != nil {
-			t.Fatalf("the bug has not shown for the key %q", key)
-		}
-	}
-	t.Skip("expected to fail, see journal/bugs/keep-second-give-up-frees-held-key.md: both keys are free")
+	ok(Deletions{s.Shard}.Add(word))
+	s.found(1)
+	s.wantKeyHeld(t, "told", told)
+	s.wantKeyHeld(t, "between", between)
+	s.wantAnnounced(t, between)
 }

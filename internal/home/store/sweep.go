@@ -70,7 +70,7 @@ func (v *View) findExpired(from string) (expired []expiry, next string, err erro
 			more = iterator.SeekGE(s.recordKey(p, name, pastLastSeq))
 			continue
 		}
-		expired = append(expired, expiry{name, mark, s.nameKey(nameOf(name, record)), len(value), true})
+		expired = append(expired, expiry{name, mark, s.nameKey(apply.NameOfRecord(name, record)), len(value), true})
 		more = iterator.Next()
 	}
 	return expired, "", iterator.Error()

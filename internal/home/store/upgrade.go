@@ -44,7 +44,7 @@ func (s *Store) upgrade(m *netmap.Map) error {
 }
 
 // stepsToFormat6 rewrite what formats 3 to 5 store differently. A step can be cut short, and then runs again at the next start.
-var stepsToFormat6 = []func(*Store) error{}
+var stepsToFormat6 = []func(*Store) error{harvestDeletions}
 
 func (s *Store) toFormat6(m *netmap.Map) error {
 	for _, step := range stepsToFormat6 {

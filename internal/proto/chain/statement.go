@@ -48,3 +48,14 @@ func SendStatement(network identity.Key, send *wire.Content) []byte {
 	salted.Write(send.Payload)
 	return salted.Sum(append(text, send.Key...))
 }
+
+// ErasuresStatement is what the network's key signs to give a bridge some erasures.
+func ErasuresStatement(network identity.Key, erasures []*wire.Erasure) []byte {
+	text := statement("shardline erasures", network, "")
+	for _, e := range erasures {
+		text = append(binary.AppendUvarint(text, uint64(len(e.User))), e.User...)
+		text = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(text, e.Shard), e.Epoch)
+		text = binary.BigEndian.AppendUint64(text, uint64(e.ThroughMs))
+	}
+	return text
+}

@@ -26,6 +26,8 @@ type Image struct {
 	Progress *savepb.Progress
 	Gaps     apply.Gaps
 	Messages map[string][]Message
+	// Deleted is the set of deletions, which outlasts a discard.
+	Deleted []apply.Tombstone
 	// Backlog marks the end of a channel's messages from before the run, which have a number and nothing else.
 	Backlog map[string]apply.Mark
 }
@@ -46,7 +48,7 @@ func (im Image) Head(name string) (apply.Mark, error) {
 // Find returns the newest message with a name.
 func (im Image) Find(name apply.Name) (chain.Record, error) {
 	for _, m := range slices.Backward(im.Messages[name.Channel]) {
-		if string(m.Key()) == name.Key && string(m.User()) == name.User {
+		if m.ID() == name.ID || name.ID.IsZero() && string(m.Key()) == name.Key && string(m.User()) == name.User {
 			return m.Record, nil
 		}
 	}
@@ -79,6 +81,7 @@ func (im Image) withChanges(changes *apply.Changes) Image {
 	}
 	for _, added := range changes.Runs {
 		im.Messages[added.Channel] = slices.Concat(im.Messages[added.Channel], MessagesOf(added.Run))
+		im = im.withDeletionsOf(added.Channel, added.Run)
 	}
 	return im
 }

@@ -105,9 +105,9 @@ func (p *Process) Turn(event func()) []replica.Loss {
 	now, wall := p.machine.Clocks()
 	p.Core.SetTime(now-p.started, wall)
 	event()
-	if seat, _, take := p.Core.WantedDeletions(); seat != replica.Nobody {
+	if done := p.Core.WantedDeletions(); done != nil {
 		// No simulated sender deletes.
-		take(nil)
+		done()
 	}
 	if must(p.Desk.Serve(now)) {
 		p.machine.Soon(0, func() {})
@@ -212,9 +212,10 @@ func (p *Process) write() {
 
 func (p *Process) rebuilt(w *replica.Write) Image {
 	im := p.disk.Now()
+	deleted := im.DeletedBefore(p.shard, w.Hard.Epoch)
 	switch {
 	case w.Rebuild.Found:
-		im = im.withChanges(must(apply.Replay(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
+		im = im.withChanges(must(apply.Found(im, p.shard, w.Hard.Epoch, im.Progress, w.Rebuild.Tail)))
 	case w.Rebuild.Manifest != nil:
 		var manifest savepb.Manifest
 		must(0, manifest.UnmarshalVTUnsafe(w.Rebuild.Manifest))
@@ -224,7 +225,7 @@ func (p *Process) rebuilt(w *replica.Write) Image {
 	}
 	im.Entries = nil
 	im.Progress = &savepb.Progress{Index: w.Hard.BaseIndex, Term: w.Hard.BaseTerm, Stamp: im.Progress.Stamp}
-	return im
+	return im.withTombstones(deleted...)
 }
 
 // must is for errors that only a mistake in a core or in the simulator can cause.

@@ -49,18 +49,19 @@ type quickHome struct {
 	index   uint64
 }
 
-func (*quickHome) Status() replica.Status                { return replica.Status{Term: 1, Settled: true, Open: true} }
-func (*quickHome) Leads() bool                           { return true }
-func (*quickHome) Now() chain.Stamp                      { return 0 }
-func (*quickHome) Progress() *savepb.Progress            { return &savepb.Progress{} }
-func (*quickHome) Committed() uint64                     { return 0 }
-func (*quickHome) Holders(uint64) []int                  { return nil }
-func (*quickHome) Trailing() bool                        { return false }
-func (*quickHome) Full() bool                            { return false }
-func (*quickHome) Budget() int                           { return 0 }
-func (*quickHome) SetBudget(int)                         {}
-func (*quickHome) Head(string) (apply.Mark, error)       { return apply.Mark{}, nil }
-func (*quickHome) Find(apply.Name) (chain.Record, error) { return nil, nil }
+func (*quickHome) Status() replica.Status                           { return replica.Status{Term: 1, Settled: true, Open: true} }
+func (*quickHome) Leads() bool                                      { return true }
+func (*quickHome) Now() chain.Stamp                                 { return 0 }
+func (*quickHome) Progress() *savepb.Progress                       { return &savepb.Progress{} }
+func (*quickHome) Committed() uint64                                { return 0 }
+func (*quickHome) Holders(uint64) []int                             { return nil }
+func (*quickHome) Trailing() bool                                   { return false }
+func (*quickHome) Full() bool                                       { return false }
+func (*quickHome) Budget() int                                      { return 0 }
+func (*quickHome) SetBudget(int)                                    {}
+func (*quickHome) Head(string) (apply.Mark, error)                  { return apply.Mark{}, nil }
+func (*quickHome) Tombstones(apply.Name) ([]apply.Tombstone, error) { return nil, nil }
+func (*quickHome) Find(apply.Name) (chain.Record, error)            { return nil, nil }
 
 func (h *quickHome) Propose(sends []*wire.Content) (uint64, error) {
 	h.entries = append(h.entries, sends)

@@ -1127,14 +1127,8 @@ type Mend struct {
 	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
 	// If set, a force's survivor wants whatever the seat can read there, cleared or not. Releases up to 0.4.0 do not answer.
 	AnyCopy bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
-	// If set, a force's survivor wants only the deletions after this stamp, as pairs of a channel and a record.
-	DeletionsAfter *uint64 `protobuf:"fixed64,20,opt,name=deletions_after,json=deletionsAfter,proto3,oneof" json:"deletions_after,omitempty"`
-	// If set, nothing is wanted: the sender has no seat. Releases up to 0.5.0 close the link.
-	Returned *Returned `protobuf:"bytes,21,opt,name=returned,proto3" json:"returned,omitempty"`
 	// If set, a force's survivor wants only to know how far the log goes, of a bridge that need have no seat. Releases up to 0.5.0 close the link.
-	OnlyCopy bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
-	// The epoch of the copy that deletions_after is of. A later epoch's deletions are wanted from where that one was cut off.
-	CopyEpoch     uint32 `protobuf:"varint,23,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
+	OnlyCopy      bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,85 +1198,11 @@ func (x *Mend) GetAnyCopy() bool {
 	return false
 }
 
-func (x *Mend) GetDeletionsAfter() uint64 {
-	if x != nil && x.DeletionsAfter != nil {
-		return *x.DeletionsAfter
-	}
-	return 0
-}
-
-func (x *Mend) GetReturned() *Returned {
-	if x != nil {
-		return x.Returned
-	}
-	return nil
-}
-
 func (x *Mend) GetOnlyCopy() bool {
 	if x != nil {
 		return x.OnlyCopy
 	}
 	return false
-}
-
-func (x *Mend) GetCopyEpoch() uint32 {
-	if x != nil {
-		return x.CopyEpoch
-	}
-	return 0
-}
-
-// Deletions from a former seat's copy of an earlier epoch, for the leader to save again.
-type Returned struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Deletions     *Pairs                 `protobuf:"bytes,2,opt,name=deletions,proto3" json:"deletions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Returned) Reset() {
-	*x = Returned{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Returned) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Returned) ProtoMessage() {}
-
-func (x *Returned) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Returned.ProtoReflect.Descriptor instead.
-func (*Returned) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Returned) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Returned) GetDeletions() *Pairs {
-	if x != nil {
-		return x.Deletions
-	}
-	return nil
 }
 
 // One turn in the merging of two bridges' sets of deletions. Each bridge keeps its set in the order in which it learnt them.
@@ -1303,7 +1223,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1235,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1248,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1377,7 +1297,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1309,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1322,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1464,7 +1384,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1396,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1409,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1753,7 +1673,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1685,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1698,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -1808,7 +1728,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1740,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1753,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1886,16 +1806,14 @@ type Answer struct {
 	// Where the log of that earlier epoch ends.
 	Copy *Copy `protobuf:"bytes,13,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The keys of the bridges that its log would seat, beyond its record.
-	Invited [][]byte `protobuf:"bytes,30,rep,name=invited,proto3" json:"invited,omitempty"`
-	// It answers Mend.deletions_after. Releases up to 0.5.0 do not.
-	TellsDeletions bool `protobuf:"varint,20,opt,name=tells_deletions,json=tellsDeletions,proto3" json:"tells_deletions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Invited       [][]byte `protobuf:"bytes,30,rep,name=invited,proto3" json:"invited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1825,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1838,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2021,13 +1939,6 @@ func (x *Answer) GetInvited() [][]byte {
 	return nil
 }
 
-func (x *Answer) GetTellsDeletions() bool {
-	if x != nil {
-		return x.TellsDeletions
-	}
-	return false
-}
-
 type Copy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2041,7 +1952,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +1964,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +1977,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2113,7 +2024,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2036,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2049,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2185,7 +2096,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2108,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2121,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2231,7 +2142,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2154,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2167,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2368,22 +2279,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x120\n" +
 	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12-\n" +
 	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
-	"\x04kind\"\xb5\x02\n" +
+	"\x04kind\"\x9b\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12,\n" +
-	"\x0fdeletions_after\x18\x14 \x01(\x06H\x00R\x0edeletionsAfter\x88\x01\x01\x127\n" +
-	"\breturned\x18\x15 \x01(\v2\x1b.shardline.save.v1.ReturnedR\breturned\x12\x1b\n" +
-	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopy\x12\x1d\n" +
-	"\n" +
-	"copy_epoch\x18\x17 \x01(\rR\tcopyEpochB\x12\n" +
-	"\x10_deletions_after\"X\n" +
-	"\bReturned\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x126\n" +
-	"\tdeletions\x18\x02 \x01(\v2\x18.shardline.save.v1.PairsR\tdeletions\"\xa2\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12\x1b\n" +
+	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopy\"\xa2\x01\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
@@ -2437,7 +2340,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xe9\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xc0\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2457,8 +2360,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
 	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
-	"\ainvited\x18\x1e \x03(\fR\ainvited\x12'\n" +
-	"\x0ftells_deletions\x18\x14 \x01(\bR\x0etellsDeletions\"b\n" +
+	"\ainvited\x18\x1e \x03(\fR\ainvited\"b\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2498,7 +2400,7 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_home_replica_savepb_save_proto_goTypes = []any{
 	(Fitness)(0),        // 0: shardline.save.v1.Fitness
 	(Space)(0),          // 1: shardline.save.v1.Space
@@ -2513,17 +2415,16 @@ var file_home_replica_savepb_save_proto_goTypes = []any{
 	(*Tombstones)(nil),  // 10: shardline.save.v1.Tombstones
 	(*Packet)(nil),      // 11: shardline.save.v1.Packet
 	(*Mend)(nil),        // 12: shardline.save.v1.Mend
-	(*Returned)(nil),    // 13: shardline.save.v1.Returned
-	(*Merge)(nil),       // 14: shardline.save.v1.Merge
-	(*Pairs)(nil),       // 15: shardline.save.v1.Pairs
-	(*Envelope)(nil),    // 16: shardline.save.v1.Envelope
-	(*Application)(nil), // 17: shardline.save.v1.Application
-	(*Call)(nil),        // 18: shardline.save.v1.Call
-	(*Answer)(nil),      // 19: shardline.save.v1.Answer
-	(*Copy)(nil),        // 20: shardline.save.v1.Copy
-	(*Mark)(nil),        // 21: shardline.save.v1.Mark
-	(*Marks)(nil),       // 22: shardline.save.v1.Marks
-	(*Manifest)(nil),    // 23: shardline.save.v1.Manifest
+	(*Merge)(nil),       // 13: shardline.save.v1.Merge
+	(*Pairs)(nil),       // 14: shardline.save.v1.Pairs
+	(*Envelope)(nil),    // 15: shardline.save.v1.Envelope
+	(*Application)(nil), // 16: shardline.save.v1.Application
+	(*Call)(nil),        // 17: shardline.save.v1.Call
+	(*Answer)(nil),      // 18: shardline.save.v1.Answer
+	(*Copy)(nil),        // 19: shardline.save.v1.Copy
+	(*Mark)(nil),        // 20: shardline.save.v1.Mark
+	(*Marks)(nil),       // 21: shardline.save.v1.Marks
+	(*Manifest)(nil),    // 22: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -2532,33 +2433,31 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	7,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	9,  // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	16, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	16, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	22, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	15, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	15, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	21, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
 	12, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	15, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	14, // 12: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	20, // 13: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
-	13, // 14: shardline.save.v1.Mend.returned:type_name -> shardline.save.v1.Returned
-	15, // 15: shardline.save.v1.Returned.deletions:type_name -> shardline.save.v1.Pairs
-	10, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	18, // 20: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	19, // 21: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	17, // 22: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	8,  // 23: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	20, // 24: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	21, // 25: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 26: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	21, // 27: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	13, // 12: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	19, // 13: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
+	10, // 14: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 15: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 16: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 17: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	17, // 18: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	18, // 19: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	16, // 20: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	8,  // 21: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	19, // 22: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	20, // 23: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 24: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	20, // 25: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2578,8 +2477,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Merge)(nil),
 		(*Packet_Copy)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[10].OneofWrappers = []any{}
-	file_home_replica_savepb_save_proto_msgTypes[14].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[13].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -2595,7 +2493,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,60 @@
+package apply
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// EraseSends returns an entry's data without the text of the chosen posts, or nil if none is chosen. Applying it gives
+// the same IDs and chain hashes, with those messages erased: whether a post is saved never depends on its text.
+func EraseSends(data []byte, chosen func(*wire.Content) (bool, error)) ([]byte, error) {
+	var batch savepb.Batch
+	if err := batch.UnmarshalVTUnsafe(data); err != nil {
+		return nil, err
+	}
+	before := len(batch.Erased)
+	for i, encoded := range batch.Sends {
+		post := new(wire.Content)
+		if err := post.UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+		if post.Kind != wire.Kind_KIND_POST || !wellFormed(post) || slices.Contains(batch.Erased[:before], uint32(i)) {
+			continue
+		}
+		if erase, err := chosen(post); err != nil {
+			return nil, err
+		} else if erase {
+			post.Payload = chain.AppendErased(nil, chain.AppendRecord(nil, fieldsOf(post, chain.ID{})))
+			post.Salt = make([]byte, chain.SaltBytes)
+			batch.Sends[i], batch.Erased = savepb.Encode(post), append(batch.Erased, uint32(i))
+		}
+	}
+	if len(batch.Erased) == before {
+		return nil, nil
+	}
+	return savepb.Encode(&batch), nil
+}
+
+func fieldsOf(send *wire.Content, id chain.ID) chain.Fields {
+	return chain.Fields{
+		Kind: send.Kind, ID: id, Sender: identity.Key(send.Sender), User: send.User, Key: send.Key,
+		Salt: [chain.SaltBytes]byte(send.Salt), Payload: send.Payload,
+	}
+}
+
+// appendSend appends the record of a send, which EraseSends may have erased.
+func appendSend(dst []byte, send *wire.Content, id chain.ID, erased bool) ([]byte, error) {
+	if !erased {
+		return chain.AppendRecord(dst, fieldsOf(send, id)), nil
+	}
+	record, err := chain.NextRecord(send.Payload)
+	if err != nil || !record.Erased() {
+		return nil, errors.New("an erased send is garbled")
+	}
+	return chain.AppendWithID(dst, record, id), nil
+}

@@ -1,0 +1,97 @@
+package apply
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Tombstone says that a message has been deleted, in whichever epoch. A shard's tombstones are a set that only grows until
+// retention takes their messages. It lies outside the log, so no force takes any away, and two bridges merge theirs by union.
+//
+// Seats learn of a tombstone at different times, so applying an entry never consults the set. A leader does before the log,
+// and so does a survivor, which begins its epoch alone.
+type Tombstone struct {
+	// Channel is empty in an erasure.
+	Channel string
+	// Message is the erased record. Deletion is the record that deleted it, or nil if that is not known.
+	Message, Deletion chain.Record
+}
+
+// NewTombstone returns one that shares no memory with the records.
+func NewTombstone(channel string, message, deletion chain.Record) Tombstone {
+	return Tombstone{Channel: channel, Message: chain.AppendErased(nil, message), Deletion: slices.Clone(deletion)}
+}
+
+// NewErasure returns the tombstone of all that a user has posted up to the stamp and the epoch of an ID. It covers
+// the posts that an earlier force had lost, and that a later one can bring back.
+func NewErasure(user string, through chain.ID) Tombstone {
+	return NewTombstone("", chain.AppendRecord(nil, chain.Fields{ID: through, User: user}), nil)
+}
+
+// IsErasure reports whether the tombstone came from NewErasure.
+func (t Tombstone) IsErasure() bool { return t.Channel == "" }
+
+// Name returns the send key that the tombstone holds.
+func (t Tombstone) Name() Name { return NameOfRecord(t.Channel, t.Message) }
+
+// Stamp returns the time by which the tombstone expires, as its message would.
+func (t Tombstone) Stamp() chain.Stamp { return t.Message.ID().Stamp() }
+
+// NameOfRecord returns the name under which a record was saved.
+func NameOfRecord(channel string, record chain.Record) Name {
+	return Name{Channel: channel, User: string(record.User()), Key: string(record.Key())}
+}
+
+// Covers reports whether a record of the tombstone's channel is its message. A force may have given that another epoch, or
+// have lost it, so that its sender's retry was saved anew.
+func (t Tombstone) Covers(record chain.Record) bool {
+	id, own := record.ID(), t.Message.ID()
+	switch {
+	case !record.Deletes().IsZero() || !bytes.Equal(record.User(), t.Message.User()):
+		return false
+	case t.IsErasure():
+		return id.Stamp() <= own.Stamp() && id.Epoch() <= own.Epoch()
+	case !bytes.Equal(record.Key(), t.Message.Key()):
+		return false
+	case record.Erased():
+		return inEpoch(id, own.Epoch()) == own
+	}
+	salt := record.Salt()
+	return t.Message.Held(salt[:], record.Payload())
+}
+
+// AddsTo reports whether the tombstone says more than those that are known under its name.
+func (t Tombstone) AddsTo(known []Tombstone) bool {
+	return !slices.ContainsFunc(known, func(other Tombstone) bool {
+		return bytes.Equal(other.Message, t.Message) && (t.Deletion == nil || bytes.Equal(other.Deletion, t.Deletion))
+	})
+}
+
+// EncodeTombstones returns them as they are stored and sent.
+func EncodeTombstones(all ...Tombstone) *savepb.Tombstones {
+	encoded := new(savepb.Tombstones)
+	for _, t := range all {
+		encoded.All = append(encoded.All, &savepb.Tombstone{Channel: t.Channel, Message: t.Message, Deletion: t.Deletion})
+	}
+	return encoded
+}
+
+// DecodeTombstones checks and returns them.
+func DecodeTombstones(encoded *savepb.Tombstones) (all []Tombstone, err error) {
+	for _, one := range encoded.GetAll() {
+		t := Tombstone{Channel: one.Channel}
+		t.Message, err = chain.NextRecord(one.Message)
+		if err == nil && len(one.Deletion) > 0 {
+			t.Deletion, err = chain.NextRecord(one.Deletion)
+		}
+		if err != nil || !t.Message.Erased() || t.Deletion != nil && t.Deletion.Deletes() != t.Message.ID() {
+			return nil, errors.New("a tombstone is garbled")
+		}
+		all = append(all, t)
+	}
+	return all, nil
+}

@@ -1,0 +1,117 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/store"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Stray text is what no shard's log reaches: the data of a seat that the bridge has lost, and damaged-N folders.
+// Either can be the only copy of something, so it stays, and the sets of deletions and the shards' cutoffs are carried out in it.
+
+// A pass is followed by strayRests times as long a rest, within these bounds.
+const (
+	strayRests                    = 20
+	leastStrayRest, mostStrayRest = time.Second, 30 * time.Second
+)
+
+// strayPurge belongs to one goroutine.
+type strayPurge struct {
+	host   *Host
+	store  *store.Store
+	asides *store.AsidePurge
+	// done says by what each former seat's data was last purged.
+	done map[uint32]purgedBy
+}
+
+type purgedBy struct {
+	end    store.Place
+	cutoff chain.Stamp
+}
+
+func (h *Host) keepPurgingStrays(ctx context.Context, s *store.Store) {
+	p := &strayPurge{host: h, store: s, asides: s.AsidePurge(), done: map[uint32]purgedBy{}}
+	defer h.strays.Store(nil)
+	for pause := time.Duration(0); rest(ctx, pause); {
+		began := time.Now()
+		err := p.run(ctx)
+		pause = min(max(strayRests*time.Since(began), leastStrayRest), mostStrayRest)
+		if err != nil && ctx.Err() == nil {
+			h.config.Logger.Warn("deleted text stays in a former seat's or damaged data for now", "error", err)
+			pause = max(pause, leastPurgeRest)
+		}
+	}
+}
+
+func (p *strayPurge) run(ctx context.Context) error {
+	h, m := p.host, p.host.netmap.Load()
+	ends, failures := p.store.DeletionEnds()
+	var former []uint32
+	for shard := range uint32(len(m.Shards)) {
+		if h.seat(shard) != nil {
+			delete(p.done, shard)
+		} else if _, held, err := p.store.Holds(shard); err != nil {
+			return err
+		} else if held {
+			former = append(former, shard)
+		}
+	}
+	p.publish(former)
+	for _, shard := range former {
+		failures = errors.Join(failures, p.purgeFormerSeat(ctx, shard, purgedBy{ends[shard], h.cutoffOf(shard)}))
+	}
+	failures = errors.Join(failures, p.purgeAsides(ctx))
+	p.publish(former)
+	// Tombstones go last, once the cutoff has taken their messages out of everything here.
+	for shard := range ends {
+		for more := h.cutoffOf(shard) > 0; more && failures == nil && ctx.Err() == nil; {
+			more, failures = p.store.Deletions(shard).Expire(h.cutoffOf(shard))
+		}
+	}
+	return failures
+}
+
+// publish says of which shards the bridge needs the deletions, for the sake of stray text.
+func (p *strayPurge) publish(former []uint32) {
+	shards := p.asides.Shards()
+	for _, shard := range former {
+		shards[shard] = true
+	}
+	p.host.strays.Store(&shards)
+}
+
+func (p *strayPurge) purgeAsides(ctx context.Context) error {
+	p.host.asideMu.Lock()
+	defer p.host.asideMu.Unlock()
+	cutoffs := map[uint32]chain.Stamp{}
+	return p.asides.Run(ctx, p.host.netmap.Load(), func(shard uint32) chain.Stamp {
+		if _, known := cutoffs[shard]; !known {
+			cutoffs[shard] = p.host.cutoffOf(shard)
+		}
+		return cutoffs[shard]
+	})
+}
+
+func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purgedBy) error {
+	if last, ok := p.done[shard]; ok && last == by {
+		return nil
+	}
+	errSeated := errors.New("the bridge has the seat again")
+	err := p.store.EraseInFormerSeat(shard, by.cutoff, func(step func() error) error {
+		p.host.seating.Lock()
+		defer p.host.seating.Unlock()
+		if p.host.seat(shard) != nil {
+			return errSeated
+		}
+		return errors.Join(step(), ctx.Err())
+	})
+	if err == nil {
+		p.done[shard] = by
+	} else if errors.Is(err, errSeated) {
+		return nil
+	}
+	return err
+}

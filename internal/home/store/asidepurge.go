@@ -1,0 +1,243 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/store/blank"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// draftSuffix marks a file of a damaged-N folder that is being written again.
+const draftSuffix = ".purging"
+
+// AsidePurge takes deleted and expired text out of the databases that have been set aside, and nothing else. It remembers
+// which times each file has text of, and reads one again only for a tombstone or a cutoff that reaches those.
+type AsidePurge struct {
+	store *Store
+	// files has the stamps of each shard's text, for every file that needs no reading yet.
+	files map[string]stampsByShard
+	// seen is the place in each shard's set through which those files are purged.
+	seen map[uint32]Place
+}
+
+type stampsByShard map[uint32]struct{ first, last chain.Stamp }
+
+// AsidePurge returns one for a single goroutine.
+func (s *Store) AsidePurge() *AsidePurge { return &AsidePurge{store: s} }
+
+// Shards returns those of which the last Run has left text.
+func (p *AsidePurge) Shards() map[uint32]bool {
+	shards := map[uint32]bool{}
+	for _, stamps := range p.files {
+		for shard := range stamps {
+			shards[shard] = true
+		}
+	}
+	return shards
+}
+
+// Run purges every folder once, by the shards' sets and cutoffs.
+func (p *AsidePurge) Run(ctx context.Context, m *netmap.Map, cutoffOf func(shard uint32) chain.Stamp) (failures error) {
+	paths := p.store.folder.asideFiles(m)
+	if len(paths) == 0 {
+		p.files = nil
+		return nil
+	}
+	ends, err := p.store.DeletionEnds()
+	for shard := range p.Shards() {
+		err = cmp.Or(err, p.forgetReached(shard, cutoffOf(shard)))
+	}
+	if err != nil {
+		return err
+	}
+	known := p.files
+	p.files, p.seen = map[string]stampsByShard{}, ends
+	for _, path := range paths {
+		if known[path] != nil {
+			p.files[path] = known[path]
+			continue
+		}
+		chooser := &asideChooser{store: p.store, netmap: m, cutoffOf: cutoffOf, kept: stampsByShard{}}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err := p.purgeFile(path, chooser); err != nil {
+			failures = cmp.Or(failures, err)
+			continue
+		}
+		p.files[path] = chooser.kept
+	}
+	return failures
+}
+
+// forgetReached has the files read again that may have text of a shard which must go by now.
+func (p *AsidePurge) forgetReached(shard uint32, cutoff chain.Stamp) error {
+	for place := p.seen[shard]; ; {
+		page, through, err := p.store.Deletions(shard).After(place)
+		for path, stamps := range p.files {
+			own, has := stamps[shard]
+			reaches := func(t apply.Tombstone) bool {
+				return own.first <= t.Stamp() && (t.Stamp() <= own.last || t.IsErasure())
+			}
+			if has && (own.first < cutoff || slices.ContainsFunc(page, reaches)) {
+				delete(p.files, path)
+			}
+		}
+		if err != nil || through == (Place{}) {
+			return err
+		}
+		place = through
+	}
+}
+
+// purgeFile replaces a file and never writes into it, since a backup or the database may have a link to it.
+func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
+	data, err := readPastBadSectors(p.store.folder.fs, path)
+	if err != nil {
+		return err
+	}
+	var changed bool
+	if strings.HasSuffix(path, ".log") {
+		changed = blank.Log(data, chooser)
+	} else {
+		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
+	}
+	if !changed {
+		return chooser.err
+	}
+	return errors.Join(chooser.err, p.store.folder.replaceFile(path, data))
+}
+
+// readPastBadSectors gives zeros for what the disk cannot read, and fails if that is most of the file: the disk may then come back.
+func readPastBadSectors(files vfs.FS, path string) ([]byte, error) {
+	const sectorBytes = 4 << 10
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if _, err = io.ReadFull(file, data); err == nil {
+		return data, nil
+	}
+	unread := 0
+	for at := 0; at < len(data); at += sectorBytes {
+		sector := data[at:min(at+sectorBytes, len(data))]
+		if n, _ := file.ReadAt(sector, int64(at)); n < len(sector) {
+			clear(sector[n:])
+			unread += len(sector) - n
+		}
+	}
+	if unread > len(data)/2 {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (f *Folder) replaceFile(path string, data []byte) error {
+	if !f.HasReserve() {
+		return errNoRoom
+	}
+	draft := path + draftSuffix
+	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, f.fs.Remove(draft))
+	}
+	return errors.Join(f.fs.Rename(draft, path), syncDir(f.fs, f.fs.PathDir(path)))
+}
+
+// asideFiles lists the tables and logs of this network's folders, with those of their spares. It deletes any draft that a crash has left.
+func (f *Folder) asideFiles(m *netmap.Map) (paths []string) {
+	current, doubtful := f.Asides(m)
+	var dirs []string
+	for _, name := range slices.Concat(current, doubtful) {
+		if !f.isForeign(name, m) {
+			dirs = append(dirs, f.fs.PathJoin(f.dir, name))
+		}
+	}
+	for i := 0; i < len(dirs); i++ {
+		names, _ := f.fs.List(dirs[i])
+		for _, name := range names {
+			switch path := f.fs.PathJoin(dirs[i], name); {
+			case strings.HasPrefix(name, sparePrefix):
+				dirs = append(dirs, path)
+			case strings.HasSuffix(name, draftSuffix):
+				_ = f.fs.Remove(path)
+			case strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log"):
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+// asideChooser judges the texts of one file, and notes the times of those that stay.
+type asideChooser struct {
+	store    *Store
+	netmap   *netmap.Map
+	cutoffOf func(shard uint32) chain.Stamp
+	kept     stampsByShard
+	err      error
+}
+
+func (c *asideChooser) Record(record chain.Record) bool {
+	id := record.ID()
+	if int(id.Shard()) >= len(c.netmap.Shards) {
+		return false
+	}
+	shard := &Shard{store: c.store, number: id.Shard()}
+	all, err := shard.tombstonesAt(id.Stamp())
+	c.err = cmp.Or(c.err, err)
+	// Its text may be damaged, so it is known by its ID, user and key alone.
+	erased := chain.AppendErased(nil, chain.AppendRecord(nil, chain.Fields{ID: id, User: string(record.User()), Key: string(record.Key())}))
+	if id.Stamp() < c.cutoffOf(id.Shard()) || covered(append(all, c.erasuresOf(shard, string(record.User()))...), erased) {
+		return true
+	}
+	c.keep(id.Shard(), id.Stamp(), id.Stamp())
+	return false
+}
+
+func (c *asideChooser) Logged(post *wire.Content) bool {
+	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
+	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
+	c.err = cmp.Or(c.err, err)
+	if !doomed {
+		// An attempt can have been saved from its making on, and its retry at any later time.
+		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())
+		c.keep(shard.number, first, math.MaxUint64)
+	}
+	return doomed
+}
+
+func (c *asideChooser) erasuresOf(shard *Shard, user string) []apply.Tombstone {
+	erasures, err := shard.Tombstones(apply.Name{User: user})
+	c.err = cmp.Or(c.err, err)
+	return erasures
+}
+
+func (c *asideChooser) keep(shard uint32, first, last chain.Stamp) {
+	stamps, has := c.kept[shard]
+	if !has {
+		stamps.first = first
+	}
+	stamps.first, stamps.last = min(stamps.first, first), max(stamps.last, last)
+	c.kept[shard] = stamps
+}

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// aside is a store beside a copy of another, which has half its posts in tables and half in its write-ahead log.
+type aside struct {
+	*seat
+	source *seat
+	dir    string
+	texts  [][]byte
+	purge  *AsidePurge
+}
+
+func newAside(t *testing.T) *aside {
+	root, sourceDir, random := t.TempDir(), t.TempDir(), rand.NewChaCha8([32]byte{})
+	a := &aside{seat: open(t, vfs.Default, root), source: open(t, vfs.Default, sourceDir), dir: filepath.Join(root, "damaged-1")}
+	for i := range 40 {
+		text := make([]byte, []int{32, 900, 70_000}[i%3])
+		must(random.Read(text))
+		// A payload may well look like a record that has expired.
+		text = chain.AppendRecord(text, chain.Fields{ID: chain.NewID(stampOf(0), 7, 0, 1), User: "eve", Key: "k", Payload: slices.Clone(text[:16])})
+		a.texts = append(a.texts, text)
+		if a.source.save("club", fmt.Sprint(i), text); i == 19 {
+			ok(a.source.store.db.Flush())
+		}
+	}
+	ok(a.source.store.Sync())
+	ok(os.CopyFS(a.dir, os.DirFS(filepath.Join(sourceDir, databaseName))))
+	a.purge = a.store.AsidePurge()
+	return a
+}
+
+// run deletes every fourth post and lets the first five expire, each after a purge that has seen all the files.
+func (a *aside) run(t *testing.T) (goes func(i int) bool) {
+	cutoff := chain.Stamp(0)
+	purge := func() { ok(a.purge.Run(t.Context(), network, func(uint32) chain.Stamp { return cutoff })) }
+	purge()
+	for seq := uint64(1); seq <= 40; seq += 4 {
+		ok(Deletions{a.Shard}.Add(apply.NewTombstone("club", must(a.source.Page("club", seq-1, seq)).Record(seq), nil)))
+	}
+	purge()
+	cutoff = stampOf(6)
+	purge()
+	return func(i int) bool { return i%4 == 0 || i < 5 }
+}
+
+func (a *aside) wantTexts(t *testing.T, goes func(i int) bool) {
+	var all []byte
+	for _, name := range must(filepath.Glob(a.dir + "/*")) {
+		all = append(all, must(os.ReadFile(name))...)
+	}
+	for i, text := range a.texts {
+		// A page of the log can end anywhere in it, but not in both halves.
+		for _, part := range [][]byte{text[:32], text[len(text)/2:][:32]}[:min(len(text)/500+1, 2)] {
+			if has := bytes.Contains(all, part[:16]) || bytes.Contains(all, part[16:]); has == goes(i) {
+				t.Errorf("post %d is in the folder: %v", i, has)
+			}
+		}
+	}
+}
+
+func TestAPurgedFolderOpensWithAllElseThatItHad(t *testing.T) {
+	t.Parallel()
+	a := newAside(t)
+	linked, table := filepath.Join(t.TempDir(), "backup.sst"), slices.Max(must(filepath.Glob(a.dir+"/*.sst")))
+	for _, name := range must(filepath.Glob(a.dir + "/*.sst")) {
+		if bytes.Contains(must(os.ReadFile(name)), a.texts[0]) {
+			table = name
+		}
+	}
+	ok(os.Link(table, linked))
+	goes := a.run(t)
+	a.wantTexts(t, goes)
+	if !bytes.Contains(must(os.ReadFile(linked)), a.texts[0]) {
+		t.Error("the purge has changed a backup's table")
+	}
+	back := t.TempDir()
+	ok(os.Rename(a.dir, filepath.Join(back, databaseName)))
+	want := a.source.content()
+	for key, value := range want {
+		for i, text := range a.texts {
+			if goes(i) {
+				value = string(bytes.ReplaceAll([]byte(value), text, make([]byte, len(text))))
+			}
+		}
+		want[key] = value
+	}
+	if got := open(t, vfs.Default, back).content(); !maps.Equal(got, want) {
+		t.Errorf("the folder has %d keys, which are not the %d that it had, less the text", len(got), len(want))
+	}
+}
+
+func TestTextLeavesFilesWhoseIndexAndChecksumsAreDamaged(t *testing.T) {
+	t.Parallel()
+	a := newAside(t)
+	for _, name := range must(filepath.Glob(a.dir + "/*")) {
+		if data := must(os.ReadFile(name)); len(data) > 100 {
+			data[0]++
+			data[len(data)-1]++
+			ok(os.WriteFile(name, data, 0o600))
+		}
+	}
+	a.wantTexts(t, a.run(t))
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// No entry reaches the data of a seat that a bridge has lost, which may yet be given back or be forced from. So its deleted
+// and expired messages are erased where they lie, in its log too. Its chains, its keys and the outcome of each entry stay as they are.
+
+// Alone runs a step while the shard's seat does not run and cannot start, or fails.
+type Alone func(step func() error) error
+
+// EraseInFormerSeat erases what the shard's set covers, and what lies before a cutoff. A purge then takes the text off the disk.
+func (s *Store) EraseInFormerSeat(number uint32, cutoff chain.Stamp, alone Alone) error {
+	shard := s.shard(number)
+	step := func(fill func(*pebble.Batch) error) error {
+		return alone(func() error { return shard.repair(fill) })
+	}
+	// A spare is this bridge's copy, if it lost the seat in mid-refill.
+	err := alone(func() error {
+		_, err := s.SettleSpare(number, math.MaxUint32)
+		return err
+	})
+	for more := true; err == nil && more; {
+		err = step(func(batch *pebble.Batch) (err error) {
+			more, err = shard.eraseCovered(batch)
+			return err
+		})
+	}
+	for next := shard.logKey(0); err == nil && next != nil; {
+		err = step(func(batch *pebble.Batch) (err error) {
+			next, err = shard.eraseLogged(batch, next, cutoff)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return shard.eraseExpired(step, cutoff)
+}
+
+// eraseCovered takes one page of the set.
+func (s *Shard) eraseCovered(batch *pebble.Batch) (more bool, err error) {
+	purged, err := s.cursor(purgedCursor)
+	honoured, honouredErr := s.cursor(honouredCursor)
+	if err = errors.Join(err, honouredErr); err != nil {
+		return false, err
+	}
+	page, through, err := Deletions{s}.After(cmp.Or(purged, honoured))
+	if err != nil || through == (Place{}) {
+		return false, err
+	}
+	_ = batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil)
+	for _, t := range slices.DeleteFunc(page, apply.Tombstone.IsErasure) {
+		retry, err := s.Find(t.Name())
+		if err == nil && retry != nil && retry.ID() != t.Message.ID() {
+			err = s.eraseIfCovered(batch, t, retry.ID())
+		}
+		if err = cmp.Or(err, s.eraseIfCovered(batch, t, t.Message.ID())); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// eraseIfCovered looks at the record in an ID's place, which may be staged, or have another epoch.
+func (s *Shard) eraseIfCovered(batch *pebble.Batch, t apply.Tombstone, id chain.ID) error {
+	value, err := s.store.get(s.store.db, s.keyOf(t.Channel, id))
+	if value == nil {
+		return err
+	}
+	record, _, err := decodeRecord(value)
+	if err != nil || record.Erased() || !t.Covers(record) {
+		return err
+	}
+	return s.eraseStored(batch, t.Channel, record.ID())
+}
+
+// eraseLogged takes some entries, and returns the key at which to go on, or nil.
+func (s *Shard) eraseLogged(batch *pebble.Batch, from []byte, cutoff chain.Stamp) (next []byte, err error) {
+	const stepBytes = 4 << 20
+	size := 0
+	err = s.store.scan(s.store.db, from, s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+		if size > stepBytes {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		size += len(value)
+		erased, err := apply.EraseSends(value[8:], func(post *wire.Content) (bool, error) { return s.doomed(post, cutoff) })
+		if erased != nil {
+			put(batch, key, value[:8], erased)
+			s.noteResidue(batch, periodOf(cutoff))
+		}
+		return true, err
+	})
+	return next, err
+}
+
+// doomed reports whether a logged post has been deleted, or would have expired by a cutoff if it was saved.
+func (s *Shard) doomed(post *wire.Content, cutoff chain.Stamp) (bool, error) {
+	if post.ExpiresMs < cutoff.UnixMilli() {
+		return true, nil
+	}
+	all, err := s.Tombstones(apply.NameOf(post))
+	return slices.ContainsFunc(all, func(t apply.Tombstone) bool { return t.Message.Held(post.Salt, post.Payload) }), err
+}
+
+// expiredBefore returns the stamp before which a message may have been erased only because it had expired.
+func (s *Shard) expiredBefore() (chain.Stamp, error) {
+	begun, _, err := s.expiredRange()
+	return begun, err
+}
+
+// expiredRange returns that stamp, and the one before which all have been.
+func (s *Shard) expiredRange() (begun, done chain.Stamp, err error) {
+	both, err := s.cursor(expiredCursor)
+	return chain.Stamp(binary.BigEndian.Uint64(both[:])), chain.Stamp(binary.BigEndian.Uint64(both[8:])), err
+}
+
+func (s *Shard) eraseExpired(step func(func(*pebble.Batch) error) error, cutoff chain.Stamp) error {
+	begun, done, err := s.expiredRange()
+	for next := s.periodKey(periodOf(done), 0); err == nil && done < cutoff; {
+		err = step(func(batch *pebble.Batch) (err error) {
+			if next, err = s.eraseBefore(batch, next, cutoff); next == nil {
+				done = cutoff
+			}
+			both := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(max(begun, cutoff))), uint64(done))
+			return errors.Join(err, batch.Set(s.setKey(kindCursor, expiredCursor), both, nil))
+		})
+	}
+	return err
+}
+
+// eraseBefore takes some records, and returns the key at which to go on, or nil.
+func (s *Shard) eraseBefore(batch *pebble.Batch, from []byte, cutoff chain.Stamp) (next []byte, err error) {
+	const stepRecords = 4096
+	steps, periods := 0, map[period]bool{}
+	err = s.store.scan(s.store.db, from, s.periodKey(periodOf(cutoff)+1, 0), func(key, value []byte) (bool, error) {
+		if steps == stepRecords {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		steps++
+		record, mark, err := decodeRecord(value)
+		if err == nil && mark.ID.Stamp() < cutoff && hasText(record) {
+			put(batch, key, mark.Hash[:], chain.AppendErased(nil, record))
+			periods[periodOf(mark.ID.Stamp())] = true
+		}
+		return true, err
+	})
+	for p := range periods {
+		s.noteResidue(batch, p)
+	}
+	return next, err
+}
+
+func hasText(record chain.Record) bool { return !record.Erased() && record.Deletes().IsZero() }

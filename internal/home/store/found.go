@@ -1,0 +1,68 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// survivor is the copy from which a force begins an epoch. The state stands still while it is used.
+type survivor struct {
+	apply.Ledger
+	shard *Shard
+}
+
+func (s survivor) EachTombstone(visit func(apply.Tombstone) error) error {
+	return s.shard.EachTombstone(visit)
+}
+
+// Find also knows the deleted messages that the copy has had and given up, since their readers get no reset.
+func (s survivor) Find(name apply.Name) (chain.Record, error) {
+	record, err := s.Ledger.Find(name)
+	if record != nil || err != nil {
+		return record, err
+	}
+	if record, err = s.shard.remembered(name); record == nil {
+		return nil, err
+	}
+	end, _ := (&View{Epoch: s.shard.epoch, Progress: s.shard.progress}).endOf(record.ID().Epoch())
+	if record.ID().Stamp() > min(end, chain.Stamp(s.shard.progress.Stamp)) {
+		return nil, nil
+	}
+	return record, nil
+}
+
+// remembered returns a deleted message as the set has it, or nil.
+func (s *Shard) remembered(name apply.Name) (newest chain.Record, err error) {
+	var all []apply.Tombstone
+	if name.ID.IsZero() {
+		all, err = s.Tombstones(name)
+	} else {
+		all, err = s.tombstonesAt(name.ID.Stamp())
+	}
+	for _, t := range all {
+		named := t.Name() == name || t.Channel == name.Channel && t.Message.ID() == name.ID
+		if named && (newest == nil || t.Stamp() > newest.ID().Stamp()) {
+			newest = t.Message
+		}
+	}
+	return newest, err
+}
+
+// foundEpoch is the apply.Func for the rest of a survivor's log.
+func (s *Shard) foundEpoch(ledger apply.Ledger, shard, epoch uint32, from *savepb.Progress, entries []*raftpb.Entry) (*apply.Changes, error) {
+	expired, err := s.expiredBefore()
+	if err != nil {
+		return nil, err
+	}
+	changes, err := apply.Found(survivor{ledger, s}, shard, epoch, from, entries)
+	if err != nil {
+		return nil, err
+	}
+	// What the copy lost to retention while it had no seat must not pass for deleted.
+	progress := changes.Progress
+	progress.Cutoff = max(progress.Cutoff, min(uint64(expired), progress.Stamp+1))
+	return changes, nil
+}

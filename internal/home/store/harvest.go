@@ -1,0 +1,222 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Storing a deletion adds its tombstone. This file finds the rest of those that a copy stands for: in the part of
+// its log that was never applied, in records of an earlier format, and in the posts of a user who has been erased.
+
+// tombstoneOf returns that of a deletion, unless the store knows nothing of its message.
+func (s *Shard) tombstoneOf(channel string, deletion chain.Record) ([]apply.Tombstone, error) {
+	message, _, err := s.record(channel, deletion.Deletes())
+	if message == nil && err == nil {
+		message, err = s.remembered(apply.Name{Channel: channel, ID: deletion.Deletes()})
+	}
+	if message == nil {
+		return nil, err
+	}
+	return []apply.Tombstone{apply.NewTombstone(channel, message, deletion)}, nil
+}
+
+// tombstonesIn returns those of a run's deletions. It leaves out any whose message lies in a damaged table.
+func (s *Shard) tombstonesIn(channel string, run chain.Run) (all []apply.Tombstone, err error) {
+	for seq := run.After() + 1; seq <= run.Through(); seq++ {
+		switch record := run.Record(seq); {
+		case record.Deletes().IsZero():
+		case record.Deletes().Seq() > run.After():
+			all = append(all, apply.NewTombstone(channel, run.Record(record.Deletes().Seq()), record))
+		default:
+			one, err := s.tombstoneOf(channel, record)
+			if err != nil && !errors.Is(err, ErrRotten) {
+				return nil, err
+			}
+			all = append(all, one...)
+		}
+	}
+	return all, nil
+}
+
+// readable is a ledger that takes what lies in a damaged table for absent.
+type readable struct{ *Shard }
+
+func (r readable) Find(name apply.Name) (chain.Record, error) {
+	record, err := r.Shard.Find(name)
+	if errors.Is(err, ErrRotten) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// unapplied returns what the rest of the log would save, if the copy is from before an epoch. The state must stand still.
+func (s *Shard) unapplied(before uint32) ([]apply.ChannelRun, error) {
+	var hard savepb.Hard
+	var progress savepb.Progress
+	if err := errors.Join(s.read(s.store.db, kindHard, &hard), s.read(s.store.db, kindProgress, &progress)); err != nil || hard.Epoch >= before {
+		return nil, err
+	}
+	var entries []*raftpb.Entry
+	err := s.store.scan(s.store.db, s.logKey(progress.Index+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+		entries = append(entries, &raftpb.Entry{Index: new(binary.BigEndian.Uint64(key[prefixBytes:])), Data: slices.Clone(value[8:])})
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	changes, err := apply.Entries(readable{s}, s.number, hard.Epoch, &progress, entries)
+	if err != nil {
+		return nil, err
+	}
+	return changes.Runs, nil
+}
+
+// AddLogged adds the deletions that a copy from before an epoch has only in its log. Some may have been acknowledged.
+func (d Deletions) AddLogged(before uint32) error {
+	return d.shard.repair(func(batch *pebble.Batch) error { return d.shard.addLogged(batch, before) })
+}
+
+func (s *Shard) addLogged(batch *pebble.Batch, before uint32) error {
+	runs, err := s.unapplied(before)
+	for _, added := range runs {
+		all, err := s.tombstonesIn(added.Channel, added.Run)
+		if err = cmp.Or(err, s.addTombstones(batch, all)); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// eachRecord visits all that are stored, and passes over what is left of a table once it has met damage there.
+// It holds nothing still for long.
+func (s *Shard) eachRecord(ctx context.Context, visit func(channel string, record chain.Record) error) error {
+	const stepBytes = 64 << 20
+	for next, upper := s.bounds(kindRecord); next != nil; {
+		at, size := next, 0
+		next = nil
+		err := s.store.scan(s.store.db, slices.Clone(at), upper, func(key, value []byte) (bool, error) {
+			at, size = append(at[:0], key...), size+len(value)
+			if size > stepBytes {
+				next = at
+				return false, nil
+			}
+			record, _, err := decodeRecord(value)
+			_, channel, _, keyErr := parseRecordKey(key)
+			if err = cmp.Or(err, keyErr, ctx.Err()); err != nil {
+				return false, err
+			}
+			return true, visit(channel, record)
+		})
+		if errors.Is(err, ErrRotten) {
+			next, err = s.pastRot(at)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pastRot returns the end of the first damaged table of records that reaches past a key, or nil.
+func (s *Shard) pastRot(key []byte) ([]byte, error) {
+	rots, err := s.Rots()
+	for _, rot := range joined(rots) {
+		if bytes.Compare(key, rot.Upper) < 0 {
+			return slices.Clone(rot.Upper), nil
+		}
+	}
+	return nil, err
+}
+
+// AddErased adds a tombstone for each post of the copy that one of some erasures covers. That takes a pass through its messages.
+func (s *Shard) AddErased(ctx context.Context, erasures []apply.Tombstone) error {
+	if len(erasures) == 0 {
+		return nil
+	}
+	byUser := map[string][]apply.Tombstone{}
+	for _, erasure := range erasures {
+		byUser[erasure.Name().User] = append(byUser[erasure.Name().User], erasure)
+	}
+	visit := func(channel string, record chain.Record) error {
+		if record.Erased() || !covered(byUser[string(record.User())], record) {
+			return nil
+		}
+		return Deletions{s}.Add(apply.NewTombstone(channel, record, nil))
+	}
+	s.changing.Lock()
+	runs, err := s.unapplied(math.MaxUint32)
+	s.changing.Unlock()
+	for _, added := range runs {
+		for seq := added.Run.After() + 1; err == nil && seq <= added.Run.Through(); seq++ {
+			err = visit(added.Channel, added.Run.Record(seq))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return s.eachRecord(ctx, visit)
+}
+
+func covered(by []apply.Tombstone, record chain.Record) bool {
+	return slices.ContainsFunc(by, func(t apply.Tombstone) bool { return t.Covers(record) })
+}
+
+// harvestDeletions builds the sets of a store whose format had none. A spare is taken back first, and written again when its seat starts.
+func harvestDeletions(s *Store) error {
+	s.events.logger.Info("reading every message once, to find the deletions")
+	for number := range uint32(len(s.parts)) {
+		if _, err := s.SettleSpare(number, math.MaxUint32); err != nil {
+			return err
+		}
+		shard := s.shard(number)
+		undeleted := map[Post]apply.Tombstone{}
+		err := shard.eachRecord(context.Background(), func(channel string, record chain.Record) error {
+			if record.Erased() {
+				undeleted[Post{channel, record.ID()}] = apply.NewTombstone(channel, record, nil)
+			}
+			if record.Deletes().IsZero() {
+				return nil
+			}
+			delete(undeleted, Post{channel, record.Deletes()})
+			one, err := shard.tombstoneOf(channel, record)
+			if err != nil && !errors.Is(err, ErrRotten) {
+				return err
+			}
+			return Deletions{shard}.Add(one...)
+		})
+		if err = cmp.Or(err, shard.addUndeleted(undeleted)); err != nil {
+			return err
+		}
+	}
+	// No baton would show the loss of a write-ahead log with the sets.
+	return s.db.Flush()
+}
+
+// addUndeleted takes the erased messages whose deletions a copy lacks, as it can after a refill or a mending.
+// Those that a former seat has erased only because they had expired were never deleted.
+func (s *Shard) addUndeleted(erased map[Post]apply.Tombstone) error {
+	expired, err := s.expiredBefore()
+	var all []apply.Tombstone
+	for _, t := range erased {
+		if t.Stamp() >= expired {
+			all = append(all, t)
+		}
+	}
+	slices.SortFunc(all, func(a, b apply.Tombstone) int { return cmp.Compare(a.Stamp(), b.Stamp()) })
+	if err != nil {
+		return err
+	}
+	return Deletions{s}.Add(all...)
+}

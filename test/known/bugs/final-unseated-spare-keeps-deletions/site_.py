@@ -1,1 +1,0 @@
-../../rigs/recovery/site_.py

@@ -1,0 +1,61 @@
+package seat
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// Tombstones returns those under a send key.
+func (im Image) Tombstones(name apply.Name) (all []apply.Tombstone, _ error) {
+	for _, t := range im.Deleted {
+		if t.Channel == name.Channel && string(t.Message.Key()) == name.Key && string(t.Message.User()) == name.User {
+			all = append(all, t)
+		}
+	}
+	return all, nil
+}
+
+// Tombstones returns those under a send key.
+func (d *Disk) Tombstones(name apply.Name) ([]apply.Tombstone, error) {
+	return d.Now().Tombstones(name)
+}
+
+// EachTombstone makes an image an apply.Survivor.
+func (im Image) EachTombstone(visit func(apply.Tombstone) error) (err error) {
+	for i := 0; err == nil && i < len(im.Deleted); i++ {
+		err = visit(im.Deleted[i])
+	}
+	return err
+}
+
+func (im Image) withTombstones(all ...apply.Tombstone) Image {
+	for _, t := range all {
+		if t.AddsTo(im.Deleted) {
+			im.Deleted = append(slices.Clip(im.Deleted), t)
+		}
+	}
+	return im
+}
+
+// withDeletionsOf carries out those of a run. The image must not share the channel's messages with another.
+func (im Image) withDeletionsOf(channel string, run chain.Run) Image {
+	for _, deletion := range MessagesOf(run) {
+		if id := deletion.Deletes(); !id.IsZero() {
+			target := &im.Messages[channel][id.Seq()-im.Backlog[channel].ID.Seq()-1]
+			target.Record = chain.AppendErased(nil, target.Record)
+			im = im.withTombstones(apply.NewTombstone(channel, target.Record, deletion.Record))
+		}
+	}
+	return im
+}
+
+// DeletedBefore returns the image's set, and the deletions in the rest of its log if that is from before an epoch.
+func (im Image) DeletedBefore(shard, epoch uint32) []apply.Tombstone {
+	if im.Hard.Epoch >= epoch {
+		return im.Deleted
+	}
+	rest := im.Entries[im.Progress.Index-im.Hard.BaseIndex:]
+	return im.withChanges(must(apply.Entries(im, shard, im.Hard.Epoch, im.Progress, rest))).Deleted
+}
