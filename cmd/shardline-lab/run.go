@@ -77,6 +77,7 @@ func addOptionFlags(flags *pflag.FlagSet, o *play.Options) {
 	flags.Float64Var(&o.Withhold, "withhold", 0, "the `SHARE` of relays that stop serving their children a third into the run")
 	flags.BoolVar(&o.Unlimited, "unlimited", false, "lift the map's rate limits for users and channels")
 	flags.IntVar(&o.Screenful, "screenful", 0, "a returning peer also asks for the newest `N` messages of up to 20 channels")
+	flags.IntVar(&o.JoinRate, "join-rate", 0, "start `N` peers a second (default: all at once)")
 	flags.DurationVar(&o.WarmUp, "warm-up", 3*time.Second, "without --start: the wait between the last join and the start")
 	flags.DurationVar(&o.Idle, "idle", 0, "measure the peers' idle CPU for this long before the start")
 	flags.DurationVar(&o.Patience, "patience", 90*time.Second, "how long to wait without progress for answers and catch-ups")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 	"strings"
 	"testing"
@@ -11,7 +12,7 @@ import (
 func TestEverySystemRuns(t *testing.T) {
 	var table, log bytes.Buffer
 	command := newCommand()
-	command.SetArgs([]string{"--rows", "cost,leaves,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
+	command.SetArgs([]string{"--rows", "cost,leaves,phones,kill,newest", "--repeats", "1", "--scale", "0.01", "--isolate=false"})
 	command.SetOut(&table)
 	command.SetErr(&log)
 	if err := command.ExecuteContext(t.Context()); err != nil {
@@ -22,6 +23,11 @@ func TestEverySystemRuns(t *testing.T) {
 		if !found || strings.HasPrefix(cells, "0 ") || strings.HasPrefix(cells, " ") {
 			t.Errorf("%s has no first figure in:\n%s", name, &table)
 		}
+	}
+	lines := strings.Split(strings.TrimSpace(table.String()), "\n")
+	var summary map[string]float64
+	if err := json.Unmarshal([]byte(lines[len(lines)-1]), &summary); err != nil || len(summary) != 2 || summary["cpu_ratio"] <= 0 || summary["kb_per_link"] == 0 {
+		t.Errorf("the last line is %q: %v", lines[len(lines)-1], err)
 	}
 }
 

@@ -79,16 +79,21 @@ func (b *bench) compare(ctx context.Context, rowNames []string, output io.Writer
 	if b.scale != 1 {
 		fmt.Fprintf(output, "Sizes and durations are scaled by %g.\n\n", b.scale)
 	}
+	var lastLine string
 	for _, measured := range chosen {
 		results := b.measure(ctx, measured)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		printTable(output, measured, results)
+		if measured.name == phonesRow {
+			lastLine = phoneSummary(results)
+		}
 		for _, own := range results {
 			err = errors.Join(err, errors.Join(own.failures...))
 		}
 	}
+	fmt.Fprint(output, lastLine)
 	return err
 }
 

@@ -57,13 +57,14 @@ func play(ctx context.Context, script *trace.Trace, batch time.Duration) (*repor
 	if err != nil {
 		return nil, err
 	}
+	empty := usageAt(time.Now(), server[0].Process.Pid)
 	if _, err := player.AskAll[bool](clients, 8, func(number int) any { return cast{doors[0], casts[number]} }); err != nil {
 		return nil, err
 	}
 	times, spent := player.ScheduleAfter(settleTime, script), make(chan usage, 1)
 	go func() {
 		before, after := usageAt(times.Start, server[0].Process.Pid), usageAt(times.End, server[0].Process.Pid)
-		spent <- usage{after.cpu - before.cpu, after.written - before.written}
+		spent <- usage{after.cpu - before.cpu, after.written - before.written, after.privateBytes - empty.privateBytes}
 	}()
 	records, err := player.AskAll[[]player.Record](clients, len(clients), func(int) any { return times })
 	if err != nil {
@@ -72,12 +73,14 @@ func play(ctx context.Context, script *trace.Trace, batch time.Duration) (*repor
 	outcome, used := player.Summarize(times.Start, slices.Concat(records...)), <-spent
 	deliveries := float64(max(outcome.Deliveries, 1))
 	outcome.Rates.ServerCPUUS, outcome.Rates.ServerBytes = float64(used.cpu.Microseconds())/deliveries, float64(used.written)/deliveries
+	outcome.Cost.ServerKBPerLink = float64(used.privateBytes) / 1000 / float64(len(parts))
 	return outcome, nil
 }
 
 type usage struct {
-	cpu     time.Duration
-	written uint64
+	cpu          time.Duration
+	written      uint64
+	privateBytes int64
 }
 
 // usageAt reads a process's totals from the kernel. A server that has died shows in the losses.
@@ -86,7 +89,8 @@ func usageAt(when time.Time, pid int) (used usage) {
 	used.cpu, _ = launch.CPU(pid)
 	if process, err := procfs.NewProc(pid); err == nil {
 		counts, _ := process.IO()
-		used.written = counts.WChar
+		status, _ := process.NewStatus()
+		used.written, used.privateBytes = counts.WChar, int64(status.RssAnon)
 	}
 	return used
 }

@@ -39,6 +39,7 @@ type Options struct {
 	Withhold  float64
 	Unlimited bool
 	Screenful int
+	JoinRate  int
 
 	WarmUp, Idle, Patience time.Duration
 
@@ -76,7 +77,7 @@ func (o *Options) check() error {
 		return errors.New("--peers-per-process must be at least 1")
 	case o.Withhold < 0 || o.Withhold > 1:
 		return errors.New("--withhold is a share from 0 to 1")
-	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.ShardPeers < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
+	case o.RoundTrip < 0 || o.PeerMbits < 0 || o.Screenful < 0 || o.JoinRate < 0 || o.ShardPeers < 0 || o.WarmUp < 0 || o.Idle < 0 || o.Patience < 0:
 		return errors.New("a time, rate or count cannot be negative")
 	case o.Index < 0 || o.Index >= max(len(o.Hosts), 1):
 		return fmt.Errorf("--index %d is not the place of one of the %d --hosts", o.Index, len(o.Hosts))
@@ -125,6 +126,7 @@ func (o *Options) describe(unlimited bool) string {
 	}
 	add(o.PeersPerProcess > 1, "up to %d peers a process", o.PeersPerProcess)
 	add(o.ShardPeers > 0, "shards capped at %d peers", o.ShardPeers)
+	add(o.JoinRate > 0, "peers started at %d a second", o.JoinRate)
 	add(o.Zones, "three zones, each with a seat of every shard")
 	add(o.RoundTrip > 0, "%v added to every round trip", o.RoundTrip)
 	add(o.PeerMbits > 0, "peers' links capped at %g Mbit/s", o.PeerMbits)

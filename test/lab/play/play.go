@@ -232,6 +232,7 @@ func (m *machine) spawnPeers(ctx context.Context) error {
 		name := site.PeerNode(scripts[0].Number).String()
 		setup, channels := m.setup(name, i < profiledProcesses), channelsOf(scripts)
 		setup.Seed, setup.Scripts, setup.Screenful, setup.Patience = m.plan.Seed, scripts, m.Screenful, m.Patience
+		setup.JoinRate = m.JoinRate
 		setup.Members, setup.Backlog = only(m.plan.members, channels), only(m.plan.backlog, channels)
 		process, err := spawn(command, name, threads, setup)
 		if err != nil {

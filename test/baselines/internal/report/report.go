@@ -20,6 +20,8 @@ type Report struct {
 	DeliveryMS Spread `json:"delivery_ms"`
 	Cost       struct {
 		CopiesPerDelivery float64 `json:"copies_per_delivery"`
+		// ServerKBPerLink is how much the servers' private memory grew for each connection.
+		ServerKBPerLink float64 `json:"bridge_kb_per_link"`
 	} `json:"cost"`
 	// Rates are what the servers spent on a delivery.
 	Rates struct {
