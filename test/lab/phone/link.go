@@ -27,7 +27,7 @@ type link struct {
 	proved, welcomed, urgent, closed bool
 
 	dialledAt, heardAt, pingedAt time.Duration
-	// askedAt is when the oldest unanswered ping left, or never, and flowedAt when a page last came.
+	// askedAt is when the oldest unanswered ping left, or never, and flowedAt when a page or part of a frame last came.
 	askedAt, flowedAt time.Duration
 	// rtt is the least round trip of a ping, or a guess until one is answered.
 	rtt, leastRTT time.Duration

@@ -179,5 +179,6 @@ func (rs *reads) takePage(page *wire.Page) error {
 	r.activeAt, r.pings, rs.pagedAt = now, 0, now
 	r.credit, r.recent = r.credit-run.Bytes(), append(r.recent, consumed{now, run.Bytes()})
 	r.reader.takePage(int(page.Query), run)
+	rs.tick(now)
 	return nil
 }
