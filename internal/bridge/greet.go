@@ -96,6 +96,7 @@ func (b *Bridge) serveGuest(l *link.Link, hello *wire.Hello) {
 	onlyGuest, mayEndFork := hello.Role == wire.Role_ROLE_GUEST, b.mayEndFork(l.Remote, hello.Grants, now)
 	defer time.AfterFunc(guestTime, l.Close).Stop()
 	defer b.reserver.CompareAndSwap(l, nil)
+	defer b.orders.endWith(l)
 	_ = l.Serve(func(frame *wire.Frame) error {
 		switch kind := frame.Kind.(type) {
 		case *wire.Frame_Map:

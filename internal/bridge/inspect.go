@@ -17,6 +17,8 @@ type Inspection struct {
 	// Taken is set if the bridge could not be reserved, since another command has.
 	Taken bool        `json:"taken,omitempty"`
 	User  *UserStatus `json:"user,omitempty"`
+	// Refusal says why the order that came with the question is not in effect.
+	Refusal string `json:"refusal,omitempty"`
 	// Rivals are signed maps.
 	Rivals []string `json:"rivals,omitempty"`
 }
@@ -24,6 +26,9 @@ type Inspection struct {
 // inspect reserves first, so that the status is of a map that no other command is replacing.
 func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	taken := request.Reserve && !b.reserver.CompareAndSwap(nil, l)
+	if request.Order != "" {
+		return b.obey(l, request.Order)
+	}
 	unreached := b.probeBridges()
 	answer := Inspection{Status: b.Status(request.Channel), Taken: taken}
 	answer.Unlinked = slices.Compact(slices.Sorted(slices.Values(append(answer.Unlinked, unreached...))))
@@ -35,6 +40,16 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	defer cancel()
 	answer.Busiest = b.host.Busiest(ctx)
 	answer.Rivals = b.signedRivals()
+	return answer
+}
+
+// obey answers at once, with only what a force needs to know.
+func (b *Bridge) obey(l *link.Link, order string) (answer Inspection) {
+	if err := b.takeOrder(l, order); err != nil {
+		answer.Refusal = err.Error()
+	}
+	answer.Status = b.Status("")
+	answer.Copies, answer.Purging = b.host.Copies()
 	return answer
 }
 

@@ -14,6 +14,8 @@ import (
 type Status struct {
 	Name       string `json:"name"`
 	MapVersion uint64 `json:"map_version"`
+	// Process is new at each start.
+	Process string `json:"process"`
 	// Ready is whether it is cleared, and in touch with a quorum, in all its shards.
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
@@ -98,7 +100,7 @@ type Counters struct {
 // Status reports on the bridge, and on a channel if one is named.
 func (b *Bridge) Status(channel string) Status {
 	m, seats := b.netmap.Load(), b.host.Status()
-	status := Status{Name: b.name, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
+	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
 	if channel != "" {

@@ -44,5 +44,6 @@ func bridgeCommand() *cobra.Command {
 	} {
 		cmd.Flags().StringVar(value, name, "", "")
 	}
+	cmd.Flags().BoolVar(&b.Hold, "hold", false, "")
 	return cmd
 }

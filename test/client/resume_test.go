@@ -14,11 +14,8 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/cli/localnet"
-	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
-	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -176,21 +173,10 @@ func isolate(n *testnet.Network, bridges ...string) {
 }
 
 func force(t *testing.T, n *testnet.Network, shard int, survivor string) {
-	draft := *n.Map
-	draft.Version, draft.Shards = draft.Version+1, slices.Clone(draft.Shards)
-	forced := &draft.Shards[shard]
-	forced.Epoch, forced.Survivor, forced.Forced = forced.Epoch+1, survivor, draft.Version
-	signed := must(netmap.Sign(draft, n.Key))(t)
-	endpoint := must(link.NewEndpoint(identity.Generate(), n.Cables.Dial("operator")))(t)
-	for _, bridge := range draft.Bridges {
-		l := must(endpoint.Dial(t.Context(), bridge.Address, bridge.Key))(t)
-		t.Cleanup(l.Close)
-		l.Send(&wire.Hello{Version: wire.Version, Network: draft.Network[:]})
-		l.Send(wire.SignedMap(signed.Signed))
-	}
+	n.StopEpoch(t, uint32(shard), survivor)
 	time.Sleep(time.Second)
+	n.BeginEpoch(t, uint32(shard))
 	n.Cables.Heal()
-	n.Map = signed
 }
 
 func (w *readersWorld) widen(t *testing.T, scope access.Scope) {

@@ -20,14 +20,16 @@ func twoBackups(t *testing.T) (c *cluster.Cluster, ledger *cluster.Ledger, older
 	return c, ledger, c.Bridges[0], c.Bridges[1]
 }
 
-func TestAShardThatIsForcedFromTheOlderBackupWaitsAndNamesTheNewer(t *testing.T) {
+func TestAForceWaitsForTheBridgesAndTakesTheNewerBackup(t *testing.T) {
 	t.Parallel()
 	c, ledger, older, newer := twoBackups(t)
-	force := []string{"network", "force", "all", "--survivor", older.Name, "--survivor", newer.Name, "--yes"}
-	c.Operate(force...)
+	force, before := []string{"force", "all", "--survivor", older.Name, "--survivor", newer.Name, "--yes"}, c.Map().Signed
+	wantFailure(t, networkIn(t, c.Dir, force...), "to be running")
+	if c.Map().Signed != before {
+		t.Error("a force of stopped bridges is in the folder")
+	}
 	startWithTheMap(c)
-	awaitStall(t, c, newer.Name+" holds a later copy")
-	wantText(t, c.Operate(force...), "from the disk of "+newer.Name)
+	wantText(t, networkIn(t, c.Dir, force...).Stdout, "from the disk of "+newer.Name, "has begun epoch 1")
 	c.AwaitHealthy()
 	ledger.Check(c.Peers...)
 }
@@ -58,10 +60,11 @@ func TestABackupThatHasMissedAHolderIsNotTrustedOnANewHost(t *testing.T) {
 	c.Operate("network", "move", "0", second.Name, third.Name)
 	putBack(c, backups)
 	force := []string{"force", "all", "--survivor", third.Name, "--survivor", second.Name, "--yes"}
-	must(networkIn(t, c.Dir, force...).Err)
 	startWithTheMap(c)
-	awaitStall(t, c, "from before another bridge held its seat")
-	awaitAnswers(t, c.Bridges...)
+	second.Kill()
+	wantFailure(t, networkIn(t, c.Dir, force...), "from before another bridge held its seat")
+	second.Launch()
+	second.AwaitAnswer()
 	wantFailure(t, networkIn(t, c.Dir, force...), "second holds a later copy of shard 0")
 
 	must(networkIn(t, c.Dir, append(force, "--move", "0:third=second")...).Err)

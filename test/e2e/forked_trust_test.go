@@ -56,12 +56,8 @@ func TestARestoreFromAnOldFolderTrustsNoDroppedIssuer(t *testing.T) {
 				forgetMaps(c)
 			}
 			copyFolder(stale, c.Dir)
-			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 			startWithTheMap(c)
-			eachNode(c.Bridges, (*cluster.Node).AwaitReady)
-			wantShutOut(t, eve)
-			awaitFault(t, c, "network reconcile")
-			c.Operate("network", "reconcile", "--yes")
+			c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 			c.AwaitHealthy()
 			wantShutOut(t, eve)
 		})

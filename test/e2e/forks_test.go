@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/httpapi"
 	"github.com/shardline/shardline/internal/cli/operate"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -196,40 +197,56 @@ func TestAShardThatRunsOnBothSidesOfAForceIsReconciled(t *testing.T) {
 		t.Run(fmt.Sprint("keep the forced side: ", keepForced), func(t *testing.T) {
 			t.Parallel()
 			c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
-			b, one, other := c.Bridges, c.AddBridge("one"), c.AddBridge("other")
+			b, one, other, third := c.Bridges[:3], c.AddBridge("one"), c.AddBridge("other"), c.AddBridge("third")
+			forcedSide, otherSide := []*cluster.Node{b[0], one, other}, []*cluster.Node{b[1], b[2], third}
 			ledger.Post(c.Peers[0], "talk")
 			mustBackUp(t, c, b[0])
-			third := c.AddBridge("third")
 			unforced := copyOfFolder(t, c)
-			b[0].Kill()
-			one.Kill()
-			other.Kill()
+			eachNode(append(forcedSide, c.Peers[0]), (*cluster.Node).Kill)
 			must(networkIn(t, unforced, "move", "0", b[0].Name, third.Name).Err)
-			forced := signAlone(c.Dir, operate.Move{From: b[1].Name, To: one.Name}.Apply, operate.Move{From: b[2].Name, To: other.Name}.Apply,
-				operate.Force([]uint32{0}, []string{b[0].Name}))
-			for _, bridge := range []*cluster.Node{b[0], one, other} {
-				cluster.WriteFile(filepath.Join(c.Dir, "config", bridge.Name+".map"), forced.Signed)
-				bridge.Launch()
-			}
-			cluster.Eventually(t, func() error { return containing(c.Leader(0).Name, b[0].Name) })
-			awaitFault(t, c, "network reconcile")
+			postOnce(t, c, "on the other side")
+			eachNode(otherSide, (*cluster.Node).Kill)
+			eachNode(forcedSide, (*cluster.Node).Launch)
+			awaitAnswers(t, forcedSide...)
+			c.Operate("network", "force", "0", "--survivor", b[0].Name, "--replace", "bridge-1=one,bridge-2=other", "--yes")
+			postOnce(t, c, "on the forced side")
+			eachNode(otherSide, (*cluster.Node).Launch)
+			cluster.Eventually(t, func() error {
+				reason, _ := b[1].Get("/readyz")
+				return containing(reason, "a fork of the map has forced this shard")
+			})
+			awaitAnswers(t, otherSide...)
 
-			kept, epoch := third, uint32(2)
-			if keepForced {
-				kept, epoch = one, 1
+			wantText(t, c.Operate("network", "reconcile", "--yes"), "only on another side is lost")
+			kept, epoch := "on the forced side", uint32(1)
+			if !keepForced {
+				c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--move", "0:one=bridge-1", "--move", "0:other=bridge-2", "--empty", "--yes")
+				kept, epoch = "on the other side", 2
 			}
-			wantText(t, c.Operate("network", "reconcile", "--keep", kept.Name, "--yes"), "only on another side is lost")
 			c.AwaitHealthy()
-			if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != epoch || !c.Map().HasSeat(kept.Name, 0) {
+			c.Peers[0].Start()
+			if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != epoch {
 				t.Errorf("the next post got %+v, from %v", post.Ack, c.Map().Shards[0].Seats)
 			}
+			wantText(t, c.Operate("export"), kept)
 			ledger.Check(c.Peers...)
 		})
 	}
 }
 
+// postOnce uses a peer that is gone afterwards, and so shows its map to nobody.
+func postOnce(t *testing.T, c *cluster.Cluster, text string) {
+	t.Helper()
+	peer := c.Open(c.Options("visitor"))
+	cluster.Eventually(t, func() error {
+		_, err := peer.Send(patient(t), "aside", []byte(text), shardline.WithKey(text))
+		return err
+	})
+	must(peer.Close())
+}
+
 // restoreFromAnOldFolder has a peer run through changes that the restore knows nothing of.
-func restoreFromAnOldFolder(t *testing.T, startFirst bool, changes func(c *cluster.Cluster)) (*cluster.Cluster, *cluster.Reader) {
+func restoreFromAnOldFolder(t *testing.T, changes func(c *cluster.Cluster)) (*cluster.Cluster, *cluster.Reader) {
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	c.AwaitHealthy()
 	old, survivor := copyOfFolder(t, c), c.Bridges[0]
@@ -247,34 +264,33 @@ func restoreFromAnOldFolder(t *testing.T, startFirst bool, changes func(c *clust
 	}
 	forgetMaps(c)
 	copyFolder(old, c.Dir)
-	if startFirst {
-		// A peer would hand the bridges its own map.
-		c.Peers[0].Pause()
-		defer c.Peers[0].Resume()
-		startWithTheMap(c)
-		awaitAnswers(t, c.Bridges...)
-	}
-	if c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes"); !startFirst {
-		startWithTheMap(c)
-	}
+	// A peer would hand the bridges its own map.
+	c.Peers[0].Pause()
+	defer c.Peers[0].Resume()
+	startWithTheMap(c)
+	c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
+	eachNode(c.Bridges, (*cluster.Node).AwaitReady)
 	return c, reader
+}
+
+// reconcileAndForce ends the stop of a shard whose epoch a fork has used too.
+func reconcileAndForce(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	awaitFault(t, c, "a fork of the map has forced this shard", "shard 0 has no leader")
+	wantText(t, c.Operate("network", "reconcile", "--yes"), "network force 0")
+	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-1,bridge-2", "--yes")
 }
 
 func TestARestoreFromAnOldFolderKeepsItsRunningPeers(t *testing.T) {
 	t.Parallel()
-	for name, startFirst := range map[string]bool{"forced and then started": false, "started and then forced": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, reader := restoreFromAnOldFolder(t, startFirst, func(c *cluster.Cluster) {
-				for i := range 3 {
-					c.Operate("network", "set", "--user-message-rate", fmt.Sprint(300+i))
-				}
-			})
-			c.AwaitHealthy()
-			wantResetBy(t, c.Peers[0], reader, 2, 1)
-			wantText(t, c.Operate("network", "check"), "whose changes this one lacks")
-		})
-	}
+	c, reader := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
+		for i := range 3 {
+			c.Operate("network", "set", "--user-message-rate", fmt.Sprint(300+i))
+		}
+	})
+	c.AwaitHealthy()
+	wantResetBy(t, c.Peers[0], reader, 2, 1)
+	wantText(t, c.Operate("network", "check"), "whose changes this one lacks")
 }
 
 func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
@@ -282,22 +298,20 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 	for forces := 1; forces <= 2; forces++ {
 		t.Run(fmt.Sprint(forces), func(t *testing.T) {
 			t.Parallel()
-			c, reader := restoreFromAnOldFolder(t, false, func(c *cluster.Cluster) {
+			c, reader := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
 				for range forces {
 					c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
 					c.AwaitHealthy()
 				}
 			})
-			awaitFault(t, c, "network reconcile")
-			c.Leader(0)
-			c.Operate("network", "reconcile", "--yes")
+			reconcileAndForce(t, c)
 			c.AwaitHealthy()
 			post := cluster.NewLedger(t).Post(c.Peers[0], "talk")
 			cluster.Eventually(t, func() error {
 				got := reader.Deliveries()
 				return containing(got[len(got)-1].ID.String(), post.Ack.ID.String())
 			})
-			if resets := reader.Notices(httpapi.EventReset); len(resets) == 0 || int(post.Ack.ID.Epoch()) != forces+1 || post.Ack.Seq != 2 {
+			if resets := reader.Notices(httpapi.EventReset); len(resets) == 0 || int(post.Ack.ID.Epoch()) != forces+2 || post.Ack.Seq != 2 {
 				t.Errorf("the post got %+v, and the reader %+v", post.Ack, resets)
 			}
 			if check := c.Operate("network", "check"); strings.Contains(check, "reconcile") {
@@ -309,7 +323,7 @@ func TestARestoreFromAFolderThatMissedForcesIsReconciled(t *testing.T) {
 
 func TestBridgesRememberAForkThatOnlyAPeerShowedThem(t *testing.T) {
 	t.Parallel()
-	c, _ := restoreFromAnOldFolder(t, false, func(c *cluster.Cluster) {
+	c, _ := restoreFromAnOldFolder(t, func(c *cluster.Cluster) {
 		c.Operate("network", "force", "all", "--survivor", c.Leader(0).Name, "--yes")
 	})
 	awaitFault(t, c, "network reconcile")
@@ -321,8 +335,6 @@ func TestBridgesRememberAForkThatOnlyAPeerShowedThem(t *testing.T) {
 		bridge.Launch()
 	}
 	awaitAnswers(t, c.Bridges...)
-	c.Leader(0)
-	awaitFault(t, c, "network reconcile")
-	c.Operate("network", "reconcile", "--yes")
+	reconcileAndForce(t, c)
 	c.AwaitHealthy()
 }

@@ -136,15 +136,12 @@ func TestARestoredBackupStartsANewEpoch(t *testing.T) {
 		bridge.Wipe()
 	}
 	must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
+	startWithTheMap(c)
 	force := []string{"network", "force", "all", "--survivor", survivor.Name, "--dir", c.Dir}
 	preview := cluster.Try(t, "", force...)
 	wantFailure(t, preview, "nothing was changed")
 	wantText(t, preview.Stdout, "lost for good", "epoch 1")
 	cluster.Run(t, append(force, "--yes")...)
-	for _, bridge := range c.Bridges {
-		c.CopyMapTo(bridge)
-		bridge.Launch()
-	}
 	c.AwaitHealthy()
 
 	if post := kept.Post(writer, "talk"); post.Ack.Seq != 21 || post.Ack.ID.Epoch() != 1 {

@@ -45,6 +45,7 @@ func startWithTheMap(c *cluster.Cluster) {
 		c.CopyMapTo(bridge)
 		bridge.Launch()
 	}
+	eachNode(c.Bridges, (*cluster.Node).AwaitAnswer)
 }
 
 // seatlessBackup is what release 0.4.0 made of a bridge without seats.
@@ -68,15 +69,7 @@ func TestARestoreAfterASeatHasMovedDoesNotBeginEmpty(t *testing.T) {
 	c.Operate("network", "move", "0", former.Name, holder.Name)
 	putBack(c, backups)
 	force := []string{"network", "force", "all", "--survivor", former.Name, "--yes", "--dir", c.Dir}
-	cluster.Run(t, append(force, "--survivor", holder.Name)...)
 	startWithTheMap(c)
-	cluster.Eventually(t, func() error {
-		if cluster.Try(t, "", "network", "check", "--dir", c.Dir).Err == nil {
-			history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
-			t.Fatalf("the check passes, and history is whole with %d of 50 messages", len(history))
-		}
-		return containing(cluster.Try(t, "", "status", "--dir", c.Dir).Stdout, "the survivor holds nothing")
-	})
 	wantFailure(t, cluster.Try(t, "", append(force, "--survivor", holder.Name)...), "spare holds nothing of shard 0")
 	wantFailure(t, cluster.Try(t, "", force...), "--move 0:HOLDER=SURVIVOR")
 
@@ -100,15 +93,12 @@ func TestARestoreDoesNotBeginFromWhatWasLeftOfAnEarlierTenure(t *testing.T) {
 	c.Operate("network", "move", "0", second.Name, first.Name)
 	putBack(c, backups)
 	force := []string{"network", "force", "all", "--survivor", second.Name, "--survivor", first.Name, "--yes", "--dir", c.Dir}
-	cluster.Run(t, force...)
 	startWithTheMap(c)
-	cluster.Eventually(t, func() error {
-		if cluster.Try(t, "", "network", "check", "--dir", c.Dir).Err == nil {
-			history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
-			t.Fatalf("the check passes, and history is whole with %d of 50 messages", len(history))
-		}
-		return containing(cluster.Try(t, "", "status", "--dir", c.Dir).Stdout, "from before another bridge held its seat")
-	})
+	wantFailure(t, cluster.Try(t, "", force...), "spare holds a later copy of shard 0")
+	second.Kill()
+	wantFailure(t, cluster.Try(t, "", force...), "from before another bridge held its seat")
+	second.Launch()
+	second.AwaitAnswer()
 
 	cluster.Run(t, append(force, "--move", "0:"+first.Name+"="+second.Name)...)
 	c.AwaitHealthy()
@@ -125,8 +115,8 @@ func TestAnOperatorMayBeginFromWhatWasLeftOfAnEarlierTenure(t *testing.T) {
 	c.Operate("network", "move", "0", first.Name, second.Name)
 	c.Operate("network", "move", "0", second.Name, first.Name)
 	putBack(c, map[*cluster.Node]string{first: leftover})
-	c.Operate("network", "force", "all", "--survivor", first.Name, "--empty", "--yes")
 	startWithTheMap(c)
+	c.Operate("network", "force", "all", "--survivor", first.Name, "--empty", "--yes")
 	c.AwaitHealthy()
 	ledger.Post(c.Peers[0], "talk")
 	ledger.Check(c.Peers...)
@@ -142,8 +132,8 @@ func TestABackupIsRestoredOnTheBridgeThatReplacedItsOwn(t *testing.T) {
 	c.Operate("network", "replace", dead.Name, successor.Name)
 	c.Bridges = c.Bridges[1:]
 	putBack(c, map[*cluster.Node]string{successor: backup})
-	c.Operate("network", "force", "all", "--survivor", successor.Name, "--yes")
 	startWithTheMap(c)
+	c.Operate("network", "force", "all", "--survivor", successor.Name, "--yes")
 	c.AwaitHealthy()
 	ledger.Post(c.Peers[0], "talk")
 	ledger.Check(c.Peers...)
@@ -235,8 +225,8 @@ func TestAReaderAfterALostIDGetsAllThatFollowsItsReset(t *testing.T) {
 	backup := mustBackUp(t, c, survivor)
 	restoreAndPost := func() *cluster.Post {
 		putBack(c, map[*cluster.Node]string{survivor: backup})
-		c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 		startWithTheMap(c)
+		c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes")
 		c.AwaitHealthy()
 		return ledger.Post(c.Peers[0], "talk")
 	}

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/cli/httpapi"
@@ -111,26 +113,23 @@ func TestABackupRestoredASecondTimeWaitsForASecondForce(t *testing.T) {
 	survivor, backup := c.Leader(0), filepath.Join(t.TempDir(), "backup")
 	cluster.Run(t, "backup", "--admin", survivor.Admin, "--key", filepath.Join(c.Dir, "config", survivor.Name+".pem"), backup)
 	force := func() { c.Operate("network", "force", "all", "--survivor", survivor.Name, "--yes") }
-	restore := func(beforeStart func()) {
+	restore := func() {
 		for _, bridge := range c.Bridges {
 			bridge.Kill()
 			bridge.Wipe()
 		}
 		must(os.CopyFS(survivor.Dir, os.DirFS(backup)))
-		beforeStart()
-		for _, bridge := range c.Bridges {
-			c.CopyMapTo(bridge)
-			bridge.Launch()
-		}
+		startWithTheMap(c)
 	}
-	restore(force)
+	restore()
+	force()
 	cluster.Eventually(t, func() error {
 		_, err := c.Peers[0].Client.Send(patient(t), "talk", "lost", nil)
 		return err
 	})
 	awaitDeliveries(t, reader, 2)
 
-	restore(func() {})
+	restore()
 	awaitStall(t, c, "has begun before")
 	force()
 	// The backup knows nothing of epoch 1, and so not where that forked.
@@ -212,8 +211,15 @@ func TestUpSaysThatEmptiedBridgesNeedAForce(t *testing.T) {
 		bridge.Wipe()
 	}
 	wantFailure(t, cluster.Try(t, "", "up", "--dir", c.Dir), "has begun before")
-	c.Operate("network", "force", "all", "--survivor", c.Bridges[0].Name, "--empty", "--yes")
-	c.Start()
+	var forcing sync.WaitGroup
+	defer forcing.Wait()
+	forcing.Go(func() {
+		// It is refused until the bridges answer.
+		for deadline := time.Now().Add(cluster.Patience); time.Now().Before(deadline) && c.Map().Shards[0].Epoch == 0; {
+			networkIn(t, c.Dir, "force", "all", "--survivor", "bridge-0", "--empty", "--yes")
+		}
+	})
+	c.Start("--hold")
 	if post := cluster.NewLedger(t).Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != 1 {
 		t.Errorf("the first post got %+v", post.Ack)
 	}

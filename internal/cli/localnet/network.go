@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/gofrs/flock"
@@ -26,6 +27,7 @@ type Network struct {
 	Deaths chan string
 
 	plan      *plan
+	held      bool
 	lock      *flock.Flock
 	page      http.Server
 	processes []*Process
@@ -36,7 +38,7 @@ func Start(ctx context.Context, options Options) (_ *Network, err error) {
 	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
 		return nil, err
 	}
-	n := &Network{lock: flock.New(filepath.Join(options.Dir, "up.lock"))}
+	n := &Network{held: options.Held, lock: flock.New(filepath.Join(options.Dir, "up.lock"))}
 	if n.plan, err = loadPlan(options); err != nil {
 		return nil, err
 	}
@@ -96,6 +98,10 @@ func (n *Network) servePage(address string) error {
 
 func (n *Network) launch(nodes []Node) error {
 	for i, node := range nodes {
+		if n.held && node.Role == RoleBridge {
+			// The listed argv stays without it, since that is for later starts.
+			node.Argv = append(slices.Clip(node.Argv), "--hold")
+		}
 		process, err := Launch(node.Argv, node.Log)
 		if err != nil {
 			return fmt.Errorf("starting %s: %w", node.Name, err)

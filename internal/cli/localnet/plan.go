@@ -40,6 +40,8 @@ const (
 
 // Options describe a local network. A nil size is the folder's own, or else the default.
 type Options struct {
+	// Held starts the bridges with --hold, and waits until every shard has been forced.
+	Held                   bool
 	Dir                    string
 	Shards, Bridges, Peers *int
 }

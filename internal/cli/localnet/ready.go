@@ -51,6 +51,9 @@ func (n *Network) await(ctx context.Context, nodes []Node) error {
 		channels = append(channels, ChannelIn(n.plan.network.Map, shard, "probe"))
 	}
 	for _, node := range nodes {
+		for n.held && ctx.Err() == nil && node.Role == RoleBridge && node.probe(ctx, nil) != nil {
+			time.Sleep(pollTime)
+		}
 		if err := node.await(ctx, channels[:min(len(channels), wire.MaxChannels)]); err != nil {
 			return err
 		}
@@ -72,7 +75,7 @@ func (n Node) await(ctx context.Context, channels []string) error {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case time.Since(hopeful) > stalledTime:
-			return fmt.Errorf("%s cannot go on (see `shardline network force --help`): %w", n.Name, err)
+			return fmt.Errorf("%s cannot go on (run `shardline up --hold`, and beside it `shardline network force`): %w", n.Name, err)
 		case limited.Err() != nil:
 			return fmt.Errorf("%s was not ready in %v (its log is %s): %w", n.Name, readyTime, n.Log, err)
 		}

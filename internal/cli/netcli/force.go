@@ -28,6 +28,7 @@ func forceCommand() *cobra.Command {
 		Use:   "force SHARD... --survivor BRIDGE",
 		Short: "Restart stalled shards from one bridge's disk; this can lose saved messages",
 		Long: "Start a new epoch in each SHARD (or \"all\") from one bridge's disk, and discard what the other seats hold.\n" +
+			"The shard's three bridges must be running, and the epoch begins only while this command runs.\n" +
 			"Without --yes it only says what may be lost.",
 		Args: cli.Arguments(1, -1),
 	}
@@ -40,37 +41,21 @@ func forceCommand() *cobra.Command {
 	yes := flags.Bool("yes", false, "accept the loss")
 	cli.Require(cmd, "survivor")
 	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		survey, err := network.Survey(cmd.Context(), "")
+		plan, err := f.plan(cmd.Context(), network, args)
 		if err != nil {
 			return err
 		}
-		shards, err := parseShards(network.Map, survey, args)
-		if err != nil {
-			return err
-		}
-		edit := f.edit(survey, shards)
-		draft, err := network.Preview(edit)
-		if err == nil {
-			err = survey.CheckSurvivors(draft, shards)
-		}
-		if err != nil {
-			return err
-		}
-		for _, shard := range shards {
-			describeLoss(network.Map, survey, shard, draft.Shards[shard])
+		for _, shard := range plan.shards {
+			describeLoss(network.Map, plan.survey, shard, plan.draft.Shards[shard])
 		}
 		if !*yes {
 			return errors.New("nothing was changed: if the other bridges can come back, start them instead; if not, repeat this with --yes")
 		}
-		repeatRevocations(cmd.Context(), network, draft, shards)
-		if err := giveErasures(cmd.Context(), network, draft, survivorsOf(draft, shards)); err != nil {
+		repeatRevocations(cmd.Context(), network, plan.draft, plan.shards)
+		if err := giveErasures(cmd.Context(), network, plan.draft, survivorsOf(plan.draft, plan.shards)); err != nil {
 			warn([]string{err.Error()})
 		}
-		if err := network.Impose(cmd.Context(), edit, say); err != nil {
-			return err
-		}
-		say("each forced shard goes on once all three of its bridges run with this map")
-		return nil
+		return network.Force(cmd.Context(), plan.survey, f.edit(plan.survey, plan.shards), say)
 	})
 }
 
@@ -81,6 +66,33 @@ func survivorsOf(draft *netmap.Map, forced []uint32) func(shard uint32) string {
 			return ""
 		}
 		return draft.Shards[shard].Survivor
+	}
+}
+
+// forcePlan is a force that the bridges, as surveyed, allow.
+type forcePlan struct {
+	survey operate.Survey
+	shards []uint32
+	draft  *netmap.Map
+}
+
+// plan gives seats that have only just been started a moment to answer.
+func (f forceFlags) plan(ctx context.Context, network *operate.Network, args []string) (p forcePlan, err error) {
+	for deadline := time.Now().Add(operate.GraceTime); ; time.Sleep(checkGap) {
+		if p.survey, err = network.Survey(ctx, ""); err != nil {
+			return p, err
+		}
+		if p.shards, err = parseShards(network.Map, p.survey, args); err != nil {
+			return p, err
+		}
+		if p.draft, err = network.Preview(f.edit(p.survey, p.shards)); err != nil {
+			return p, err
+		}
+		if err = p.survey.CheckRunning(p.draft, p.shards); err == nil {
+			return p, p.survey.CheckSurvivors(p.draft, p.shards)
+		} else if time.Now().After(deadline) {
+			return p, err
+		}
 	}
 }
 
@@ -122,7 +134,6 @@ func parseShards(m *netmap.Map, survey operate.Survey, args []string) (shards []
 // edit moves seats first, so that a survivor can be given back the seat that its backup is from.
 func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 	return func(m *netmap.Map) error {
-		before := slices.Clone(m.Shards)
 		moves, err := f.seatMoves(m, shards)
 		if err != nil {
 			return err
@@ -136,7 +147,6 @@ func (f forceFlags) edit(survey operate.Survey, shards []uint32) operate.Edit {
 			return err
 		}
 		for _, shard := range shards {
-			survey.NoteUnseated(shard, before[shard], &m.Shards[shard])
 			if m.Shards[shard].Empty = f.empty; m.Limits.RetentionSeconds > 0 {
 				m.Shards[shard].ForcedMs = time.Now().UnixMilli()
 			}

@@ -24,12 +24,17 @@ func upCommand() *cobra.Command {
 	shards := flags.Int("shards", localnet.DefaultShards, "shards of a new network")
 	bridges := flags.Int("bridges", localnet.DefaultBridges, "bridges of a new network")
 	peers := flags.Int("peers", localnet.DefaultPeers, "peers, spread over the shards")
+	hold := flags.Bool("hold", false, "start the bridges, and save nothing until every shard has been forced")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := localnet.EndWithGoRun(); err != nil {
 			return err
 		}
+		if *hold {
+			fmt.Println("The bridges are held. Run `shardline network force all` in another terminal.")
+		}
 		network, err := localnet.Start(cmd.Context(), localnet.Options{
-			Dir: *dir, Shards: cli.IfSet(cmd, "shards", shards), Bridges: cli.IfSet(cmd, "bridges", bridges), Peers: cli.IfSet(cmd, "peers", peers),
+			Dir: *dir, Held: *hold,
+			Shards: cli.IfSet(cmd, "shards", shards), Bridges: cli.IfSet(cmd, "bridges", bridges), Peers: cli.IfSet(cmd, "peers", peers),
 		})
 		if err != nil {
 			return cli.UnlessSignalled(cmd, err)

@@ -44,23 +44,6 @@ func (n *Network) Change(ctx context.Context, edit Edit, say func(string)) error
 	return n.awaitMoves(ctx, before, moves, say)
 }
 
-// Impose signs and publishes the map that follows the folder's, however few bridges answer.
-func (n *Network) Impose(ctx context.Context, edit Edit, say func(string)) error {
-	previewed := n.Map
-	_, err := n.amend(ctx, say, func(survey Survey) (uint64, Edit, error) {
-		if n.Map != previewed {
-			return 0, nil, errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
-		}
-		draft, err := n.Preview(edit)
-		if err == nil {
-			_, err = n.checkPending(survey, draft)
-		}
-		// Even a majority proves nothing here, since a restore may have given them all an old map.
-		return versionAboveAll(n.Map), edit, err
-	})
-	return err
-}
-
 // amend makes the change that plan chooses while the bridges are reserved, and counts those that take it.
 func (n *Network) amend(ctx context.Context, say func(string), plan func(Survey) (version uint64, _ Edit, _ error)) (holders int, err error) {
 	survey, release, err := n.reserve(ctx)
@@ -87,18 +70,23 @@ func (n *Network) announce(ctx context.Context, say func(string)) (holders int, 
 	if err != nil {
 		return 0, err
 	}
-	for _, bridge := range n.Map.Bridges {
-		if absent := survey.Absent(n.Map, bridge.Name); absent != "" {
+	return survey.tellHolders(n.Map, say), nil
+}
+
+// tellHolders says which bridges have taken a new map, and counts them.
+func (s Survey) tellHolders(m *netmap.Map, say func(string)) (holders int) {
+	for _, bridge := range m.Bridges {
+		if absent := s.Absent(m, bridge.Name); absent != "" {
 			say(absent)
 		} else {
 			holders++
 		}
 	}
-	say(fmt.Sprintf("signed map version %d; %d of %d bridges hold it", n.Map.Version, holders, len(survey)))
-	if holders < len(survey) {
+	say(fmt.Sprintf("signed map version %d; %d of %d bridges hold it", m.Version, holders, len(s)))
+	if holders < len(s) {
 		say(fmt.Sprintf("the others get it from those that do, or start them with a copy of %s", MapFile))
 	}
-	return holders, nil
+	return holders
 }
 
 // Publish hands the folder's map to every bridge in it, unless it has forked from one's, and reports

@@ -130,7 +130,6 @@ func Force(shards []uint32, survivors []string) Edit {
 			}
 			s := &m.Shards[shard]
 			s.Epoch, s.Survivor, s.Forced, s.Seen, s.Empty = s.Epoch+1, survivors[first], m.Version, 0, false
-			s.Unseen, s.Unseated = [netmap.Seats]bool{}, netmap.Unseated{}
 		}
 		return nil
 	}

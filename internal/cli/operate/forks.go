@@ -32,7 +32,7 @@ func (s Survey) rivals(m *netmap.Map) (rivals []*netmap.Map) {
 // twice, or undo a change of trust or one that keeps more.
 func harms(m, rival *netmap.Map) bool {
 	for i, shard := range rival.Shards {
-		if epochsClash(m.Shards[i], shard) {
+		if m.Shards[i].ClashesWith(shard) {
 			return true
 		}
 	}
@@ -195,7 +195,7 @@ func (n *Network) rejoin(survey Survey, theirs side, confirmed bool, say func(st
 		return nil
 	}
 	say(fmt.Sprintf("no bridge that answers has taken this folder's map %s, and they hold version %d", n.Map.ID(), theirs.Version))
-	doubts := survey.forcesThatMayHaveBegun(n.Map, theirs.Map)
+	doubts := forcesBeyond(n.Map, theirs.Map)
 	for _, doubt := range doubts {
 		say(doubt)
 	}

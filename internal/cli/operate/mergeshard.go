@@ -42,7 +42,7 @@ func bestLayout(sides []side, number uint32, retired []identity.Key) side {
 
 func forkedByForce(sides []side, number uint32) bool {
 	first := sides[0].Shards[number]
-	return slices.ContainsFunc(sides, func(s side) bool { return epochsClash(first, s.Shards[number]) || epochsClash(s.Shards[number], first) })
+	return slices.ContainsFunc(sides, func(s side) bool { return first.ClashesWith(s.Shards[number]) || s.Shards[number].ClashesWith(first) })
 }
 
 // mergeShard gives a shard the layout of one side, in the draft's names.
@@ -65,7 +65,7 @@ func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say f
 			}
 			shard.Seats[seat] = named(holder.Name)
 		}
-		if differs = differs || theirs.Epoch != ours.Epoch; epochsClash(ours, theirs) {
+		if differs = differs || theirs.Epoch != ours.Epoch; ours.ClashesWith(theirs) {
 			shard.Epoch, clash = max(shard.Epoch, theirs.Epoch+1), true
 		}
 	}
@@ -74,10 +74,11 @@ func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say f
 	}
 	if clash {
 		shard.Survivor, shard.Forced, shard.Seen, shard.Empty = named(best.fullest(number)), draft.Version, 0, false
-		shard.Unseen, shard.Unseated = [netmap.Seats]bool{}, netmap.Unseated{}
-		say(fmt.Sprintf("  It starts epoch %d from the disk of %s, once all three run.", shard.Epoch, shard.Survivor))
-	}
-	if clash || slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {
+		// Every seat calls the roll in a new epoch, and nobody has displaced these from their own history.
+		shard.Since = ours.Since
+		say(fmt.Sprintf("  A force has parted the sides, and only one side's messages can stay. The shard is stopped until you choose, "+
+			"as with `shardline network force %d --survivor %s`.", number, shard.Survivor))
+	} else if slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {
 		say("  A force has parted the sides. What it saved only on another side is lost, and subscribers that had it get a reset.")
 	}
 	draft.Shards[number] = shard
@@ -100,9 +101,4 @@ func (s side) fullest(shard uint32) string {
 	}
 	furthest := slices.MaxFunc(s.Shards[shard].Seats[:], func(a, b string) int { return cmp.Compare(applied(a), applied(b)) })
 	return cmp.Or(s.survey.Leader(s.Map, shard), furthest)
-}
-
-// epochsClash reports whether another map has used a shard's epoch, or a later one, for other messages.
-func epochsClash(ours, theirs netmap.Shard) bool {
-	return theirs.Epoch > ours.Epoch || theirs.Epoch == ours.Epoch && (theirs.Forced != ours.Forced || theirs.Survivor != ours.Survivor)
 }

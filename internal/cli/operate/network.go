@@ -147,19 +147,28 @@ func (n *Network) signAs(version uint64, edit Edit) error {
 
 // signDraft stores the map before any bridge sees it, so that one folder never signs a version twice.
 func (n *Network) signDraft(draft *netmap.Map) error {
-	path := filepath.Join(n.Dir, NetworkKeyFile)
-	key, err := keyfile.Read(path)
-	if err != nil {
-		return err
-	}
-	if identity.Of(key) != n.Map.Network {
-		return fmt.Errorf("%s is not the key of network %s", path, n.Map.Network)
-	}
-	next, err := netmap.Sign(*draft, key)
+	next, err := n.signed(draft)
 	if err != nil {
 		return err
 	}
 	return n.store(next)
+}
+
+func (n *Network) signed(draft *netmap.Map) (*netmap.Map, error) {
+	key, err := n.networkKey()
+	if err != nil {
+		return nil, err
+	}
+	return netmap.Sign(*draft, key)
+}
+
+func (n *Network) networkKey() (ed25519.PrivateKey, error) {
+	path := filepath.Join(n.Dir, NetworkKeyFile)
+	key, err := keyfile.Read(path)
+	if err == nil && identity.Of(key) != n.Map.Network {
+		return nil, fmt.Errorf("%s is not the key of network %s", path, n.Map.Network)
+	}
+	return key, err
 }
 
 func (n *Network) issuer() (ed25519.PrivateKey, error) {

@@ -10,7 +10,7 @@ import (
 )
 
 // A command stores a map before it hands it out, so one that is interrupted leaves the folder ahead
-// of the bridges. That change is pending until the operator publishes or drops it.
+// of the bridges. That change is pending until the operator publishes or drops it. A force is never pending.
 
 // behind returns the newest map of the bridges that answer, if they all hold ancestors of m, and else nil.
 func (s Survey) behind(m *netmap.Map) (newest *netmap.Map) {
@@ -27,30 +27,18 @@ func (s Survey) behind(m *netmap.Map) (newest *netmap.Map) {
 }
 
 // InForce returns the map that the bridges go by. That is m, unless none that answers has taken it, and
-// they are most. For a force one is enough, since a shard that it shows unforced may have gone on saving.
+// they are most.
 func (s Survey) InForce(m *netmap.Map) *netmap.Map {
-	if held := s.behind(m); held != nil && (s.majority(held) || forcesAnew(held, m)) {
+	if held := s.behind(m); held != nil && s.majority(held) {
 		return held
 	}
 	return m
 }
 
-// forcesAnew reports whether next has a force that held lacks, and that nobody has seen begin.
-func forcesAnew(held, next *netmap.Map) bool {
-	for i, shard := range next.Shards {
-		if shard.Epoch > held.Shards[i].Epoch && !shard.Begun() {
-			return true
-		}
-	}
-	return false
-}
-
-// forcesThatMayHaveBegun describes the forces that m has and held lacks, unless they are shown not to have run. A force
-// begins only on all three of its own seats, so other bridges prove nothing, nor does one seat, whose host may have gone back.
-func (s Survey) forcesThatMayHaveBegun(m, held *netmap.Map) (doubts []string) {
+// forcesBeyond describes the forces that m has and held lacks. The bridges that they unseated may be the only ones that answer.
+func forcesBeyond(m, held *netmap.Map) (doubts []string) {
 	for number, shard := range m.Shards[:min(len(m.Shards), len(held.Shards))] {
-		unforced := slices.DeleteFunc(slices.Clone(shard.Seats[:]), func(name string) bool { return s.Of(name).held == nil })
-		if epochsClash(held.Shards[number], shard) && (shard.Begun() || 2*len(unforced) < netmap.Seats) {
+		if held.Shards[number].ClashesWith(shard) {
 			doubts = append(doubts, fmt.Sprintf("its force of shard %d may have begun on %s, and saved messages", number, strings.Join(shard.Seats[:], ", ")))
 		}
 	}
@@ -83,18 +71,11 @@ func pendingMoves(held, next *netmap.Map) []Move {
 	})
 }
 
-// checkPending judges the moves and forces that the folder has signed and not handed out, as they are in next.
+// checkPending judges the moves that the folder has signed and not handed out, as they are in next.
 func (n *Network) checkPending(survey Survey, next *netmap.Map) (moves []Move, err error) {
 	held := survey.InForce(n.Map)
 	if held == n.Map {
 		return nil, nil
-	}
-	for shard, signed := range n.Map.Shards {
-		// The consent was for the messages of that time, so only a new force may take its place.
-		if signed.Epoch > held.Shards[shard].Epoch && next.Shards[shard].Epoch == signed.Epoch {
-			return nil, fmt.Errorf("nothing was changed: this folder's map has a force of shard %d that has reached no bridge, and could lose "+
-				"what was saved since: drop it with `shardline network reconcile`, or force that shard again", shard)
-		}
 	}
 	moves = pendingMoves(held, next)
 	if err := checkMoves(held, survey, moves, n.TrustDisks); err != nil {

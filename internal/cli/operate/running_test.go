@@ -51,44 +51,54 @@ func seatless(m *netmap.Map) int {
 	return slices.IndexFunc(m.Bridges, func(b netmap.Bridge) bool { return len(m.ShardsOf(b.Name)) == 0 })
 }
 
-func TestAPendingForceDoesNotGoOutWhileMostBridgesAreDown(t *testing.T) {
+func TestAForceThatNoBridgeTakesIsNotInTheFolder(t *testing.T) {
 	t.Parallel()
-	running, say := testnet.Start(t, testnet.Config{Shards: 2, Bridges: 3}), func(string) {}
-	check(t, running.Bridges[1].Close())
-	check(t, running.Bridges[2].Close())
-	force := func(shard uint32) Edit { return Force([]uint32{shard}, []string{"bridge-0"}) }
-	add := Add([]netmap.Bridge{{Name: "new", Key: identity.Of(identity.Generate()), Address: running.Map.Bridges[1].Address}})
-	n := folderOf(t, running, force(0))
-	_, publishing := n.Publish(t.Context(), say)
-	for command, err := range map[string]error{
-		"publish": publishing, "add": n.Change(t.Context(), add, say), "another force": n.Impose(t.Context(), force(1), say),
-	} {
-		if err == nil || !strings.Contains(err.Error(), "reached no bridge") {
-			t.Errorf("%s gave %v", command, err)
-		}
+	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
+	n := folderOf(t, running)
+	survey, err := n.Survey(t.Context(), "")
+	check(t, err)
+	for _, b := range running.Bridges {
+		check(t, b.Close())
 	}
-	if err := n.Reconcile(t.Context(), "", true, say); err == nil {
-		t.Error("the force was dropped on the word of one seat")
-	}
-	check(t, n.Reconcile(t.Context(), "bridge-0", true, say))
-	if check(t, n.Change(t.Context(), add, say)); n.Map.Shards[0].Epoch != 0 {
-		t.Fatal("the force has gone out, though it was dropped")
-	}
-	check(t, n.Sign(force(0)))
-	check(t, n.Impose(t.Context(), force(0), say))
-	if held := running.Bridges[0].Status("").MapVersion; held != n.Map.Version {
-		t.Errorf("after the force was repeated, the bridge holds version %d", held)
+	err = n.Force(t.Context(), survey, Force([]uint32{0}, []string{"bridge-0"}), func(string) {})
+	if stored, _ := Open(n.Dir); err == nil || stored.Map.Signed != running.Map.Signed {
+		t.Errorf("the folder has %+v: %v", stored.Map.Shards, err)
 	}
 }
 
-func TestAForceThatTwoOfItsSeatsLackIsDroppedUnlessItWasSeenToBegin(t *testing.T) {
+func TestAForceGivesUpNothingThatWasSavedAfterItsPreview(t *testing.T) {
+	t.Parallel()
+	running, say := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3}), func(string) {}
+	n, peer := folderOf(t, running), running.Peer(t)
+	force := func(accepted Survey, survivor string) error {
+		return n.Force(testnet.Context(t), accepted, Force([]uint32{0}, []string{survivor}), say)
+	}
+	_, err := peer.Send(t.Context(), "club", nil)
+	check(t, err)
+	testnet.Eventually(t, "the survivor has a copy", func() bool { return running.Bridges[2].Status("club").Channel.Head == 1 })
+	running.Restart(t, 2, func(config *bridge.Config) { config.Held = true })
+	preview, err := n.Survey(t.Context(), "")
+	check(t, err)
+	// The other two were out of the operator's reach.
+	preview[0].Status, preview[1].Status = nil, nil
+	_, err = peer.Send(t.Context(), "club", nil)
+	check(t, err)
+	if err := force(preview, "bridge-2"); err == nil || !strings.Contains(err.Error(), "would lose more") {
+		t.Fatalf("the force gave %v", err)
+	}
+	preview, err = n.Survey(t.Context(), "")
+	check(t, errors.Join(err, force(preview, "bridge-0")))
+	testnet.Eventually(t, "the shard has both messages", func() bool { return running.Bridges[2].Status("club").Channel.Head == 2 })
+}
+
+// Release 0.6.0 could leave such a force.
+func TestAForceThatOnlyTheFolderHasIsDroppedOnlyOnPurpose(t *testing.T) {
 	t.Parallel()
 	running := testnet.Start(t, testnet.Config{Shards: 1, Bridges: 3})
-	check(t, running.Bridges[2].Close())
-	force := Force([]uint32{0}, []string{"bridge-0"})
-	for begun, n := range map[bool]*Network{false: folderOf(t, running, force), true: folderOf(t, running, force, settle)} {
-		if err := n.Reconcile(t.Context(), "", true, func(string) {}); (err != nil) != begun || (n.Map.Shards[0].Epoch == 1) != begun {
-			t.Errorf("begun %v: the folder has epoch %d: %v", begun, n.Map.Shards[0].Epoch, err)
+	n := folderOf(t, running, Force([]uint32{0}, []string{"bridge-0"}))
+	for _, keep := range []string{"", "bridge-0"} {
+		if err := n.Reconcile(t.Context(), keep, true, func(string) {}); (err != nil) != (keep == "") || (n.Map.Shards[0].Epoch == 1) != (keep == "") {
+			t.Errorf("keeping %q, the folder has epoch %d: %v", keep, n.Map.Shards[0].Epoch, err)
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Report struct {
 	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
 	held   *netmap.Map
 	rivals []*netmap.Map
+	// refusal is as in bridge.Inspection.
+	refusal string
 }
 
 // isOf reports whether a bridge was asked at the address that it is listed with.
@@ -95,6 +97,8 @@ func (n *Network) learnFrom(survey Survey) (err error) {
 type visit struct {
 	channel, user string
 	publish       bool
+	// order, if set, stays in effect at the bridge until the context ends.
+	order string
 	// giveUp, if set, makes the visit reserve its bridge until the context ends. It is called if another has.
 	giveUp context.CancelCauseFunc
 
@@ -138,7 +142,7 @@ func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) 
 	if v.publish {
 		l.Queue(wire.SignedMap(v.own.Signed))
 	}
-	l.Send(&wire.Inspect{Channel: v.channel, User: v.user, Reserve: v.giveUp != nil})
+	l.Send(&wire.Inspect{Channel: v.channel, User: v.user, Reserve: v.giveUp != nil, Order: v.order})
 	for {
 		frame, err := l.Read()
 		switch {
@@ -153,7 +157,7 @@ func (v visit) run(outer context.Context, target netmap.Bridge, report *Report) 
 				return err
 			}
 		case frame.GetReport() != nil:
-			if v.giveUp != nil && keepOpen() {
+			if (v.giveUp != nil || v.order != "") && keepOpen() {
 				context.AfterFunc(outer, l.Close)
 			}
 			return v.read(frame.GetReport(), report)
@@ -169,6 +173,7 @@ func (v visit) read(text []byte, report *Report) error {
 	if report.Status, report.User = &answer.Status, answer.User; answer.Taken && v.giveUp != nil {
 		v.giveUp(errReserved)
 	}
+	report.refusal = answer.Refusal
 	for _, signed := range answer.Rivals {
 		rival, err := netmap.Parse(signed, v.own.Network)
 		if err != nil {

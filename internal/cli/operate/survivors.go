@@ -31,7 +31,7 @@ func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
 	return names
 }
 
-// ForceFromBest is Force, from the seated survivor that is seen to hold the most. It notes the seats that it could not compare.
+// ForceFromBest is Force, from the seated survivor that is seen to hold the most.
 func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 	return func(m *netmap.Map) error {
 		if err := Force(shards, survivors)(m); err != nil {
@@ -44,26 +44,27 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 					shard.Survivor = name
 				}
 			}
-			_, compared := s.copyAt(shard.Survivor, number)
-			for seat, name := range shard.Seats {
-				shard.Unseen[seat] = !compared || s.Of(name).Status == nil
-			}
 		}
 		return nil
 	}
 }
 
-// NoteUnseated has a forced shard name the bridges that it takes a seat from, and whose copies could not be compared.
-// Those of a force that is not known to have begun count too.
-func (s Survey) NoteUnseated(number uint32, before netmap.Shard, forced *netmap.Shard) {
-	_, compared := s.copyAt(forced.Survivor, number)
-	names := before.Seats[:]
-	if !before.Begun() {
-		names = slices.Concat(names, before.Unseated[:])
+// CheckRunning refuses a force unless all three seats of each shard have said what they hold.
+func (s Survey) CheckRunning(forced *netmap.Map, shards []uint32) (err error) {
+	for _, listed := range forced.Bridges {
+		switch report := s.Of(listed.Name); {
+		case !slices.ContainsFunc(shards, func(shard uint32) bool { return forced.HasSeat(listed.Name, shard) }):
+		case report.Status == nil:
+			err = errors.Join(err, fmt.Errorf("%s does not answer: %s", listed.Name, report.Error))
+		case report.Status.Copies == nil:
+			err = errors.Join(err, fmt.Errorf("%s cannot say yet what it holds", listed.Name))
+		}
 	}
-	copy(forced.Unseated[:], slices.DeleteFunc(names, func(name string) bool {
-		return name == "" || slices.Contains(forced.Seats[:], name) || compared && s.Of(name).Status != nil
-	}))
+	if err != nil {
+		return fmt.Errorf("nothing was changed: a force needs the survivor and the shard's other two bridges to be running, so start them "+
+			"(with --hold, if they must save nothing first), or --replace those that are dead:\n%w", err)
+	}
+	return nil
 }
 
 // CheckSurvivors refuses a force whose survivor is seen to hold nothing, or to be outranked on any bridge.
@@ -88,6 +89,23 @@ func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) 
 			"or begin from what this one has with --empty:\n%w", err)
 	}
 	return nil
+}
+
+// unacceptedLoss names a bridge that holds more beyond the survivor's copy than it was seen to when the operator
+// accepted the loss, or returns "". Whoever forces a running shard gives up its last moments too.
+func (s Survey) unacceptedLoss(accepted Survey, forced *netmap.Map, shard uint32) string {
+	for _, report := range accepted {
+		if seat := report.Seat(shard); seat != nil && seat.Cleared && !seat.OutOfTouch {
+			return ""
+		}
+	}
+	for _, name := range s.LaterCopies(shard, forced.Shards[shard].Survivor) {
+		before, _ := accepted.copyAt(name, shard)
+		if now, _ := s.copyAt(name, shard); now.Later(before) {
+			return name
+		}
+	}
+	return ""
 }
 
 // Stalled lists the shards in which fewer than two seats keep up.

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/memory"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -30,6 +31,9 @@ const patience = 60 * time.Second
 
 // cluster is hosts on real sockets. The first three are seated in every shard; the rest are spares.
 type cluster struct {
+	// unattended is set while no command orders the forces in the map.
+	unattended atomic.Bool
+
 	t       testing.TB
 	network ed25519.PrivateKey
 	netmap  *netmap.Map
@@ -216,6 +220,14 @@ func (c *cluster) config(n *node) Config {
 				}
 				n.applied[added.Channel] = added.Run
 			}
+		},
+		// The operator's command stays, and is repeated whenever a survivor restarts.
+		Order: func(shard uint32) (order replica.Order) {
+			if h := n.host.Load(); h != nil && !c.unattended.Load() {
+				copies, _ := h.Copies()
+				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard]}
+			}
+			return order
 		},
 		Rebuilt: func(uint32) {
 			n.rebuilt.Add(1)

@@ -222,7 +222,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	p := h.links.partner(l.Remote)
 	if p == nil {
 		if packet, err := readPacket(l, deadTime); err == nil {
-			h.serveOutsider(l, packet)
+			h.serveMerges(l, packet)
 		}
 		return
 	}
@@ -241,7 +241,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 		return
 	}
 	if mend := packet.GetMend(); err == nil && mend != nil {
-		if s := h.seat(packet.Shard); !h.serveOutsider(l, packet) && s != nil {
+		if s := h.seat(packet.Shard); s != nil {
 			s.helpMend(l, mend)
 		}
 		return

@@ -50,8 +50,6 @@ type seat struct {
 	contact   contact
 	// sending cancels the transfers that are under way, by their IDs.
 	sending map[uint64]context.CancelFunc
-	// asking is set while another bridge is asked about its copy.
-	asking bool
 	// gathering is set while the other bridges are asked for their deletions.
 	gathering bool
 	// disarmPulses is nil unless the seat led at its last tick.
@@ -208,6 +206,9 @@ func (s *seat) loop() {
 		s.core.SetSleep(slept)
 		now := time.Since(s.host.started)
 		s.core.SetTime(now, s.host.config.Clock())
+		if order := s.host.config.Order; order != nil && s.core.WantsOrder() {
+			s.core.SetOrder(order(s.shard))
+		}
 		for _, event := range s.events.take() {
 			event()
 		}
@@ -225,7 +226,6 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
-		s.askUnseated()
 		s.gatherDeletions()
 		s.show()
 		s.release(now)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -47,6 +48,8 @@ type Config struct {
 	Pressure func() float64
 	// Served reports whether a quorum of a shard's seats has just answered this bridge.
 	Served func(shard uint32) bool
+	// Order returns the order that is in effect for a shard. It is asked in the loop of a survivor, and may be nil.
+	Order func(shard uint32) replica.Order
 	// Fatal reports a failure of the disk, after which the Host saves nothing.
 	Fatal func(error)
 	// Ahead may be nil.

@@ -59,7 +59,7 @@ func (cs *copies) betterSeat() int {
 	own := CopyOf(cs.disk.hard, cs.disk.tail)
 	seat, best := Nobody, own
 	for _, other := range cs.peers.others() {
-		if theirs := decodeCopy(cs.roll.answers[other].Copy); (theirs.Outranks(own) || cs.members.layout.Unseen[other]) && theirs.Later(best) {
+		if theirs := decodeCopy(cs.roll.answers[other].Copy); theirs.Outranks(own) && theirs.Later(best) {
 			seat, best = other, theirs
 		}
 	}

@@ -15,15 +15,13 @@ type Layout struct {
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
 	Names   [netmap.Seats]string
-	// Since, Before, Forced, Begun, Empty and Unseen are as in netmap.Shard.
+	// Since, Before, Forced, Begun, Empty and Halted are as in netmap.Shard.
 	Since  [netmap.Seats]uint64
 	Before [netmap.Seats]uint64
 	Forced uint64
 	Begun  bool
 	Empty  bool
-	Unseen [netmap.Seats]bool
-	// Unseated is as there too.
-	Unseated netmap.Unseated
+	Halted string
 	// ForcedAt is netmap.Shard.ForcedMs.
 	ForcedAt chain.Stamp
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
@@ -43,8 +41,7 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		ForcedAt:  chain.StampAt(time.UnixMilli(m.Shards[shard].ForcedMs)),
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
-		Unseen:    m.Shards[shard].Unseen,
-		Unseated:  m.Shards[shard].Unseated,
+		Halted:    m.Shards[shard].Halted,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 // A survivor's copy can be old, and so have text that has since been deleted or has expired. So it first gathers the other bridges'
@@ -21,9 +20,6 @@ const WaitingForDeletions = "the other bridges to tell their deletions"
 type hearsay struct {
 	// asksDeletions is set until hasDeletions is.
 	asksDeletions, hasDeletions bool
-	// asksUnseated is set until the copies of Layout.Unseated have come, of which nil is one that is not known.
-	asksUnseated bool
-	unseated     []*savepb.Copy
 }
 
 // awaitedBeforeFounding says what a seat that could begin the epoch must hear first, or "".
@@ -31,7 +27,7 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 	if !t.blank || rc.members.layout.Epoch == 0 {
 		return ""
 	}
-	own, heard := CopyOf(rc.disk.hard, rc.disk.tail), &rc.hearsay
+	heard := &rc.hearsay
 	for _, seat := range rc.peers.others() {
 		if rc.members.layout.ForcedAt != 0 && rc.peers.of[seat].last == nil {
 			// Its clock and its retention are taken in after its answer.
@@ -42,36 +38,8 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 	if heard.asksDeletions {
 		return WaitingForDeletions
 	}
-	if awaited != "" || rc.members.layout.Empty || rc.members.layout.Unseated == (netmap.Unseated{}) {
-		return awaited
-	}
-	if heard.asksUnseated = heard.unseated == nil; heard.asksUnseated {
-		return "word of the bridges that the force has unseated"
-	}
-	for seat, theirs := range heard.unseated {
-		if decodeCopy(theirs).Later(own) {
-			return WaitingForOperator + rc.members.layout.Unseated[seat] + " has lost its seat and holds a later copy than the survivor, " +
-				"so force this shard again with it as --survivor, seating it with --move, or give that copy up with --empty"
-		}
-	}
-	return ""
+	return awaited
 }
-
-// WantedCopies is nil unless the bridges of Layout.Unseated must be asked for theirs. It is called as take is below.
-func (r *Replica) WantedCopies() (take func([]*savepb.Copy)) {
-	if !r.roll.hearsay.asksUnseated || !r.roll.calling {
-		return nil
-	}
-	boot := r.roll.boot
-	return func(copies []*savepb.Copy) {
-		if r.roll.boot == boot {
-			r.roll.hearsay.asksUnseated, r.roll.hearsay.unseated = false, copies
-		}
-	}
-}
-
-// EncodeCopy is the answer to that question.
-func EncodeCopy(c Copy) *savepb.Copy { return c.encode() }
 
 // WantedDeletions is nil unless the seat must add the other bridges' deletions to its own: those of the other seats, whose logs
 // stand still by now, and of any other that answers. The driver then calls done, in the goroutine of the Replica.

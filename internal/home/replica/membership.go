@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -18,7 +19,7 @@ type membership struct {
 
 	layout     Layout
 	assignment uint64
-	// dormant is set while the disk knows of a later assignment than the map does.
+	// dormant is set while the disk knows of a later assignment than the map does, and while the seat is halted.
 	dormant bool
 }
 
@@ -34,9 +35,9 @@ func (r *Replica) SetLayout(layout Layout) {
 	sameHolders := slices.EqualFunc(r.disk.hard.Seats, layout.Keys[:], func(tenure *savepb.Tenure, key identity.Key) bool {
 		return bytes.Equal(tenure.Holder, key[:])
 	})
-	r.members.dormant = r.disk.hard.Epoch > layout.Epoch || r.disk.hard.Version > layout.Version && !sameHolders
+	r.members.dormant = layout.Halted != "" || r.disk.hard.Epoch > layout.Epoch || r.disk.hard.Version > layout.Version && !sameHolders
 	if r.members.dormant {
-		r.raft.node, r.roll.attempt = nil, attempt{waiting: "a newer map: the data folder has seen one"}
+		r.roll.suspend(cmp.Or(layout.Halted, "a newer map: the data folder has seen one"))
 		return
 	}
 	r.members.noteHolders()

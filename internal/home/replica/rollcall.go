@@ -72,15 +72,22 @@ type attempt struct {
 	// heldUpAt is the last tick at which a leader's words may have been waiting in a queue.
 	heldUpAt int
 	hearsay  hearsay
+	order    Order
 	// copyExpendable is set if the answers let the seat give up its copy from before a force, with a spare or without.
 	copyExpendable bool
 }
 
-func (rc *rollCall) begin() {
+// suspend takes the seat out of its group until its next roll call.
+func (rc *rollCall) suspend(waiting string) {
 	rc.drain()
 	rc.vote.noteLoss(RollCall)
-	rc.raft.node, rc.attempt = nil, attempt{boot: rc.config.nonce(), waiting: WaitingForAnswers}
+	rc.raft.node, rc.attempt = nil, attempt{waiting: waiting}
 	rc.reads.forget()
+}
+
+func (rc *rollCall) begin() {
+	rc.suspend(WaitingForAnswers)
+	rc.boot = rc.config.nonce()
 	for seat := range rc.peers.of {
 		rc.peers.of[seat] = peer{nonce: rc.config.nonce()}
 	}

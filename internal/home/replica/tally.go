@@ -91,7 +91,7 @@ func (rc *rollCall) obstacle(t tally) string {
 	case unfounded && rc.members.layout.Survivor != rc.peers.self:
 		return "the survivor to begin the epoch"
 	case unfounded && rc.disk.tail.Index == 0 && (t.outdated || rc.copies.spare.Index > 0):
-		return "another survivor: this one holds nothing, and another seat does"
+		return WaitingForOperator + "force the shard from another survivor: this one holds nothing, and another seat does"
 	case t.blank && rc.disk.tail.Index == 0 && t.damaged:
 		return WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or delete every damaged-N and restart those bridges"
 	case unfounded && rc.disk.tail.Index == 0 && !rc.members.layout.Empty:
@@ -102,6 +102,8 @@ func (rc *rollCall) obstacle(t tally) string {
 		return WaitingForOperator + "the survivor's copy is from before another bridge held its seat, so force the shard from that bridge with --move, or accept this copy with --empty"
 	case unfounded && !rc.members.layout.Empty && rc.copies.betterSeat() != Nobody:
 		return WaitingForOperator + rc.members.layout.Names[rc.copies.betterSeat()] + " holds a later copy than the survivor, so force this shard again with it as --survivor, or give that copy up with --empty"
+	case unfounded && !rc.ordered():
+		return WaitingForOrder
 	case unfounded && rc.copies.withheld != "":
 		return rc.copies.withheld
 	case !t.blank && !t.founding && t.newcomers > 1:

@@ -60,15 +60,12 @@ type Bridge struct {
 	Zone string `json:"zone,omitempty"`
 }
 
-// Unseated has room for the bridges of two forces. The rest of it is empty.
-type Unseated [2 * Seats]string
-
 // Shard names the bridge in each seat. A seat's index is its Raft identity.
 type Shard struct {
 	Seats [Seats]string `json:"seats"`
 	// Epoch rises when the group is forced back or restored, which can reuse seqs.
 	Epoch uint32 `json:"epoch"`
-	// Survivor is the bridge from whose disk this epoch starts. It is empty in epoch 0.
+	// Survivor is the bridge from whose disk this epoch starts, once a running command orders that. It is empty in epoch 0.
 	Survivor string `json:"survivor,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
@@ -76,10 +73,6 @@ type Shard struct {
 	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.
 	Empty bool `json:"empty,omitempty"`
-	// Unseen marks the seats whose copies the operator could not compare with the survivor's, and so has not given up.
-	Unseen [Seats]bool `json:"unseen,omitzero"`
-	// Unseated names the bridges that the force took seats from, where the operator could not compare their copies either.
-	Unseated Unseated `json:"unseated,omitzero"`
 	// Since is the map version at which each seat last changed hands. Without it, a map that gives a
 	// seat back would look like the one before the move.
 	Since [Seats]uint64 `json:"since,omitzero"`
@@ -87,6 +80,14 @@ type Shard struct {
 	Before [Seats]uint64 `json:"before,omitzero"`
 	// Seen is a map version under which the operator saw all three seats cleared in this epoch, or 0.
 	Seen uint64 `json:"seen,omitempty"`
+
+	// Halted is never signed. A bridge sets it to keep its own seat from taking any part, and it says what that waits for.
+	Halted string `json:"-"`
+}
+
+// ClashesWith reports whether another map has used this shard's epoch, or a later one, for other messages.
+func (s Shard) ClashesWith(theirs Shard) bool {
+	return theirs.Epoch > s.Epoch || theirs.Epoch == s.Epoch && (theirs.Forced != s.Forced || theirs.Survivor != s.Survivor)
 }
 
 // Begun reports whether the epoch is known to have begun, so that empty disks must not begin it again.

@@ -116,13 +116,10 @@ test("a newcomer whose shard is full joins the next", async () => {
 
 /** With every bridge dead, forces the network back to one disk. */
 async function force(survivor: string | undefined, others: string[]): Promise<void> {
-  network.launch(survivor);
-  await network.until(survivor, "livez");
-  const forced = network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
-  await expect.poll(() => network.mapVersion(survivor)).toBeGreaterThan(1);
   for (const name of others) await rm(network.node(name).dir, { recursive: true });
-  for (const name of others) network.launch(name);
-  await forced;
+  for (const name of [survivor, ...others]) network.launch(name);
+  for (const name of [survivor, ...others]) await network.until(name, "livez");
+  await network.command("network", "force", "all", `--survivor=${survivor}`, "--yes");
 }
 
 test("a shard that is forced back resets the cursor to the last common message", async () => {

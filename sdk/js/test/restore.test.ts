@@ -1,14 +1,13 @@
-import { cp, rm } from "node:fs/promises";
+import { cp, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { Network } from "./support/network.js";
 import { say } from "./support/talk.js";
 
-test("a client outlives a restore from an old copy of the operator's folder, and shows what that copy missed", async () => {
+test("a client outlives a map from an old copy of the operator's folder, and shows what that copy missed", async () => {
   const network = await Network.start({ shards: 1 });
   onTestFinished(() => network.stop());
   const map = join(network.dir, "network.map");
-  const survivor = network.node("bridge-0");
   const client = await network.client("ada");
   await say(client, "talk", ["kept"]);
   await cp(map, `${map}.old`);
@@ -19,16 +18,21 @@ test("a client outlives a restore from an old copy of the operator's folder, and
 
   for (const { name } of network.bridges) await network.kill(name);
   await cp(`${map}.old`, map);
-  await network.command("network", "force", "all", `--survivor=${survivor.name}`, "--yes");
+  // With every bridge down, the old copy signs a map that lacks those changes, and says that none has taken it.
+  const hosts = join(network.dir, "late.hosts");
+  await writeFile(hosts, `late 127.0.0.1:1 ${network.key}`);
+  await expect(network.command("network", "add", hosts)).rejects.toThrow("not yet in effect");
   for (const { name, dir } of network.bridges) {
-    if (name !== survivor.name) await rm(dir, { recursive: true });
-    await cp(map, join(network.dir, "config", `${name}.map`));
+    const given = join(network.dir, "config", `${name}.map`);
+    for (const kept of [join(dir, "maps"), `${given}.forks`]) await rm(kept);
+    await cp(map, given);
     network.launch(name);
   }
   await say(client, "talk", ["after"]);
   const check = () => network.command("network", "check").catch((error) => error.stderr);
   await expect.poll(check).toContain("network reconcile");
   await network.command("network", "reconcile", "--yes");
+  await network.command("network", "remove", "late");
   await network.command("network", "check", "--wait=1m");
   expect((await network.texts("talk")).at(-1)).toBe("after");
 });

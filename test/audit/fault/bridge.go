@@ -21,7 +21,10 @@ const ConditionsPath = "/conditions"
 
 // Bridge is the product's bridge under Conditions. Its fields are the flags of `shardline bridge`,
 // and the conditions to start under, as JSON.
-type Bridge struct{ Dir, Key, Map, Listen, Admin, Web, Conditions string }
+type Bridge struct {
+	Dir, Key, Map, Listen, Admin, Web, Conditions string
+	Hold                                          bool
+}
 
 // Run serves until the bridge fails.
 func (b Bridge) Run() (err error) {
@@ -32,7 +35,7 @@ func (b Bridge) Run() (err error) {
 	node := &Node{}
 	node.Set(conditions)
 	config := bridge.Config{
-		Dir: b.Dir, Notes: b.Map,
+		Dir: b.Dir, Notes: b.Map, Held: b.Hold,
 		Dial: node.dialAsBridge, Clock: node.Now, FS: disk{vfs.Default, node},
 		SaveMap: func(m *netmap.Map) error { return operate.WriteMap(b.Map, m) },
 		Logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)),

@@ -82,7 +82,7 @@ func (r *rig) refuseInDoubt(flooders []*load.Peer, keep func(*node, record.Time)
 
 // backUpLeader restores the leader's copy even where the other is later.
 func (r *rig) backUpLeader(leader *node, whole record.Time) (restore func()) {
-	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func() {}, "--empty")
+	return r.backUpOf([]*node{leader, r.others(leader)[0]}, backUpCutOff, whole, func([]string) {}, "--empty")
 }
 
 // backUpCutOff makes the backup of a bridge that was cut off between its quorum's word and the copy.
@@ -104,14 +104,7 @@ func (r *rig) copyLeader(leader *node, whole record.Time) (force func()) {
 	leader.launch()
 	r.rest(3 * time.Second)
 	return func() {
-		r.blackout(func() {
-			putBack()
-			// With every bridge down the force compares no copies, so it must say that it gives the later ones up.
-			r.operate(append(r.forceTo(leader), "--empty")...)
-			for _, b := range r.bridges {
-				r.copyMapTo(b)
-			}
-		})
+		r.forceAfterBlackout([]*node{leader}, r.forceTo(leader), putBack)
 		forced()
 		r.rest(outage)
 		r.load.Touch()

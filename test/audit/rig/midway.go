@@ -77,15 +77,22 @@ func interrupted(r *rig) {
 	r.awaitHealth()
 	r.rest(outage)
 
-	r.backUpThen(func() {
-		for range 3 {
-			for _, b := range r.shuffled() {
-				b.launch()
-				time.Sleep(time.Duration(r.random.Int64N(int64(300 * time.Millisecond))))
-			}
-			for _, b := range r.bridges {
-				b.kill()
-			}
+	// A force that is cut short may have begun on any bridge, so each may be the next survivor.
+	r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), r.cutForcesShort, withSurvivors(nil, r.bridges)...)()
+}
+
+func (r *rig) cutForcesShort(force []string) {
+	for range 3 {
+		for _, b := range r.shuffled() {
+			b.launch("--hold")
 		}
-	})()
+		awaitAnswers(r.bridges)
+		version := r.netmap().Version
+		finish := r.begin(force...)
+		r.bridges[0].awaitMapAfter(version)
+		time.Sleep(time.Duration(r.random.Int64N(int64(600 * time.Millisecond))))
+		killAll(r.bridges...)
+		// It fails unless it was quicker than the cut.
+		_ = attempt(finish)
+	}
 }

@@ -24,10 +24,10 @@ type node struct {
 	conditions *fault.Conditions
 }
 
-func (n *node) launch() {
-	argv := n.Argv
+func (n *node) launch(flags ...string) {
+	argv := slices.Concat(n.Argv, flags)
 	if n.conditions != nil {
-		argv = append(slices.Clone(argv), "--conditions="+string(need(json.Marshal(n.conditions))))
+		argv = append(argv, "--conditions="+string(need(json.Marshal(n.conditions))))
 	}
 	n.process = need(localnet.Launch(argv, n.Log))
 }

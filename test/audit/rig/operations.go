@@ -181,31 +181,45 @@ func (r *rig) force(loss syscall.Signal) {
 }
 
 // backUp backs up two bridges, which cover every shard, and returns the function that restores them.
-func (r *rig) backUp() (restore func()) { return r.backUpThen(func() {}) }
-
-// backUpThen has the restore do something before the bridges start.
-func (r *rig) backUpThen(beforeStart func()) (restore func()) {
-	return r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), beforeStart)
+func (r *rig) backUp() (restore func()) {
+	return r.backUpOf(r.shuffled()[:2], r.orderBackup, record.Now().Add(-time.Second), func([]string) {})
 }
 
-// backUpOf restores a shard from the first of the bridges that has a seat in it. They have all that was
-// acknowledged before a time.
-func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func(), flags ...string) (restore func()) {
+// backUpOf restores a shard from the best of the bridges that have a seat in it. They have all that was
+// acknowledged before a time. beforeStart is given the force's command.
+func (r *rig) backUpOf(kept []*node, take func(*node, string), whole record.Time, beforeStart func(force []string), flags ...string) (restore func()) {
 	forced := r.note(record.Window{Kind: record.Forced, From: whole})
 	putBack, command := r.takeBackups(kept, take)
+	command = append(command, flags...)
 	r.rest(3 * time.Second)
 	return func() {
-		r.blackout(func() {
+		r.forceAfterBlackout(r.bridges, command, func() {
 			putBack()
-			r.operate(append(command, flags...)...)
-			for _, b := range r.bridges {
-				r.copyMapTo(b)
-			}
-			beforeStart()
+			beforeStart(command)
 		})
 		forced()
 		r.rest(outage)
 		r.load.Touch()
+	}
+}
+
+// forceAfterBlackout starts some bridges held, so that the force finds their disks as the change has left them.
+func (r *rig) forceAfterBlackout(held []*node, command []string, change func()) {
+	defer r.label("all bridges killed, and then a force")()
+	defer r.note(record.Window{Kind: record.Stall})()
+	killAll(r.bridges...)
+	change()
+	for _, b := range r.shuffled() {
+		b.launch(fmt.Sprint("--hold=", slices.Contains(held, b)))
+	}
+	awaitAnswers(r.bridges)
+	r.operate(command...)
+	awaitReady(r.bridges...)
+}
+
+func awaitAnswers(bridges []*node) {
+	for _, b := range bridges {
+		b.awaitMapAfter(0)
 	}
 }
 
@@ -221,7 +235,6 @@ func (r *rig) orderBackup(b *node, dir string) {
 // takeBackups returns the function that leaves the bridges nothing but the backups, and the command that forces from them.
 func (r *rig) takeBackups(kept []*node, take func(b *node, dir string)) (putBack func(), command []string) {
 	folder := need(os.MkdirTemp(r.dir, "backup-"))
-	// The first has the latest backup, which a force of stopped bridges must name first.
 	for _, b := range slices.Backward(kept) {
 		take(b, filepath.Join(folder, b.Name))
 	}

@@ -47,7 +47,7 @@ func peers(r *rig) {
 		putBack[p] = p.keepCopy()
 	}
 	r.freezePeers(outage)
-	r.away("killed", outage, r.killPeer, (*node).launch)
+	r.away("killed", outage, r.killPeer, func(n *node) { n.launch() })
 	r.away("back with old folders", time.Second, r.killPeer, func(p *node) { putBack[p](); p.launch() })
 	r.away("back with empty folders", time.Second, r.killPeer, func(p *node) { p.wipe(); p.launch() })
 	r.rest(outage)

@@ -223,19 +223,18 @@ func (r *rig) restoreAfterAMoveFromAnOldFolder() {
 		r.operate("network", "set", "--dial-range=127.0.0.0/8,"+dialRange)
 	}
 	r.rest(2 * time.Second)
-	r.blackout(func() {
+	newest := r.netmap()
+	r.forceAfterBlackout(nil, append(command, "--move", "0:"+holder.Name+"="+former.Name), func() {
 		putBack()
 		copyFolder(old, r.dir)
-		r.operate(append(command, "--move", "0:"+holder.Name+"="+former.Name)...)
 		for _, b := range r.bridges {
 			r.copyMapTo(b)
 		}
 	})
 	forced()
-	r.rest(outage)
-	defer r.label("the fork that the old folder made is reconciled")()
-	r.refused("network reconcile", "network", "check")
-	r.operate("network", "reconcile", "--yes")
+	if !r.netmap().Follows(newest) {
+		must(errors.New("the force from the old folder has forked the map"))
+	}
 	r.awaitHealth()
 	r.rest(outage)
 	r.load.Touch()

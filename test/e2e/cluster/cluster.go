@@ -55,12 +55,12 @@ func UpIn(t testing.TB, dir string, size Size) *Cluster {
 }
 
 // Start runs `up` again after Stop. Nodes keep their pointers.
-func (c *Cluster) Start() {
+func (c *Cluster) Start(flags ...string) {
 	c.t.Helper()
 	program := Binary(c.t)
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	up, nodes, err := launch.Up(ctx, program, c.Dir, launch.Size(c.size))
+	up, nodes, err := launch.Up(ctx, program, c.Dir, launch.Size(c.size), flags...)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -74,6 +75,23 @@ func (n *Node) Wipe() { Must(0, os.RemoveAll(n.Dir)) }
 func (n *Node) Launch() {
 	n.restarted = Must(localnet.Launch(n.Argv, n.Log))
 	n.PID = n.restarted.PID()
+}
+
+// StartHeld runs a bridge with --hold, and waits until it answers.
+func (n *Node) StartHeld() {
+	n.t.Helper()
+	n.restarted = Must(localnet.Launch(append(slices.Clip(n.Argv), "--hold"), n.Log))
+	n.PID = n.restarted.PID()
+	n.AwaitAnswer()
+}
+
+// AwaitAnswer waits until a bridge answers, ready or not.
+func (n *Node) AwaitAnswer() {
+	n.t.Helper()
+	Eventually(n.t, func() error {
+		_, err := n.Get("/livez")
+		return err
+	})
 }
 
 // Start is Launch, then AwaitReady.

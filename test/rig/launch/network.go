@@ -29,13 +29,13 @@ func Build(ctx context.Context, folder string, packages ...string) error {
 type Size struct{ Shards, Bridges, Peers int }
 
 // Up runs `shardline up` on a folder, and returns once sends can succeed. Its output goes to up.log there.
-func Up(ctx context.Context, program, dir string, size Size) (*localnet.Process, []localnet.Node, error) {
+func Up(ctx context.Context, program, dir string, size Size, flags ...string) (*localnet.Process, []localnet.Node, error) {
 	// `up` removes it too, but perhaps not before the first look below.
 	_ = os.Remove(filepath.Join(dir, localnet.NodesFile))
-	up, err := localnet.Launch([]string{
+	up, err := localnet.Launch(append([]string{
 		program, "up", "--dir", dir,
 		"--shards", fmt.Sprint(size.Shards), "--bridges", fmt.Sprint(size.Bridges), "--peers", fmt.Sprint(size.Peers),
-	}, filepath.Join(dir, "up.log"))
+	}, flags...), filepath.Join(dir, "up.log"))
 	if err != nil {
 		return nil, nil, err
 	}

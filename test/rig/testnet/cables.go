@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/shape"
 )
 
@@ -84,10 +85,14 @@ func (c *Cables) Listen(host string) net.Listener {
 // Replug starts a closed bridge again on Cables, behind a changed listener.
 func (n *Network) Replug(t T, i int, change func(net.Listener) net.Listener) {
 	t.Helper()
-	n.Cables.mu.Lock()
-	n.configs[i].Listener = change(n.Cables.listenAt(n.Map.Bridges[i].Name, netip.MustParseAddrPort(n.Map.Bridges[i].Address)))
-	n.Cables.mu.Unlock()
+	n.configs[i].Listener = change(n.Cables.listenAgain(n.Map.Bridges[i]))
 	n.start(t, i)
+}
+
+func (c *Cables) listenAgain(closed netmap.Bridge) net.Listener {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.listenAt(closed.Name, netip.MustParseAddrPort(closed.Address))
 }
 
 func (c *Cables) listenAt(host string, address netip.AddrPort) net.Listener {

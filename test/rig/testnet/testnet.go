@@ -156,7 +156,11 @@ func (n *Network) start(t T, i int) {
 func (n *Network) Restart(t T, i int, changes ...func(*bridge.Config)) {
 	t.Helper()
 	check(t, n.Bridges[i].Close())
-	n.configs[i].Listener = listenAt(t, n.Map.Bridges[i].Address)
+	if n.Cables == nil {
+		n.configs[i].Listener = listenAt(t, n.Map.Bridges[i].Address)
+	} else {
+		n.configs[i].Listener = n.Cables.listenAgain(n.Map.Bridges[i])
+	}
 	for _, change := range changes {
 		change(&n.configs[i])
 	}

@@ -104,6 +104,10 @@ func (p *Process) StartTicking(delay time.Duration) {
 func (p *Process) Turn(event func()) []replica.Loss {
 	now, wall := p.machine.Clocks()
 	p.Core.SetTime(now-p.started, wall)
+	if p.Core.WantsOrder() {
+		// The operator's command stays, and is repeated whenever a survivor restarts.
+		p.Core.SetOrder(replica.Order{Epoch: p.Core.Status().Epoch, LogEnd: p.Core.LogEnd()})
+	}
 	event()
 	if done := p.Core.WantedDeletions(); done != nil {
 		// No simulated sender deletes.

@@ -177,10 +177,6 @@ export class Network implements Stage {
     return (await (await fetch(`${this.node(name).admin}/status`)).json()).links;
   }
 
-  async mapVersion(name: string | undefined): Promise<number> {
-    return (await (await fetch(`${this.node(name).admin}/status`)).json()).map_version;
-  }
-
   /** The newest `seq` of a channel that a bridge has applied. */
   async head(name: string | undefined, channel: string): Promise<number> {
     const response = await fetch(`${this.node(name).admin}/status?${new URLSearchParams({ channel })}`);

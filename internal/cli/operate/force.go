@@ -1,0 +1,198 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// A force takes two steps. Its map stops the shards' old epochs, so that their copies stand still, and loses nothing.
+// Its order then has each survivor begin the new epoch, and lasts only while this command keeps a link to it.
+
+// orderGap is the time between a force's visits to its seats.
+const orderGap = 50 * time.Millisecond
+
+// Force carries out an edit that raises epochs, however few other bridges answer, and returns once they have begun.
+// The operator has accepted the loss that the given survey shows.
+func (n *Network) Force(ctx context.Context, accepted Survey, edit Edit, say func(string)) error {
+	previewed := n.Map
+	survey, release, err := n.reserve(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := survey.refuseForks(n.Map); err != nil {
+		return err
+	}
+	if n.Map != previewed {
+		return errors.New("nothing was changed: another command has just changed the map: see `shardline status`, and decide again")
+	}
+	// Even a majority proves nothing here, since a restore may have given them all an old map.
+	draft, err := n.draft(versionAboveAll(n.Map), edit)
+	if err != nil {
+		return err
+	}
+	if _, err := n.checkPending(survey, draft); err != nil {
+		return err
+	}
+	return n.stopAndOrder(ctx, accepted, draft, say)
+}
+
+// forcedBy lists the shards whose epochs a map itself raises.
+func forcedBy(m *netmap.Map) (shards []uint32) {
+	for number, shard := range m.Shards {
+		if shard.Forced == m.Version {
+			shards = append(shards, uint32(number))
+		}
+	}
+	return shards
+}
+
+// stopAndOrder does not store the map. The folder learns it from the bridges, and so never has a force that none has taken.
+func (n *Network) stopAndOrder(ctx context.Context, accepted Survey, draft *netmap.Map, say func(string)) error {
+	signed, err := n.signed(draft)
+	if err != nil {
+		return err
+	}
+	f := forcing{Network: &Network{Dir: n.Dir, Map: signed}, shards: forcedBy(signed), accepted: accepted, say: say, waits: map[uint32]wait{}}
+	if f.stopped, err = f.visitAll(ctx, signed.Bridges, visit{publish: true}); err != nil {
+		return err
+	}
+	if holders := f.stopped.tellHolders(signed, say); holders == 0 {
+		return errors.New("no bridge has taken the force: see `shardline status`, and force again")
+	}
+	if err := n.store(signed); err != nil {
+		return err
+	}
+	if err := f.run(ctx); err != nil {
+		return fmt.Errorf("%w\nthese shards have lost nothing, and are stopped until you force them again: %s", err, strings.Trim(fmt.Sprint(f.shards), "[]"))
+	}
+	return nil
+}
+
+// forcing is the second step.
+type forcing struct {
+	*Network
+	// shards are those whose epochs have yet to begin.
+	shards []uint32
+	// accepted is from before the map, and stopped from after it.
+	accepted, stopped Survey
+	waits             map[uint32]wait
+	say               func(string)
+}
+
+// wait is what keeps an epoch from beginning, and since when.
+type wait struct {
+	reason string
+	since  time.Time
+	told   bool
+}
+
+// run keeps the order in effect until every epoch has begun. Each visit's links stay open until the next has brought it again.
+func (f *forcing) run(ctx context.Context) error {
+	for _, shard := range f.shards {
+		if name := f.stopped.unacceptedLoss(f.accepted, f.Map, shard); name != "" {
+			return fmt.Errorf("%s shows that shard %d would lose more than this command has said", name, shard)
+		}
+	}
+	ctx, endOrder := context.WithCancel(ctx)
+	defer endOrder()
+	for seats, endLast := f.stopped, func() {}; len(f.shards) > 0; time.Sleep(orderGap) {
+		order, err := f.order(seats)
+		if err != nil {
+			return err
+		}
+		linked, end := context.WithCancel(ctx)
+		seats, err = f.visitAll(linked, f.seats(), visit{publish: true, order: order})
+		endLast()
+		endLast = end
+		if err != nil {
+			return err
+		}
+		if err := f.review(seats); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *forcing) seats() []netmap.Bridge {
+	return slices.DeleteFunc(slices.Clone(f.Map.Bridges), func(b netmap.Bridge) bool {
+		return !slices.ContainsFunc(f.shards, func(shard uint32) bool { return f.Map.HasSeat(b.Name, shard) })
+	})
+}
+
+// order names the processes that the operator saw. Their logs may since have taken the last writes of the old epoch.
+func (f *forcing) order(seats Survey) (signed string, err error) {
+	order := bridge.Order{Processes: map[string]string{}, Forced: f.Map.Version, Shards: map[uint32]replica.Order{}}
+	for _, seat := range f.seats() {
+		if status := f.accepted.Of(seat.Name).Status; status != nil {
+			order.Processes[seat.Name] = status.Process
+		}
+	}
+	for _, number := range f.shards {
+		shard := f.Map.Shards[number]
+		end, _ := seats.copyAt(shard.Survivor, number)
+		order.Shards[number] = replica.Order{Epoch: shard.Epoch, LogEnd: end}
+	}
+	key, err := f.networkKey()
+	if err != nil {
+		return "", err
+	}
+	return order.Sign(key)
+}
+
+// review drops the shards whose epochs have begun, and fails once nothing but an operator can help any of the rest.
+func (f *forcing) review(seats Survey) error {
+	var waiting []uint32
+	var stuck []error
+	for _, number := range f.shards {
+		shard := f.Map.Shards[number]
+		if end, _ := seats.copyAt(shard.Survivor, number); end.Epoch == shard.Epoch {
+			f.say(fmt.Sprintf("shard %d has begun epoch %d", number, shard.Epoch))
+			continue
+		}
+		waiting = append(waiting, number)
+		reason, needsOperator := seats.whyUnbegun(f.Map, number)
+		w := f.waits[number]
+		switch {
+		case reason != w.reason:
+			w = wait{reason: reason, since: time.Now()}
+		case time.Since(w.since) < GraceTime:
+		case needsOperator:
+			stuck = append(stuck, errors.New(reason))
+		case !w.told:
+			f.say(reason)
+			w.told = true
+		}
+		f.waits[number] = w
+	}
+	f.shards = waiting
+	if len(stuck) < len(waiting) {
+		return nil
+	}
+	return errors.Join(stuck...)
+}
+
+func (s Survey) whyUnbegun(m *netmap.Map, number uint32) (reason string, needsOperator bool) {
+	shard := m.Shards[number]
+	for _, name := range shard.Seats {
+		if report := s.Of(name); report.refusal != "" {
+			return fmt.Sprintf("%s refuses the order: %s", name, report.refusal), true
+		} else if report.Status == nil {
+			return name + " no longer answers", true
+		}
+	}
+	awaited := "its seat to start"
+	if seat := s.Of(shard.Survivor).Seat(number); seat != nil {
+		awaited = seat.Waiting
+	}
+	return fmt.Sprintf("in shard %d, %s waits for %s", number, shard.Survivor, awaited), strings.HasPrefix(awaited, replica.WaitingForOperator)
+}

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// The bridges that a force has unseated never hear of it while its new seats are out of reach.
+func TestReconcileDoesNotDropAForceThatHasRun(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	unseated, seats := c.Bridges[1:3], []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	c.AwaitHealthy()
+	eachNode(unseated, (*cluster.Node).Kill)
+	c.Operate("network", "force", "0", "--survivor", seats[0].Name, "--replace", unseated[0].Name+"=one", "--replace", unseated[1].Name+"=other", "--yes")
+	eachNode(seats, (*cluster.Node).AwaitReady)
+	ledger.Post(c.Peers[0], "talk")
+	c.Peers[0].Kill()
+	eachNode(seats, (*cluster.Node).Kill)
+	eachNode(unseated, (*cluster.Node).Launch)
+	awaitFault(t, c, "no bridge that answers")
+	wantFailure(t, networkIn(t, c.Dir, "reconcile", "--yes"), "may have begun")
+	if c.Map().Shards[0].Epoch != 1 {
+		t.Fatal("the folder has lost the force")
+	}
+	gone := copyOfFolder(t, c)
+	wantText(t, networkIn(t, gone, "reconcile", "--keep", unseated[0].Name, "--yes").Stdout, "may have begun", "repeat your change")
+	eachNode(seats, (*cluster.Node).Launch)
+	c.AwaitHealthy()
+	c.Peers[0].Start()
+	ledger.Check(c.Peers...)
+}
+
+// Release 0.6.0 signed such a map while the bridges were down.
+func TestAForceThatIsCopiedByHandLosesNothingOfTheStoppedBridgesThatItUnseats(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	seats := []*cluster.Node{c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")}
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(seats, (*cluster.Node).Kill)
+	signAlone(c.Dir, operate.Move{From: "bridge-1", To: "one"}.Apply, operate.Move{From: "bridge-2", To: "other"}.Apply,
+		operate.Force([]uint32{0}, []string{"bridge-0"}))
+	ledger.Post(c.Peers[0], "talk")
+	eachNode(c.Bridges[1:3], (*cluster.Node).Kill)
+	eachNode(c.Bridges, c.CopyMapTo)
+	eachNode(seats, (*cluster.Node).Launch)
+	awaitStall(t, c, "no command is forcing this shard")
+
+	eachNode(c.Bridges[1:3], (*cluster.Node).Launch)
+	awaitAnswers(t, c.Bridges...)
+	c.Operate("network", "force", "0", "--survivor", "bridge-1,bridge-2", "--move", "0:one=bridge-1", "--move", "0:other=bridge-2", "--yes")
+	c.AwaitHealthy()
+	wantText(t, c.Operate("export"), `"key":"post-0"`, `"key":"post-1"`)
+}
+
+func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
+	t.Parallel()
+	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
+	c.Peers[0].Kill()
+	sides := [][]*cluster.Node{{c.Bridges[0], c.Bridges[2], c.AddBridge("one")}, {c.Bridges[1], c.AddBridge("two"), c.AddBridge("three")}}
+	c.AwaitHealthy()
+	dirs, replacements := []string{c.Dir, copyOfFolder(t, c)}, []string{"bridge-1=one", "bridge-0=two,bridge-2=three"}
+	eachNode(c.Bridges, (*cluster.Node).Kill)
+	for i, side := range sides {
+		eachNode(side, (*cluster.Node).StartHeld)
+		cluster.Run(t, "network", "force", "0", "--survivor", side[0].Name, "--replace", replacements[i], "--yes", "--dir", dirs[i])
+		postOnce(t, c, fmt.Sprint("on side ", i))
+		eachNode(side, (*cluster.Node).AwaitReady)
+		eachNode(side, (*cluster.Node).Kill)
+	}
+	eachNode(c.Bridges, (*cluster.Node).Launch)
+	for _, bridge := range c.Bridges {
+		cluster.Eventually(t, func() error {
+			// Each operator's check has the bridges probe all the others.
+			networkIn(t, c.Dir, "check", "--wait", "0")
+			reason, _ := bridge.Get("/readyz")
+			return containing(reason, "a fork of the map has forced this shard")
+		})
+	}
+	wantText(t, c.Operate("network", "reconcile", "--keep", "one", "--yes"), "stopped until you choose")
+	awaitStall(t, c, "no command is forcing this shard")
+	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-2,one", "--yes")
+	c.AwaitHealthy()
+	wantText(t, c.Operate("export"), "on side 0")
+}
