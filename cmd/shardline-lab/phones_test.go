@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +54,13 @@ func TestASeatsChannelsWaitByTheirTrueAudiences(t *testing.T) {
 	// The median wait for a round is half a tick.
 	if largest := report.BySize[len(report.BySize)-1]; largest.MinMembers != 1000 || largest.P50 < 100 {
 		t.Errorf("the largest channels are %+v", largest)
+	}
+}
+
+func TestTheSimulatorRefusesWhatOnlyRealNodesCanPlay(t *testing.T) {
+	for _, scenario := range []string{"commonhall", "zone-frozen", "seat"} {
+		if err := execute([]string{"simulate", "--scenario", scenario}); err == nil || !strings.Contains(err.Error(), "play it with run") {
+			t.Errorf("%s: %v", scenario, err)
+		}
 	}
 }

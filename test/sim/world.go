@@ -94,6 +94,9 @@ type edition struct {
 func Run(ctx context.Context, config Config) (*Report, error) {
 	scenarios := slices.Concat(Scenarios, openBugs)
 	at := slices.IndexFunc(scenarios, func(s Scenario) bool { return s.Name == config.Scenario })
+	if at < 0 && slices.ContainsFunc(trace.Scenarios, func(s trace.Scenario) bool { return s.Name == config.Scenario }) {
+		return nil, fmt.Errorf("the simulator cannot play %q: make it with the trace command, and play it with run", config.Scenario)
+	}
 	if at < 0 {
 		return nil, fmt.Errorf("unknown scenario %q", config.Scenario)
 	}
