@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -38,12 +39,13 @@ type rollbackSign struct {
 
 func newRollbackSigns(config Config, notes notebook, registry prometheus.Registerer) *rollbackSigns {
 	count := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "shardline_rollback_signs_total", Help: "Channels whose home lacked messages that this bridge's feed had brought, or that a peer claimed.",
+		Name: "shardline_rollback_signs_total", Help: "Times that a home lacked what this bridge's feed had brought, what its mark named, or what a peer claimed.",
 	}, []string{"shard", "by"})
 	registry.MustRegister(count)
 	for shard := range config.Map.Shards {
 		// An alert on an increase would miss a series that began at the rollback.
 		count.WithLabelValues(strconv.Itoa(shard), "feed")
+		count.WithLabelValues(strconv.Itoa(shard), "mark")
 		count.WithLabelValues(strconv.Itoa(shard), "peer")
 	}
 	s := &rollbackSigns{logger: config.Logger, count: count, notes: notes, loggedAt: map[rollbackSign]time.Time{}, proven: map[uint32]uint32{}}
@@ -83,6 +85,15 @@ func (s *rollbackSigns) byFeed(m *netmap.Map, channel string) {
 	s.prove(m, shard)
 	if s.note(rollbackSign{shard, "feed"}) {
 		s.logger.Error("a shard has been rolled back, and has lost saved messages that it fed this bridge", "shard", shard, "channel", channel)
+	}
+}
+
+// byMarks takes a mark that a later one of the feed contradicts.
+func (s *rollbackSigns) byMarks(m *netmap.Map, shard uint32, lost marks.Mark) {
+	s.prove(m, shard)
+	due := s.note(rollbackSign{shard, "mark"})
+	if due {
+		s.logger.Error("a shard has been rolled back, and has gone on without an entry that it had committed", "shard", shard, "term", lost.Term, "index", lost.Index)
 	}
 }
 

@@ -128,6 +128,7 @@ func (s seat) Page(channel string, epoch uint32, after, through uint64) (chain.R
 func (s seat) Confirm(check *feed.Check) {
 	s.host.Confirm(s.shard, func(c group.Confirmation, problem *wire.Problem) {
 		word := &wire.Fresh{Shard: s.shard, TimeMs: c.TimeMs, Leader: c.Leader, Epoch: c.Epoch, Committed: uint64(s.host.Committed(s.shard))}
+		word.Term, word.Index, word.TermStart = c.Mark.Term, c.Mark.Index, c.Mark.TermStart
 		end := func(now time.Duration, source *feed.Source) { source.Confirmed(now, check, word, problem) }
 		if problem != nil {
 			// It may have come at once, under the source's lock.

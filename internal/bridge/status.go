@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/bridge/roster"
 	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 )
 
@@ -33,6 +34,8 @@ type Status struct {
 	Purging bool                    `json:"purging,omitempty"`
 	// Kept lists the shards whose seat it has lost, and whose data it still has.
 	Kept []uint32 `json:"kept,omitempty"`
+	// Marks says how far it knows each shard of the network to have committed.
+	Marks []marks.Mark `json:"marks"`
 	// Feeds has an entry for every shard of the network.
 	Feeds []FeedStatus `json:"feeds"`
 	// Links counts the peers' links, standbys included, and CatchUps the large reads in progress.
@@ -103,6 +106,7 @@ func (b *Bridge) Status(channel string) Status {
 	status := Status{Name: b.name, Process: b.process, MapVersion: m.Version, Shards: []ShardStatus{}, Unlinked: b.host.Unlinked(), Kept: b.host.Kept()}
 	status.DiskLow, status.RolledBack = b.host.DiskLow(), b.rollbacks.provenIn(m)
 	status.LostMap, status.NotesWeakness = b.lostMap(), b.notesWeakness()
+	status.Marks = b.marks.All()
 	if channel != "" {
 		head, _, _ := b.host.Head(channel)
 		status.Channel = &ChannelStatus{Channel: channel, Home: m.Home(channel), Head: head.Through()}

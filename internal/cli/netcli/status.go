@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/cli"
 	"github.com/shardline/shardline/internal/cli/apiclient"
 	"github.com/shardline/shardline/internal/cli/operate"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -99,7 +100,7 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 			status.Links, status.CatchUps, fmt.Sprint(lagMs, " ms"), status.Counters.Saved, status.Counters.Refused)
 	}
 	t.Row()
-	t.Row("SHARD", "EPOCH", "LEADER", "SOUND", "PEERS", "SEATS")
+	t.Row("SHARD", "EPOCH", "LEADER", "SOUND", "PEERS", "MARK", "SEATS")
 	for i, shard := range m.Shards {
 		sound, peers := 0, 0
 		for _, name := range shard.Seats {
@@ -110,8 +111,22 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 				peers += seat.Members
 			}
 		}
-		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(sound, " of ", netmap.Seats), peers, strings.Join(shard.Seats[:], " "))
+		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(sound, " of ", netmap.Seats), peers, describeMark(survey, i, shard.Epoch), strings.Join(shard.Seats[:], " "))
 	}
+}
+
+// describeMark gives the index and the term of the latest entry that any bridge knows a shard to have committed.
+func describeMark(survey operate.Survey, shard int, epoch uint32) string {
+	var latest marks.Mark
+	for _, report := range survey {
+		if report.Status != nil && shard < len(report.Status.Marks) {
+			latest = marks.Later(latest, report.Status.Marks[shard])
+		}
+	}
+	if latest.Index == 0 || latest.Epoch != epoch {
+		return "none"
+	}
+	return fmt.Sprintf("%d (term %d)", latest.Index, latest.Term)
 }
 
 func showChannel(t cli.Table, m *netmap.Map, survey operate.Survey, channel string) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -83,6 +84,7 @@ func (s *seat) release(now time.Duration) {
 	}
 	status, committedMs := s.status(), chain.Stamp(s.core.Progress().Stamp).UnixMilli()
 	confirmation := Confirmation{Epoch: status.Epoch, TimeMs: s.core.Trusted().UnixMilli(), Leader: status.Leader, groupMs: s.core.Now().UnixMilli()}
+	confirmation.Mark = marks.Of(status.Epoch, s.core.Progress())
 	s.confirmedMs.Store(confirmation.groupMs)
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
 		var problem *wire.Problem

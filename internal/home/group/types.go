@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/memory"
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -73,6 +74,8 @@ type Confirmation struct {
 	// TimeMs is the wall time that the group trusts, by which grants are judged.
 	TimeMs int64
 	Leader string
+	// Mark is how far the seat had applied the log.
+	Mark marks.Mark
 
 	// groupMs is an estimate of group time, which differs only after a step of the clocks.
 	groupMs int64

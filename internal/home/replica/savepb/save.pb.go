@@ -264,7 +264,9 @@ type Progress struct {
 	Lag      uint64 `protobuf:"fixed64,10,opt,name=lag,proto3" json:"lag,omitempty"`
 	LagSince uint64 `protobuf:"fixed64,11,opt,name=lag_since,json=lagSince,proto3" json:"lag_since,omitempty"`
 	// Where the latest forces cut their epochs off, oldest first.
-	Ends          []*End `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends []*End `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The index of the first entry of term. It holds once an entry that begins a term has been applied.
+	TermStart     uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Progress) GetEnds() []*End {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *Progress) GetTermStart() uint64 {
+	if x != nil {
+		return x.TermStart
+	}
+	return 0
 }
 
 // The shard has every message of an epoch that was stamped up to here.
@@ -905,6 +914,8 @@ type Packet struct {
 	//	*Packet_Stored
 	//	*Packet_Mend
 	//	*Packet_Pairs
+	//	*Packet_Inquiry
+	//	*Packet_Recollection
 	//	*Packet_Merge
 	//	*Packet_Copy
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
@@ -1028,6 +1039,24 @@ func (x *Packet) GetPairs() *Pairs {
 	return nil
 }
 
+func (x *Packet) GetInquiry() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Inquiry); ok {
+			return x.Inquiry
+		}
+	}
+	return false
+}
+
+func (x *Packet) GetRecollection() *Recollection {
+	if x != nil {
+		if x, ok := x.Kind.(*Packet_Recollection); ok {
+			return x.Recollection
+		}
+	}
+	return nil
+}
+
 func (x *Packet) GetMerge() *Merge {
 	if x != nil {
 		if x, ok := x.Kind.(*Packet_Merge); ok {
@@ -1087,6 +1116,15 @@ type Packet_Pairs struct {
 	Pairs *Pairs `protobuf:"bytes,9,opt,name=pairs,proto3,oneof"`
 }
 
+type Packet_Inquiry struct {
+	// Opens a link of its own to any bridge, which answers with a recollection.
+	Inquiry bool `protobuf:"varint,40,opt,name=inquiry,proto3,oneof"`
+}
+
+type Packet_Recollection struct {
+	Recollection *Recollection `protobuf:"bytes,41,opt,name=recollection,proto3,oneof"`
+}
+
 type Packet_Merge struct {
 	// Between any two bridges, on a link of its own. Each is answered by another.
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
@@ -1113,9 +1151,145 @@ func (*Packet_Mend) isPacket_Kind() {}
 
 func (*Packet_Pairs) isPacket_Kind() {}
 
+func (*Packet_Inquiry) isPacket_Kind() {}
+
+func (*Packet_Recollection) isPacket_Kind() {}
+
 func (*Packet_Merge) isPacket_Kind() {}
 
 func (*Packet_Copy) isPacket_Kind() {}
+
+// What a bridge knows of a shard, in which it need have no seat.
+type Recollection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mark  *ShardMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The newest that it has, if it runs a seat or a learner.
+	SeatRecord *SeatRecord `protobuf:"bytes,2,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
+	// Its wall clock.
+	Wall          uint64 `protobuf:"fixed64,3,opt,name=wall,proto3" json:"wall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Recollection) GetMark() *ShardMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Recollection) GetSeatRecord() *SeatRecord {
+	if x != nil {
+		return x.SeatRecord
+	}
+	return nil
+}
+
+func (x *Recollection) GetWall() uint64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+// A committed entry of a shard's log, and the index of that term's first.
+type ShardMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	TermStart     uint64                 `protobuf:"varint,4,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMark) Reset() {
+	*x = ShardMark{}
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMark) ProtoMessage() {}
+
+func (x *ShardMark) ProtoReflect() protoreflect.Message {
+	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMark.ProtoReflect.Descriptor instead.
+func (*ShardMark) Descriptor() ([]byte, []int) {
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShardMark) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardMark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardMark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardMark) GetTermStart() uint64 {
+	if x != nil {
+		return x.TermStart
+	}
+	return 0
+}
 
 // A range of the store's keys, within one kind and shard.
 type Mend struct {
@@ -1135,7 +1309,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1321,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[10]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1334,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{10}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mend) GetEpoch() uint32 {
@@ -1223,7 +1397,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1409,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[11]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1422,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{11}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Merge) GetEpoch() uint32 {
@@ -1297,7 +1471,7 @@ type Pairs struct {
 
 func (x *Pairs) Reset() {
 	*x = Pairs{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1483,7 @@ func (x *Pairs) String() string {
 func (*Pairs) ProtoMessage() {}
 
 func (x *Pairs) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[12]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1496,7 @@ func (x *Pairs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
 func (*Pairs) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{12}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pairs) GetKeys() [][]byte {
@@ -1384,7 +1558,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1570,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[13]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1583,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{13}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Envelope) GetAssignment() uint64 {
@@ -1673,7 +1847,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1859,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[14]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1872,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{14}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Application) GetApplied() uint64 {
@@ -1720,6 +1894,8 @@ type Call struct {
 	LastTerm  uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Echo      uint64                 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	// This is a cold start's second round.
+	Again bool `protobuf:"varint,40,opt,name=again,proto3" json:"again,omitempty"`
 	// Nothing stands in the caller's way, and it asks to be recorded as active.
 	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1728,7 +1904,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1916,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[15]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1929,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{15}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetLastTerm() uint64 {
@@ -1777,6 +1953,13 @@ func (x *Call) GetEcho() uint64 {
 	return 0
 }
 
+func (x *Call) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
 func (x *Call) GetClaim() bool {
 	if x != nil {
 		return x.Claim
@@ -1796,9 +1979,15 @@ type Answer struct {
 	// An index that this seat once applied, by a record that lies outside its data folder.
 	Witnessed uint64 `protobuf:"varint,10,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// That entry's term, or 0 if the record does not say.
-	WitnessedTerm uint64    `protobuf:"varint,12,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
-	Version       uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Seats         []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
+	WitnessedTerm uint64 `protobuf:"varint,12,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
+	// Its own roll call has cleared it.
+	Cleared bool `protobuf:"varint,40,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// Its bridge's mark of the shard.
+	Mark *ShardMark `protobuf:"bytes,41,opt,name=mark,proto3" json:"mark,omitempty"`
+	// As in the call.
+	Again   bool      `protobuf:"varint,42,opt,name=again,proto3" json:"again,omitempty"`
+	Version uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Seats   []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It still holds a log of an earlier epoch.
 	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// Data that it has set aside as damaged lies in its folder.
@@ -1813,7 +2002,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2014,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[16]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2027,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{16}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -1897,6 +2086,27 @@ func (x *Answer) GetWitnessedTerm() uint64 {
 	return 0
 }
 
+func (x *Answer) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
+func (x *Answer) GetMark() *ShardMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Answer) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
 func (x *Answer) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -1952,7 +2162,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2174,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[17]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2187,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{17}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Copy) GetEpoch() uint32 {
@@ -2024,7 +2234,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2246,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[18]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2259,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{18}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mark) GetChannel() string {
@@ -2096,7 +2306,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2318,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[19]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2331,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{19}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Marks) GetMarks() []*Mark {
@@ -2142,7 +2352,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2364,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_home_replica_savepb_save_proto_msgTypes[20]
+	mi := &file_home_replica_savepb_save_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2377,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{20}
+	return file_home_replica_savepb_save_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Manifest) GetProgress() *Progress {
@@ -2203,7 +2413,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tlag_since\x18\v \x01(\x06R\blagSince\x12>\n" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
-	"\x06erased\x18F \x03(\rR\x06erased\"\xf0\x01\n" +
+	"\x06erased\x18F \x03(\rR\x06erased\"\x8f\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2215,7 +2425,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x03lag\x18\n" +
 	" \x01(\x06R\x03lag\x12\x1b\n" +
 	"\tlag_since\x18\v \x01(\x06R\blagSince\x12*\n" +
-	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\"1\n" +
+	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
+	"\n" +
+	"term_start\x18( \x01(\x04R\ttermStart\"1\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xb7\x03\n" +
@@ -2266,7 +2478,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xe9\x03\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xcc\x04\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -2276,10 +2488,23 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\v2\x1b.shardline.save.v1.ProgressH\x00R\x03end\x12\x18\n" +
 	"\x06stored\x18\a \x01(\x04H\x00R\x06stored\x12-\n" +
 	"\x04mend\x18\b \x01(\v2\x17.shardline.save.v1.MendH\x00R\x04mend\x120\n" +
-	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x120\n" +
+	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
+	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
+	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
 	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12-\n" +
 	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
-	"\x04kind\"\x9b\x01\n" +
+	"\x04kind\"\x94\x01\n" +
+	"\fRecollection\x120\n" +
+	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
+	"\vseat_record\x18\x02 \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
+	"seatRecord\x12\x12\n" +
+	"\x04wall\x18\x03 \x01(\x06R\x04wall\"j\n" +
+	"\tShardMark\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"term_start\x18\x04 \x01(\x04R\ttermStart\"\x9b\x01\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
@@ -2334,13 +2559,14 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"_wall_lead\"A\n" +
 	"\vApplication\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
-	"\areaches\x18\x02 \x01(\rR\areaches\"l\n" +
+	"\areaches\x18\x02 \x01(\rR\areaches\"\x82\x01\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xc0\x03\n" +
+	"\x05again\x18( \x01(\bR\x05again\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa2\x04\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2355,6 +2581,9 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\twitnessed\x18\n" +
 	" \x01(\x04R\twitnessed\x12%\n" +
 	"\x0ewitnessed_term\x18\f \x01(\x04R\rwitnessedTerm\x12\x18\n" +
+	"\acleared\x18( \x01(\bR\acleared\x120\n" +
+	"\x04mark\x18) \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12\x14\n" +
+	"\x05again\x18* \x01(\bR\x05again\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
@@ -2400,31 +2629,33 @@ func file_home_replica_savepb_save_proto_rawDescGZIP() []byte {
 }
 
 var file_home_replica_savepb_save_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_home_replica_savepb_save_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_home_replica_savepb_save_proto_goTypes = []any{
-	(Fitness)(0),        // 0: shardline.save.v1.Fitness
-	(Space)(0),          // 1: shardline.save.v1.Space
-	(*Batch)(nil),       // 2: shardline.save.v1.Batch
-	(*Progress)(nil),    // 3: shardline.save.v1.Progress
-	(*End)(nil),         // 4: shardline.save.v1.End
-	(*Hard)(nil),        // 5: shardline.save.v1.Hard
-	(*SeatRecord)(nil),  // 6: shardline.save.v1.SeatRecord
-	(*Holder)(nil),      // 7: shardline.save.v1.Holder
-	(*Tenure)(nil),      // 8: shardline.save.v1.Tenure
-	(*Tombstone)(nil),   // 9: shardline.save.v1.Tombstone
-	(*Tombstones)(nil),  // 10: shardline.save.v1.Tombstones
-	(*Packet)(nil),      // 11: shardline.save.v1.Packet
-	(*Mend)(nil),        // 12: shardline.save.v1.Mend
-	(*Merge)(nil),       // 13: shardline.save.v1.Merge
-	(*Pairs)(nil),       // 14: shardline.save.v1.Pairs
-	(*Envelope)(nil),    // 15: shardline.save.v1.Envelope
-	(*Application)(nil), // 16: shardline.save.v1.Application
-	(*Call)(nil),        // 17: shardline.save.v1.Call
-	(*Answer)(nil),      // 18: shardline.save.v1.Answer
-	(*Copy)(nil),        // 19: shardline.save.v1.Copy
-	(*Mark)(nil),        // 20: shardline.save.v1.Mark
-	(*Marks)(nil),       // 21: shardline.save.v1.Marks
-	(*Manifest)(nil),    // 22: shardline.save.v1.Manifest
+	(Fitness)(0),         // 0: shardline.save.v1.Fitness
+	(Space)(0),           // 1: shardline.save.v1.Space
+	(*Batch)(nil),        // 2: shardline.save.v1.Batch
+	(*Progress)(nil),     // 3: shardline.save.v1.Progress
+	(*End)(nil),          // 4: shardline.save.v1.End
+	(*Hard)(nil),         // 5: shardline.save.v1.Hard
+	(*SeatRecord)(nil),   // 6: shardline.save.v1.SeatRecord
+	(*Holder)(nil),       // 7: shardline.save.v1.Holder
+	(*Tenure)(nil),       // 8: shardline.save.v1.Tenure
+	(*Tombstone)(nil),    // 9: shardline.save.v1.Tombstone
+	(*Tombstones)(nil),   // 10: shardline.save.v1.Tombstones
+	(*Packet)(nil),       // 11: shardline.save.v1.Packet
+	(*Recollection)(nil), // 12: shardline.save.v1.Recollection
+	(*ShardMark)(nil),    // 13: shardline.save.v1.ShardMark
+	(*Mend)(nil),         // 14: shardline.save.v1.Mend
+	(*Merge)(nil),        // 15: shardline.save.v1.Merge
+	(*Pairs)(nil),        // 16: shardline.save.v1.Pairs
+	(*Envelope)(nil),     // 17: shardline.save.v1.Envelope
+	(*Application)(nil),  // 18: shardline.save.v1.Application
+	(*Call)(nil),         // 19: shardline.save.v1.Call
+	(*Answer)(nil),       // 20: shardline.save.v1.Answer
+	(*Copy)(nil),         // 21: shardline.save.v1.Copy
+	(*Mark)(nil),         // 22: shardline.save.v1.Mark
+	(*Marks)(nil),        // 23: shardline.save.v1.Marks
+	(*Manifest)(nil),     // 24: shardline.save.v1.Manifest
 }
 var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 0: shardline.save.v1.Batch.seat_record:type_name -> shardline.save.v1.SeatRecord
@@ -2433,31 +2664,35 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	6,  // 3: shardline.save.v1.Hard.seat_record:type_name -> shardline.save.v1.SeatRecord
 	7,  // 4: shardline.save.v1.SeatRecord.holders:type_name -> shardline.save.v1.Holder
 	9,  // 5: shardline.save.v1.Tombstones.all:type_name -> shardline.save.v1.Tombstone
-	15, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
-	15, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
-	21, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
+	17, // 6: shardline.save.v1.Packet.envelope:type_name -> shardline.save.v1.Envelope
+	17, // 7: shardline.save.v1.Packet.offer:type_name -> shardline.save.v1.Envelope
+	23, // 8: shardline.save.v1.Packet.marks:type_name -> shardline.save.v1.Marks
 	3,  // 9: shardline.save.v1.Packet.end:type_name -> shardline.save.v1.Progress
-	12, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
-	14, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
-	13, // 12: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	19, // 13: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
-	10, // 14: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 15: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 16: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 17: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	17, // 18: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	18, // 19: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	16, // 20: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	8,  // 21: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	19, // 22: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	20, // 23: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 24: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	20, // 25: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 10: shardline.save.v1.Packet.mend:type_name -> shardline.save.v1.Mend
+	16, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
+	12, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
+	15, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
+	21, // 14: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
+	13, // 15: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 16: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	10, // 17: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 18: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 19: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 20: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	19, // 21: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	20, // 22: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	18, // 23: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	13, // 24: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	8,  // 25: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
+	21, // 26: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	22, // 27: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 28: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	22, // 29: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2474,10 +2709,12 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Stored)(nil),
 		(*Packet_Mend)(nil),
 		(*Packet_Pairs)(nil),
+		(*Packet_Inquiry)(nil),
+		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
 		(*Packet_Copy)(nil),
 	}
-	file_home_replica_savepb_save_proto_msgTypes[13].OneofWrappers = []any{
+	file_home_replica_savepb_save_proto_msgTypes[15].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Call)(nil),
 		(*Envelope_Challenge)(nil),
@@ -2493,7 +2730,7 @@ func file_home_replica_savepb_save_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_home_replica_savepb_save_proto_rawDesc), len(file_home_replica_savepb_save_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
