@@ -98,8 +98,9 @@ export class Timeline {
     Object.assign(find("#stopped"), { hidden: !room.stopped, textContent: stopped });
   }
 
-  private savedRow(room: Room, { id, user, time, payload, deleted }: Message): HTMLElement {
-    const content = deleted ? html("p", { class: "text deleted" }, "This message was deleted.") : body(payload);
+  private savedRow(room: Room, { id, user, time, payload, deleted, lost }: Message): HTMLElement {
+    const why = lost ? "This message was lost." : "This message was deleted.";
+    const content = deleted ? html("p", { class: "text deleted" }, why) : body(payload);
     const item = row(user, content, stamp(time));
     if (deleted || user !== this.user) return item;
     const button = html("button", { type: "button", class: "delete" });

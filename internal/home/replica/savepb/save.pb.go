@@ -131,7 +131,7 @@ type Batch struct {
 	Stamp uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Messages stamped before this are no longer kept.
 	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// Each is a shardline.v1.Send, without its signature and routing.
+	// Each is a shardline.v1.Content.
 	Sends [][]byte `protobuf:"bytes,3,rep,name=sends,proto3" json:"sends,omitempty"`
 	// Set only in entries of releases up to 0.3.0, where it keeps every seat from looking the send keys up.
 	KeysUnused bool `protobuf:"varint,4,opt,name=keys_unused,json=keysUnused,proto3" json:"keys_unused,omitempty"`
@@ -143,7 +143,9 @@ type Batch struct {
 	// If set, the entry is a Vacate or a Fill, and has nothing else. This is the record once the entry is committed.
 	SeatRecord *SeatRecord `protobuf:"bytes,12,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
 	// The places of the sends whose text a former seat has purged. Their payloads are erased records.
-	Erased        []uint32 `protobuf:"varint,70,rep,packed,name=erased,proto3" json:"erased,omitempty"`
+	Erased []uint32 `protobuf:"varint,70,rep,packed,name=erased,proto3" json:"erased,omitempty"`
+	// If set, the shard is at this feature level from here on.
+	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *Batch) GetErased() []uint32 {
 	return nil
 }
 
+func (x *Batch) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // How far the log has been applied.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +275,9 @@ type Progress struct {
 	// Where the latest forces cut their epochs off, oldest first.
 	Ends []*End `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
 	// The index of the first entry of term. It holds once an entry that begins a term has been applied.
-	TermStart     uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	TermStart uint64 `protobuf:"varint,40,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	// The committed feature level.
+	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +378,13 @@ func (x *Progress) GetEnds() []*End {
 func (x *Progress) GetTermStart() uint64 {
 	if x != nil {
 		return x.TermStart
+	}
+	return 0
+}
+
+func (x *Progress) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1541,6 +1559,9 @@ type Envelope struct {
 	Everywhere uint64 `protobuf:"varint,19,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	// The sender's record, if the receiver may have another.
 	SeatRecord *SeatRecord `protobuf:"bytes,30,opt,name=seat_record,json=seatRecord,proto3" json:"seat_record,omitempty"`
+	// The highest feature level that the sender's release has, and the shard's as far as the sender has applied.
+	ReleaseLevel uint32 `protobuf:"varint,50,opt,name=release_level,json=releaseLevel,proto3" json:"release_level,omitempty"`
+	ShardLevel   uint32 `protobuf:"varint,51,opt,name=shard_level,json=shardLevel,proto3" json:"shard_level,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Envelope_Raft
@@ -1696,6 +1717,20 @@ func (x *Envelope) GetSeatRecord() *SeatRecord {
 		return x.SeatRecord
 	}
 	return nil
+}
+
+func (x *Envelope) GetReleaseLevel() uint32 {
+	if x != nil {
+		return x.ReleaseLevel
+	}
+	return 0
+}
+
+func (x *Envelope) GetShardLevel() uint32 {
+	if x != nil {
+		return x.ShardLevel
+	}
+	return 0
 }
 
 func (x *Envelope) GetKind() isEnvelope_Kind {
@@ -2398,7 +2433,7 @@ var File_home_replica_savepb_save_proto protoreflect.FileDescriptor
 
 const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xa6\x02\n" +
+	"\x1ehome/replica/savepb/save.proto\x12\x11shardline.save.v1\"\xbc\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x14\n" +
@@ -2413,7 +2448,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tlag_since\x18\v \x01(\x06R\blagSince\x12>\n" +
 	"\vseat_record\x18\f \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
 	"seatRecord\x12\x16\n" +
-	"\x06erased\x18F \x03(\rR\x06erased\"\x8f\x02\n" +
+	"\x06erased\x18F \x03(\rR\x06erased\x12\x14\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xa5\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2427,7 +2463,8 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\tlag_since\x18\v \x01(\x06R\blagSince\x12*\n" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
-	"term_start\x18( \x01(\x04R\ttermStart\"1\n" +
+	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
+	"\x05level\x182 \x01(\rR\x05level\"1\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xb7\x03\n" +
@@ -2522,7 +2559,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xea\x06\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xb0\a\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
@@ -2544,7 +2581,10 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"everywhere\x18\x13 \x01(\x04R\n" +
 	"everywhere\x12>\n" +
 	"\vseat_record\x18\x1e \x01(\v2\x1d.shardline.save.v1.SeatRecordR\n" +
-	"seatRecord\x12\x14\n" +
+	"seatRecord\x12#\n" +
+	"\rrelease_level\x182 \x01(\rR\freleaseLevel\x12\x1f\n" +
+	"\vshard_level\x183 \x01(\rR\n" +
+	"shardLevel\x12\x14\n" +
 	"\x04raft\x18\v \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x04call\x18\f \x01(\v2\x17.shardline.save.v1.CallH\x00R\x04call\x12\x1e\n" +
 	"\tchallenge\x18\r \x01(\x06H\x00R\tchallenge\x123\n" +

@@ -17,6 +17,7 @@ const USER = SENDER + KEY_BYTES;
 const KIND_MESSAGE = 1;
 const KIND_DELETION = 2;
 const ERASED_MESSAGE = 3;
+const KIND_LOST = 4;
 /** It marks an erased record of a later kind. Those have the same layout and hash, and are skipped. */
 const ERASED_BIT = 0x80;
 const TAG_BYTES = 8;
@@ -41,6 +42,8 @@ export interface Message extends Cursor {
   readonly payload: Uint8Array;
   /** The message has been deleted, and its payload is empty. */
   readonly deleted?: true;
+  /** Damage has destroyed the message's last copy. `deleted` is set too. It has no user or key, and another ID and time than it had. */
+  readonly lost?: true;
   /** This is no post, but the deletion of the message with that ID. Its payload is empty. */
   readonly deletes?: string;
 }
@@ -74,12 +77,13 @@ function locate(data: DataView, start: number): Offsets {
   return { kind, erased, start, key, salt, end };
 }
 
-const isShown = ({ kind }: Offsets) => kind === KIND_MESSAGE || kind === KIND_DELETION;
+const isShown = ({ kind }: Offsets) => kind === KIND_MESSAGE || kind === KIND_DELETION || kind === KIND_LOST;
 
 function contentOf(
   bytes: Uint8Array,
   { kind, erased, salt, end }: Offsets,
-): Pick<Message, "payload" | "deleted" | "deletes"> {
+): Pick<Message, "payload" | "deleted" | "deletes" | "lost"> {
+  if (kind === KIND_LOST) return { payload: NO_PAYLOAD, deleted: true, lost: true };
   if (erased) return { payload: NO_PAYLOAD, deleted: true };
   const payload = bytes.subarray(salt + SALT_BYTES, end);
   return kind === KIND_DELETION ? { payload: NO_PAYLOAD, deletes: formatId(payload) } : { payload };

@@ -121,6 +121,8 @@ export class Follower {
     const fresh = !this.place;
     // A new place starts before what retention has removed, so that the gap has its event.
     this.place ??= toCursor(span.expiredThrough > 0 || this.skipping ? undefined : span.after);
+    // A force that gives up a damaged message changes the hashes after it, and the home has checked the place by its time.
+    if (this.place.time && this.place.epoch < span.epoch) this.place = { ...this.place, hash: undefined };
     const found = toCursor(span.after);
     this.sink.placed(this.place, fresh);
     if (span.resetTo) {
