@@ -1,44 +1,48 @@
 package link
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
-// This is expected to fail: see journal/bugs/K18.md.
+type connFrom struct {
+	net.Conn
+	address netip.Addr
+}
+
+func (c connFrom) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.address, 1))
+}
+
+// The strangers never stay long enough to be dawdlers.
 func TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut(t *testing.T) {
-	const places, tries = 8, 30
-	turnedAway := 0
-	synctest.Test(t, func(t *testing.T) {
-		door := NewDoor(DoorLimits{PerSecond: 300, Burst: 40, Connections: places + 2, ForBridges: 2})
-		call := func() (net.Conn, error) {
-			near, _ := net.Pipe()
-			c := door.arrive(near)
-			return c, c.wait(t.Context(), LaneOrdinary, func() {})
-		}
-		for range tries {
-			var callers []net.Conn
-			for range places {
-				stranger, err := call()
-				if err != nil {
-					t.Fatal(err)
+	const places = 16
+	for _, stranger := range []func(int) string{
+		func(int) string { return "192.0.2.1" }, func(i int) string { return fmt.Sprint("2001:db8::", i) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			door := NewDoor(DoorLimits{PerSecond: 300, Burst: 40, Connections: places + 2, ForBridges: 2})
+			call := func(from string) (*caller, error) {
+				near, _ := net.Pipe()
+				c := door.arrive(connFrom{near, netip.MustParseAddr(from)})
+				return c, c.wait(t.Context(), LaneOrdinary, func() {})
+			}
+			flood := func() {
+				for i := range 2 * places {
+					_, _ = call(stranger(i))
 				}
-				callers = append(callers, stranger)
 			}
-			time.Sleep(dawdleTime / 2)
-			peer, err := call()
-			if err != nil {
-				turnedAway++
+			flood()
+			for range places / 4 {
+				peer, err := call("198.51.100.7")
+				flood()
+				if err != nil || peer.closed {
+					t.Fatalf("beside strangers at %s, a peer got %v, and its being closed is %v", stranger(1), err, peer.closed)
+				}
 			}
-			for _, c := range append(callers, peer) {
-				_ = c.Close()
-			}
-		}
-	})
-	if turnedAway < tries {
-		t.Fatal("the bug of journal/bugs/K18.md has not shown")
+		})
 	}
-	t.Skipf("expected to fail, see journal/bugs/K18.md: a peer was turned away %d times in a row", tries)
 }

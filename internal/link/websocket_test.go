@@ -54,7 +54,9 @@ func TestAPingIsAnswered(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = conn.CloseNow() }()
-	go func() { _, _ = io.Copy(io.Discard, websocket.NetConn(context.Background(), conn, websocket.MessageBinary)) }()
+	go func() {
+		_, _ = io.Copy(io.Discard, websocket.NetConn(context.Background(), conn, websocket.MessageBinary))
+	}()
 	if err := conn.Ping(t.Context()); err != nil {
 		t.Error(err)
 	}
