@@ -26,6 +26,8 @@ func (r *relay) Send(link wire.LinkID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Run:
 		r.runs = append(r.runs, fmt.Sprint(link, " ", m.More))
+	case *wire.Banned:
+		r.runs = append(r.runs, fmt.Sprint(link, " ban"))
 	case *wire.Standing:
 		r.room = m.Room
 	}

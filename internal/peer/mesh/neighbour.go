@@ -29,6 +29,8 @@ type neighbour struct {
 	edges             int
 	train             follow.Train
 	lastUsed, heardAt time.Duration
+	// toldBans counts the relay's recent bans that it has been sent.
+	toldBans int
 	// answerBy is set while it has been silent since a pull.
 	answerBy time.Duration
 }

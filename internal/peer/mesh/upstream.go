@@ -86,6 +86,8 @@ func (n *Node) hear(now time.Duration, from *neighbour, frame *wire.Frame) {
 	switch kind := frame.Kind.(type) {
 	case *wire.Frame_Run:
 		n.receive(now, from, kind.Run)
+	case *wire.Frame_Banned:
+		n.hearOfBans(now, kind.Banned.Users)
 	case *wire.Frame_Grafted:
 		n.grafted(now, from, kind.Grafted)
 	case *wire.Frame_Prune:
