@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/bans"
 	"github.com/shardline/shardline/internal/home/store"
-	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -19,13 +18,12 @@ const (
 
 // recallBans comes before any link, and returns for each file the bans that only the other has.
 func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
-	b.bans.fetched, b.bans.vouching, b.bans.whole = access.Bridges{b.name: true}, access.Bridges{}, access.Bridges{}
 	b.bans.files = []banfile.File{banfile.In(b.notes.disk, b.config.Dir)}
 	if b.notes.outsidePath(banfile.Name) != "" {
 		b.bans.files = append(b.bans.files, banfile.Beside(b.notes.outside))
 	}
 	// Those releases marked no file as complete.
-	b.bans.vouching[b.name] = store.PredatesEpochs(b.bans.files[0].FS, b.config.Dir)
+	recalled := store.PredatesEpochs(b.bans.files[0].FS, b.config.Dir)
 	var all []*wire.Ban
 	held := make([]bans.Set, len(b.bans.files))
 	for i, file := range b.bans.files {
@@ -34,10 +32,11 @@ func (b *Bridge) recallBans() (lacking [][]*wire.Ban) {
 			b.config.Logger.Warn("cannot read the revocations, and will fetch them", "error", err)
 		}
 		// Its word counts for the newest map too.
-		b.bans.vouching[b.name] = b.bans.vouching[b.name] || complete && (b.recalled.inside || b.recalled.outside)
+		recalled = recalled || complete && (b.recalled.inside || b.recalled.outside)
 		held[i].Add(stored, 0)
 		all = append(all, b.roster.Ban(0, stored)...)
 	}
+	b.bans.recovery = bans.NewRecovery(b.name, recalled)
 	b.bans.digest.Store(b.roster.Bans.Digest())
 	for i := range held {
 		lacking = append(lacking, held[i].Add(all, 0))

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,9 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/bridge/banfile"
 	"github.com/shardline/shardline/internal/bridge/bans"
-	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -23,7 +25,7 @@ import (
 // So no pause, cut or restart lets a message overtake a ban that was confirmed before it. A send goes the other
 // way, and is checked again where it is saved.
 //
-// Bridges also keep comparing their bans, which serves those of release 0.3.0 and those that follow no channel.
+// Bridges also keep comparing their bans, which serves those that follow no channel.
 const (
 	banCallTime = time.Second
 	compareGap  = 250 * time.Millisecond
@@ -35,9 +37,8 @@ type revocations struct {
 	files   []banfile.File
 	writing sync.Mutex
 	digest  atomic.Uint64
-	// fetched are the bridges whose bans it has had in full, vouching those of them that had not lost theirs
-	// or had made up for that, and whole those that were in step. The hub's lock guards all three.
-	fetched, vouching, whole access.Bridges
+	// recovery needs the hub's lock.
+	recovery *bans.Recovery
 	// inStep is set once it has every ban that was confirmed before it started. It admits no peer before.
 	inStep atomic.Bool
 }
@@ -50,8 +51,8 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 	var busy sync.Map
 	tend := sync.OnceFunc(func() { b.hub.Go(b.tendBanFiles) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {
-		if !b.caughtUp.Load() && b.heardFromMost() {
-			b.catchUp()
+		if !b.bans.inStep.Load() {
+			b.reviewRecovery()
 		}
 		others, gap := b.nextToCompare(turn)
 		for _, other := range others {
@@ -73,6 +74,24 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 	}
 }
 
+// reviewRecovery lets a starting bridge act on its map, and then admit peers, once it has heard enough of the others.
+func (b *Bridge) reviewRecovery() {
+	if !b.caughtUp.Load() && b.heardFromMost() {
+		b.catchUp()
+	}
+	var cleared []uint32
+	for _, seat := range b.host.Status() {
+		if seat.Cleared {
+			cleared = append(cleared, seat.Shard)
+		}
+	}
+	seatings := b.seatings()
+	b.hub.LockBehind()
+	defer b.hub.Unlock()
+	inStep := b.bans.recovery.Review(b.netmap.Load(), seatings, cleared)
+	b.bans.inStep.Store(inStep && b.caughtUp.Load())
+}
+
 // noteClocks makes an issuer's lead outlast this process.
 func (b *Bridge) noteClocks() {
 	now := b.hub.LockBehind()
@@ -82,13 +101,9 @@ func (b *Bridge) noteClocks() {
 }
 
 // nextToCompare gives a fellow seat and a seat that feeds the bridge by turns. A bridge that is starting asks
-// all its fellows, and soon again, and less often every bridge that has not vouched. Now and then it tries
-// another shard again, in case its own are stalled.
+// all its fellows, and soon again, and less often every bridge, since any may hold a seat by now.
 func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
-	m, seats := b.netmap.Load(), []group.Status(nil)
-	if !b.bans.inStep.Load() {
-		seats = b.host.Status()
-	}
+	m := b.netmap.Load()
 	for _, shard := range m.ShardsOf(b.name) {
 		others = append(others, m.Shards[shard].Seats[:]...)
 	}
@@ -102,21 +117,15 @@ func (b *Bridge) nextToCompare(turn int) (others []string, gap time.Duration) {
 		}
 		return []string{others[(turn-turn/3)%len(others)]}, compareGap
 	}
-	// A seat is cleared only once it has heard from the others, and so after their bans.
-	known := slices.ContainsFunc(m.Shards, b.bans.whole.Quorum) ||
-		slices.ContainsFunc(seats, func(seat group.Status) bool { return seat.Cleared && b.bans.fetched.Quorum(m.Shards[seat.Shard]) })
-	// Its fellows may have missed what it has lost. But a new or forced shard may have nobody else to hear from.
-	anew := slices.ContainsFunc(m.ShardsOf(b.name), func(shard uint32) bool { return !m.Shards[shard].Begun() })
-	b.bans.vouching[b.name] = b.bans.vouching[b.name] || known && anew
-	b.bans.inStep.Store(known && b.caughtUp.Load() && (b.bans.vouching.Most(m) || b.bans.fetched.All(m)))
-	b.bans.vouching[b.name] = b.bans.vouching[b.name] || b.bans.inStep.Load()
-	if len(others) == 0 || turn%20 == 19 {
-		others = append(others, m.Shards[someShard].Seats[:]...)
-	}
-	for _, other := range m.Bridges {
-		if turn%4 == 0 && !b.bans.vouching[other.Name] {
-			others = append(others, other.Name)
+	if turn%4 == 0 {
+		for _, other := range m.Bridges {
+			if turn%20 == 0 || !b.bans.recovery.Vouched(other.Name) {
+				others = append(others, other.Name)
+			}
 		}
+	}
+	if len(others) == 0 {
+		others = m.Shards[someShard].Seats[:]
 	}
 	return others, compareGap / 10
 }
@@ -127,7 +136,7 @@ func (b *Bridge) askAboutBans(other string, query func() *wire.BanQuery) *wire.B
 	defer cancel()
 	frame, _ := b.call(ctx, 0, other, wire.Role_ROLE_FEED, func(id uint64) wire.Message {
 		request := query()
-		request.Id = id
+		request.Id, request.Starting = id, !b.bans.inStep.Load()
 		return request
 	})
 	return frame.GetBanAnswer()
@@ -135,17 +144,17 @@ func (b *Bridge) askAboutBans(other string, query func() *wire.BanQuery) *wire.B
 
 // fetchBans reports whether it has got all that another bridge had at the call. The trunk enforces what the answers bring.
 func (b *Bridge) fetchBans(other string) bool {
-	whole, vouches := true, true
-	for answer := (*wire.BanAnswer)(nil); !answer.GetWhole(); {
-		if answer = b.askAboutBans(other, func() *wire.BanQuery { return b.roster.Bans.Query(answer) }); answer == nil {
+	var first, last *wire.BanAnswer
+	for !last.GetWhole() {
+		last = b.askAboutBans(other, func() *wire.BanQuery { return b.roster.Bans.Query(last) })
+		if last == nil {
 			return false
 		}
-		whole, vouches = whole && !answer.Starting, vouches && !answer.Blank
+		first = cmp.Or(first, last)
 	}
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	b.bans.fetched[other] = true
-	b.bans.vouching[other], b.bans.whole[other] = b.bans.vouching[other] || vouches, b.bans.whole[other] || whole
+	b.bans.recovery.Fetched(other, first, last)
 	return true
 }
 
@@ -157,11 +166,29 @@ func (b *Bridge) enforce(bans []*wire.Ban) {
 	own := make([]*wire.Ban, len(bans))
 	for i, ban := range bans {
 		// A frame's parts share its buffer.
-		own[i] = &wire.Ban{User: strings.Clone(ban.User), Channel: strings.Clone(ban.Channel), ThroughMs: ban.ThroughMs, UntilMs: ban.UntilMs, TakenMs: ban.TakenMs}
+		own[i] = proto.CloneOf(ban)
+		own[i].User, own[i].Channel = strings.Clone(ban.User), strings.Clone(ban.Channel)
 	}
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	added := b.roster.Ban(now, own)
+	b.addBans(now, own)
+}
+
+// rightsInForce returns rights less what is void, and what to tell their holder of that. It needs the lock.
+func (b *Bridge) rightsInForce(now time.Duration, rights access.Rights) (access.Rights, []*wire.Rejected) {
+	b.banEarlyGrants(now, rights.User, rights.DatesMs()...)
+	return b.roster.InForce(rights)
+}
+
+func (b *Bridge) banEarlyGrants(now time.Duration, user string, datesMs ...int64) {
+	if b.feeds.KnowsTime() {
+		b.addBans(now, b.roster.Bans.ForEarlyGrants(user, datesMs, b.feeds.NetworkMs(now)))
+	}
+}
+
+// addBans is enforce under the lock.
+func (b *Bridge) addBans(now time.Duration, bans []*wire.Ban) {
+	added := b.roster.Ban(now, bans)
 	if len(added) == 0 {
 		return
 	}

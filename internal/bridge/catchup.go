@@ -53,10 +53,10 @@ func (b *Bridge) catchUp() {
 
 // heardFromMost counts a bridge that has lost its own notes only if every seated one has answered.
 func (b *Bridge) heardFromMost() bool {
+	seatings := b.seatings()
 	b.hub.LockBehind()
 	defer b.hub.Unlock()
-	m := b.netmap.Load()
-	return b.bans.vouching.Most(m) || b.bans.fetched.All(m)
+	return b.bans.recovery.HeardFromMost(b.netmap.Load(), seatings)
 }
 
 // lostMap says that the bridge's data has run under a later map than any that it knows, or returns "".

@@ -121,6 +121,7 @@ func (s *session) takeGrant(id wire.LinkID, token string) {
 	now := s.hub.LockBehind()
 	defer s.hub.Unlock()
 	if err == nil {
+		s.banEarlyGrants(now, grant.Subject, grant.IssuedAt.UnixMilli())
 		err = s.roster.Grant(now, id, grant)
 	}
 	if err != nil {

@@ -79,9 +79,9 @@ func (b *Bridge) guestClock() time.Time {
 
 // inForce returns what is left of a guest's rights at this moment.
 func (b *Bridge) inForce(rights access.Rights) access.Rights {
-	b.hub.LockBehind()
+	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
-	rights, _ = b.roster.InForce(rights)
+	rights, _ = b.rightsInForce(now, rights)
 	return rights
 }
 

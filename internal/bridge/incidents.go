@@ -123,7 +123,7 @@ func (b *Bridge) userStatus(user string) *UserStatus {
 	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
 	status.Links = b.roster.LinksOf(now, user)
-	bans := b.roster.Bans.Of(user)
+	bans := slices.DeleteFunc(slices.Clone(b.roster.Bans.Of(user)), (*wire.Ban).GetExact)
 	for _, ban := range bans {
 		// One command can make two, of which the later says all.
 		if !slices.ContainsFunc(bans, func(other *wire.Ban) bool { return other.Channel == ban.Channel && other.ThroughMs > ban.ThroughMs }) {

@@ -15,12 +15,17 @@ import (
 func (b *Bridge) answerBans(query *wire.BanQuery) *wire.BanAnswer {
 	b.enforce(query.Bans)
 	answer := &wire.BanAnswer{Id: query.Id, Whole: b.storeBans(query.Bans)}
+	var seatings access.Seatings
+	if query.Starting || len(query.Bans) > 0 {
+		seatings = b.seatings()
+	}
 	now := b.hub.LockBehind()
 	defer b.hub.Unlock()
 	if len(query.Bans) == 0 {
 		answer = b.roster.Bans.Answer(query)
 	}
-	answer.Starting, answer.Blank = !b.bans.inStep.Load(), !b.bans.vouching[b.name]
+	answer.Starting, answer.Seatings = !b.bans.inStep.Load(), seatings
+	b.bans.recovery.Describe(answer)
 	networkMs := b.feeds.NetworkMs(now)
 	answer.AheadMs = max(b.roster.Clocks.AheadMs(networkMs), b.roster.Bans.NotedAheadMs(networkMs))
 	return answer
@@ -50,16 +55,18 @@ func (b *Bridge) revoke(request *wire.Revoke) *wire.Revoked {
 		}
 	}
 	calls.Wait()
-	revoked, saved := &wire.Revoked{}, access.Bridges{}
+	revoked, saved, seatings := &wire.Revoked{}, access.Bridges{}, access.SeatingsIn(m)
 	for i, other := range m.Bridges {
 		revoked.IssuedMs = max(revoked.IssuedMs, ban.TakenMs+answers[i].GetAheadMs())
-		if saved[other.Name] = answers[i].GetWhole(); saved[other.Name] {
+		saved[other.Name], seatings = answers[i].GetWhole(), seatings.With(answers[i].GetSeatings())
+		if saved[other.Name] {
 			revoked.SavedBy = append(revoked.SavedBy, other.Name)
 		} else {
 			revoked.Missed = append(revoked.Missed, other.Name)
 		}
 	}
-	if shards := access.Unreached(m, saved); len(shards) > 0 {
+	revoked.Seatings = seatings
+	if shards := seatings.Unreached(saved); len(shards) > 0 {
 		revoked.Problem = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "two bridges of shard %d have not saved the revocation", shards[0])
 	}
 	return revoked

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/shardline/shardline/internal/peer/outbox"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 const (
 	renewalWait = 250 * time.Millisecond
+	// longestVoidWait leaves a send some of its time for the dial that follows.
+	longestVoidWait = outbox.Patience / 2
 	// warningTime is how long Status shows a warning, and how often the log repeats one.
 	warningTime = time.Minute
 )
@@ -72,9 +75,9 @@ func (p *Peer) takeRejection(now time.Duration, rejected *wire.Rejected) {
 	if held == nil {
 		return
 	}
-	held.void, held.revoked = held.void || !rejected.Partly, held.revoked || rejected.Revoked
+	held.void = held.void || !rejected.Partly
 	if held.token == p.grants.renewed.token {
-		p.renewal.Rejected(now, rejected.Withdrawn)
+		p.renewal.Rejected(now, rejected)
 	}
 	// A grant that ran out while the peer was away is nobody's fault.
 	if p.core.Uplink.Answering() || held.ExpiresAt.After(p.started.Add(now)) {
@@ -87,8 +90,15 @@ func (p *Peer) lockedOut(now time.Duration) *wire.Problem {
 	return p.denialIf(p.renewal.Hopeless(now) || p.renewal.MissedLastCall(now))
 }
 
-// denialOfSends is lockedOut for sends.
+func (p *Peer) refusedForGood() bool {
+	return p.core.Uplink.Refusal.Permanent() && !p.renewal.Replacing()
+}
+
+// denialOfSends is lockedOut for sends. It refuses those that could not wait for the backend's clock to pass a revocation.
 func (p *Peer) denialOfSends(now time.Duration) *wire.Problem {
+	if wait := p.renewal.VoidFor(); p.denialIf(wait > longestVoidWait) != nil {
+		return wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the backend's grants are void until its clock has passed a revocation").WithRetry(wait)
+	}
 	return cmp.Or(p.lockedOut(now), p.denialIf(p.banned(now)))
 }
 

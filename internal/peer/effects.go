@@ -19,8 +19,8 @@ func (d driver) Deadline() time.Duration { return min(d.core.Deadline(), d.renew
 
 func (d driver) Tick(now time.Duration) {
 	d.core.Tick(now)
-	if refusal := d.core.Uplink.Refusal; refusal.Permanent() && !d.fatal {
-		d.setTrouble(refusal, true)
+	if d.refusedForGood() && !d.fatal {
+		d.setTrouble(d.core.Uplink.Refusal, true)
 	}
 	d.review(now)
 	if denial := d.denialOfSends(now); denial != nil {
@@ -99,6 +99,11 @@ func (r renewing) Probe(first, count int) {
 
 func (r renewing) MayRead(now time.Duration, channel string) bool {
 	return r.grants.allow((*access.Grant).MayRead, channel, r.networkTime(now))
+}
+
+func (r renewing) MayReadByHand(now time.Duration, channel string) bool {
+	byHand := grants{added: r.grants.added}
+	return byHand.allow((*access.Grant).MayRead, channel, r.networkTime(now))
 }
 
 func (r renewing) Join(channels []string) {

@@ -33,8 +33,8 @@ type grant struct {
 	*access.Grant
 	// void is whether a bridge has turned all of it down. It is still shown, until its place is needed.
 	void bool
-	// revoked is whether a revocation touches it, and unreplaced whether the backend has failed since.
-	revoked, unreplaced bool
+	// unreplaced is whether the backend has failed since it was revoked.
+	unreplaced bool
 }
 
 func readGrant(token string) (grant, error) {
@@ -165,17 +165,32 @@ func (p *Peer) callBackend(limit time.Duration) {
 		switch {
 		case wanted.Err() != nil:
 		case err != nil:
-			p.setTrouble(fmt.Errorf("getting a grant: %w", err), true)
-			p.grants.renewed.unreplaced = p.grants.renewed.revoked
-			p.renewal.Failed(now)
+			p.takeFailure(now, err)
 		default:
-			p.renewal.Granted(now, renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
-			p.grants.renewed = renewed
-			p.grants.dropVoid(p.networkTime(now))
-			p.core.Uplink.SetGrants(p.grants.tokens())
-			p.review(now)
+			p.takeRenewal(now, renewed)
 		}
 	}()
+}
+
+func (p *Peer) takeFailure(now time.Duration, err error) {
+	p.grants.renewed.unreplaced = p.renewal.Revoked()
+	p.renewal.Failed(now)
+	err = fmt.Errorf("getting a grant: %w", err)
+	if denial := p.denialIf(p.banned(now)); denial != nil {
+		err = fmt.Errorf("%w, after %w", err, denial)
+	}
+	p.setTrouble(err, true)
+}
+
+func (p *Peer) takeRenewal(now time.Duration, renewed grant) {
+	p.renewal.Granted(now, renewed.Issued(), renewed.ExpiresAt.Time, renewed.token != p.grants.renewed.token)
+	p.grants.renewed = renewed
+	p.grants.dropVoid(p.networkTime(now))
+	// To show one that is known to be void would only put off the bridges' denial.
+	if !p.renewal.RevokedIn("") {
+		p.core.Uplink.SetGrants(p.grants.tokens())
+	}
+	p.review(now)
 }
 
 func (p *Peer) fetchGrant(ctx context.Context, limit time.Duration) (grant, error) {

@@ -40,14 +40,14 @@ func (p *Peer) Revoke(ctx context.Context, token string) (*wire.Revoked, error) 
 	return revoked, nil
 }
 
-// Revoke has a revocation saved wherever that is needed to put its user out. See access.Unreached. It stops as soon as
+// Revoke has a revocation saved wherever that is needed to put its user out. See access.Seatings. It stops as soon as
 // the time on the fastest backend's clock has outdated the token. Even with an error, it returns what it has learnt.
 func Revoke(ctx context.Context, endpoint *link.Endpoint, m *netmap.Map, token string, outdated func(issuedMs int64) bool) (*wire.Revoked, error) {
 	asking, cancel := context.WithTimeout(ctx, revokePatience)
 	defer cancel()
 	r := &revocation{
 		ctx: asking, endpoint: endpoint, token: token, netmap: m, answers: make(chan revokeAnswer),
-		saved: access.Bridges{}, open: access.Bridges{},
+		saved: access.Bridges{}, open: access.Bridges{}, seatings: access.SeatingsIn(m),
 	}
 	err := r.handIn()
 	if err == nil {
@@ -78,6 +78,7 @@ type revocation struct {
 	answers  chan revokeAnswer
 	// open are the bridges that are being asked to save it themselves.
 	saved, open access.Bridges
+	seatings    access.Seatings
 	issuedMs    int64
 }
 
@@ -121,16 +122,16 @@ func (r *revocation) handIn() error {
 // complete goes to the shards that the first bridge has not reached, which may be running all the same.
 func (r *revocation) complete(outdated func(issuedMs int64) bool) error {
 	for next := time.NewTimer(0); !outdated(r.issuedMs); {
-		unreached := access.Unreached(r.netmap, r.saved)
+		unreached := r.seatings.Unreached(r.saved)
 		if len(unreached) == 0 {
 			return nil
 		}
 		select {
 		case <-next.C:
 			for _, shard := range unreached {
-				for _, bridge := range r.netmap.Seated(shard) {
-					if !r.saved[bridge.Name] && !r.open[bridge.Name] {
-						r.open[bridge.Name] = true
+				for _, name := range r.seatings[shard].Holders {
+					if bridge := r.netmap.Named(name); bridge != nil && !r.saved[name] && !r.open[name] {
+						r.open[name] = true
 						r.ask(*bridge, true)
 					}
 				}
@@ -152,7 +153,8 @@ func (r *revocation) take(answer revokeAnswer) {
 	if answer.onlyHere {
 		r.open[answer.from] = false
 	}
-	if r.issuedMs = max(r.issuedMs, answer.IssuedMs); answer.netmap.Follows(r.netmap) {
+	r.issuedMs, r.seatings = max(r.issuedMs, answer.IssuedMs), r.seatings.With(answer.Seatings)
+	if answer.netmap.Follows(r.netmap) {
 		r.netmap = answer.netmap
 	}
 }

@@ -283,7 +283,11 @@ func loseAFailedRevocation(t *testing.T, seen uint64) (_ *testnet.Network, fello
 
 func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T) {
 	t.Parallel()
-	network, fellow, issued := loseAFailedRevocation(t, 1)
+	expectAFailedRevocationToLast(t, 1)
+}
+
+func expectAFailedRevocationToLast(t *testing.T, seen uint64) {
+	network, fellow, issued := loseAFailedRevocation(t, seen)
 	name := network.Map.Bridges[fellow].Name
 	testnet.Eventually(t, "the shard runs", func() bool { return network.Bridges[fellow].Status("").Feeds[0].Leader != "" })
 	for range 20 {
@@ -305,12 +309,7 @@ func TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt(t *testing.T
 
 func TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun(t *testing.T) {
 	t.Parallel()
-	network, fellow, issued := loseAFailedRevocation(t, 0)
-	testnet.Eventually(t, "the bug of journal/bugs/bans-lost-bans-count-as-most.md shows", func() bool {
-		_, welcomed := sayHello(t, network, network.Map.Bridges[fellow].Name, "eve", issued)
-		return welcomed
-	})
-	t.Skip("expected to fail, see journal/bugs/bans-lost-bans-count-as-most.md: the user is let in")
+	expectAFailedRevocationToLast(t, 0)
 }
 
 func TestBridgesWithTheFoldersOfAnOlderReleaseCountTowardsMost(t *testing.T) {

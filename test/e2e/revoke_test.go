@@ -238,15 +238,29 @@ func TestARestoreKeepsTheRevocationsSinceItsBackup(t *testing.T) {
 
 func TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen(t *testing.T) {
 	t.Parallel()
+	const ahead = 4 * time.Minute
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3})
-	eve := withOneGrant(c, "eve", 4*time.Minute)
+	eve := withOneGrant(c, "eve", ahead)
 	c.Operate("revoke", "eve")
-	peer, err := shardline.Open(patient(t), eve)
-	if err != nil {
-		t.Fatalf("the user got %v: make this an ordinary test, and take K15 off the README's known issues", err)
+	c.Operate("revoke", "ada")
+	// The later tries go to other bridges too.
+	for range 3 {
+		peer, err := shardline.Open(patient(t), eve)
+		if err == nil {
+			_ = peer.Close()
+		}
+		if _, denied := errors.AsType[*shardline.DeniedError](err); !denied {
+			t.Fatalf("with a grant from before the command, the user got %v", err)
+		}
 	}
-	_ = peer.Close()
-	t.Skip("expected to fail, see journal/bugs/K15.md: the user is let in")
+	// Her backend goes on granting, and its first answer looks just like that grant.
+	ada := c.Options("ada")
+	ada.Grant = func(ctx context.Context, device string) (string, error) {
+		return withOneGrant(c, "ada", ahead).Grant(ctx, device)
+	}
+	for _, grantedAgain := range []shardline.Options{ada, withOneGrant(c, "eve", ahead), withOneGrant(c, "eve", 0)} {
+		cluster.Must(c.Open(grantedAgain).Send(patient(t), "club", nil))
+	}
 }
 
 func TestARevokeThatMissesAShardFailsAndHoldsInTheOthers(t *testing.T) {

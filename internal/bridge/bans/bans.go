@@ -5,6 +5,7 @@ package bans
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,6 +33,7 @@ type Set struct {
 // id is the same for one revocation, whichever bridge took it.
 func id(ban *wire.Ban) uint64 {
 	text := append(append([]byte{byte(len(ban.User))}, ban.User...), ban.Channel...)
+	text = strconv.AppendBool(strconv.AppendBool(text, ban.AnyClock), ban.Exact)
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(ban.ThroughMs)), uint64(ban.UntilMs)))
 }
 

@@ -31,18 +31,23 @@ func (r *Roster) Ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
 			r.recent = append(r.recent, ban)
 		}
 	}
-	for slot := 0; slot < beatSlots && len(added) > 0; slot++ {
+	if len(added) == 0 {
+		return nil
+	}
+	var early []*wire.Ban
+	for slot := range r.slots {
 		for peer := range r.slots[slot].All {
 			if !peer.untold && r.lacksBans(peer) {
 				peer.untold, r.untold = true, append(r.untold, peer)
 			}
 			if users[peer.Rights.User] {
 				r.narrow(peer, networkMs)
+				early = append(early, r.Bans.ForEarlyGrants(peer.user, peer.Rights.DatesMs(), networkMs)...)
 			}
 		}
 	}
 	r.tellEach = max(r.tellEach, len(r.untold)/banTurns+1)
-	return added
+	return append(added, r.Ban(now, early)...)
 }
 
 func mattersToRelays(ban *wire.Ban, networkMs int64) bool {
@@ -83,10 +88,6 @@ func (r *Roster) tellBans(peer *member) {
 		banned := &wire.Banned{}
 		for _, ban := range bans {
 			banned.Users = append(banned.Users, access.UserHash(ban.User))
-			// A relay of release 0.3.0 compares all of a ticket's user.
-			for _, issuer := range r.netmap.Issuers {
-				banned.Users = append(banned.Users, access.TicketUser(ban.User, issuer))
-			}
 		}
 		r.Effects.Send(peer.link, banned)
 	}

@@ -45,7 +45,7 @@ func (n *Network) revokeThrough(
 	if err = errors.Join(err, chain.CheckName("user name", user)); err != nil {
 		return nil, err
 	}
-	token, err := access.Revoke(issuer, user, channel, through, lifetime)
+	token, err := access.RevokeByAnyClock(issuer, user, channel, through, lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -76,9 +76,9 @@ func (n *Network) noteRevocation(token string, at time.Time) error {
 // RepeatRevocations has a bridge save all that were made from this folder, which a restored disk on a new host may lack.
 func (n *Network) RepeatRevocations(ctx context.Context, to netmap.Bridge) error {
 	bans, err := banfile.Beside(filepath.Join(n.Dir, MapFile)).Read()
-	// One that is about to end may have by the bridge's clock. One of nobody is the note of a bridge that shares the file.
+	// One that is about to end may have by the bridge's clock. One of nobody, or of one date, is from a bridge that shares the file.
 	bans = slices.DeleteFunc(bans, func(ban *wire.Ban) bool {
-		return ban.User == "" || ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
+		return ban.User == "" || ban.Exact || ban.UntilMs != 0 && ban.UntilMs < time.Now().Add(time.Second).UnixMilli()
 	})
 	if err != nil || len(bans) == 0 {
 		return err

@@ -173,7 +173,8 @@ func (r *Renewal) MissedLastCall(now time.Duration) bool {
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
 func (r *Renewal) settle(now time.Duration) {
 	for d := range r.held.All {
-		if r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
+		revoked := r.RevokedIn(d.channel) && !r.peer.MayReadByHand(now, d.channel)
+		if revoked || r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
 			r.end(d)
 		} else {
 			r.tries[d.channel] = try{now, r.expiresMs}

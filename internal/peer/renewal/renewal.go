@@ -3,6 +3,7 @@
 package renewal
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -33,6 +34,8 @@ type Peer interface {
 	Answering() bool
 	// MayRead reports whether an unexpired grant names the channel, genuine or not.
 	MayRead(now time.Duration, channel string) bool
+	// MayReadByHand is MayRead for the grants that were not the backend's answer.
+	MayReadByHand(now time.Duration, channel string) bool
 	// Ask begins a call of the backend, which ends in Granted or Failed.
 	Ask(limit time.Duration)
 	// Abandon cancels the call, whose end is then not reported.
@@ -65,7 +68,10 @@ type Renewal struct {
 	appealed  bool
 	// rejected is whether a bridge has turned that grant down, in whole or in part.
 	rejected bool
-	calling  bool
+	dating
+	// askedAt is when the latest call began.
+	askedAt time.Duration
+	calling bool
 	// retryAt is the earliest next call, and retry the wait after that one.
 	retryAt, retry time.Duration
 	probing        probing
@@ -123,7 +129,7 @@ func (r *Renewal) Tick(now time.Duration) {
 	if r.tickProbe(now); now < r.callAt() {
 		return
 	}
-	r.calling = true
+	r.calling, r.askedAt = true, now
 	if r.appealing() && r.retry == firstRetry {
 		r.peer.Ask(firstAppealCallTime)
 	} else {
@@ -132,7 +138,8 @@ func (r *Renewal) Tick(now time.Duration) {
 }
 
 // Granted ends a call that brought a grant, which is fresh unless the last call brought it too.
-func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
+func (r *Renewal) Granted(now time.Duration, issued, expires time.Time, fresh bool) {
+	r.note(r.askedAt, now, issued.UnixMilli(), r.peer.NetworkMs(now))
 	// The bridges' time may also really go back, so each grant is judged afresh.
 	maps.DeleteFunc(r.tries, func(_ string, last try) bool { return fresh && now >= r.endOf(last.expiresMs) })
 	r.clockMs = math.MinInt64
@@ -142,18 +149,23 @@ func (r *Renewal) Granted(now time.Duration, expires time.Time, fresh bool) {
 	if fresh && !r.appealing() && !r.rejected {
 		r.retry = firstRetry
 	}
-	r.appealed, r.rejected = r.appealing(), r.rejected && !fresh
+	r.appealed, r.rejected = r.appealing(), r.rejected && !fresh || r.Revoked()
 	clear(r.checked)
 	r.endCall(now)
+	if r.premature() {
+		// That was neither an answer nor a failure, so the appeal begins again.
+		r.appealAfresh(now)
+		r.retryAt = r.firstAt + dateStep
+	}
 }
 
-// Rejected notes that a bridge does not honour the latest grant. If one had taken it, the backend's
-// answer is out of date, however recent.
-func (r *Renewal) Rejected(now time.Duration, withdrawn bool) {
-	if withdrawn && !r.rejected {
+// Rejected notes that a bridge does not honour the latest grant. If one had taken it, or the cause is a
+// revocation that was not known, the backend's answer is out of date, however recent.
+func (r *Renewal) Rejected(now time.Duration, rejection *wire.Rejected) {
+	if rejection.Withdrawn && !r.rejected || rejection.Ban != nil && !r.Revoked() {
 		r.appealAfresh(now)
 	}
-	r.rejected = true
+	r.rejected, r.ban = true, cmp.Or(rejection.Ban, r.ban)
 }
 
 // Failed ends a call that brought no grant.

@@ -24,6 +24,7 @@ type device struct {
 func (d *device) NetworkMs(now time.Duration) int64        { return (now + d.known).Milliseconds() }
 func (d *device) Answering() bool                          { return !d.denied }
 func (d *device) MayRead(now time.Duration, _ string) bool { return now+d.known < d.expires }
+func (d *device) MayReadByHand(time.Duration, string) bool { return false }
 func (d *device) Ask(time.Duration)                        { d.asked++ }
 func (d *device) Abandon()                                 { d.abandoned++ }
 func (d *device) WokeAt() time.Duration                    { return d.wokeAt }
@@ -46,7 +47,7 @@ func newDevice(clockError time.Duration) *device {
 
 func (d *device) grant() {
 	d.expires = d.now + d.slept + time.Hour
-	d.Granted(d.now, d.trueTime().Add(time.Hour), true)
+	d.Granted(d.now, d.trueTime(), d.trueTime().Add(time.Hour), true)
 	d.Review(d.now)
 }
 
@@ -124,7 +125,7 @@ func TestTheDevicesOwnClockDoesNotMoveTheRenewal(t *testing.T) {
 
 func TestADeviceThatSleptDoesNotTakeItsStaleClockForTheGrantsEnd(t *testing.T) {
 	d := newDevice(0)
-	d.Granted(0, d.trueTime().Add(20*time.Second), true)
+	d.Granted(0, d.trueTime(), d.trueTime().Add(20*time.Second), true)
 	d.stayInTouch(10 * time.Second)
 	d.slept, d.denied, d.expires = day, true, 20*time.Second
 	d.stayInTouch(time.Second)
@@ -159,7 +160,7 @@ func TestARejectedGrantEndsItsChannelThoughOtherFramesComeFirst(t *testing.T) {
 
 func (d *device) grantFor(life time.Duration) {
 	d.expires = d.now + life
-	d.Granted(d.now, d.trueTime().Add(life), true)
+	d.Granted(d.now, d.trueTime(), d.trueTime().Add(life), true)
 	d.Review(d.now)
 }
 

@@ -1,27 +1,79 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// A revocation is confirmed once a quorum of every shard has saved it, since no message is saved without one of
-// those two, and bans go ahead of all else on every link between bridges. No shard is excused, since no error shows that
+// A revocation is confirmed once two present holders of every shard have saved it, since no message is saved without one
+// of those two, and bans go ahead of all else on every link between bridges. No shard is excused, since no error shows that
 // a bridge is not running. One that a revocation has missed still gets it before it starts, if Most have saved it.
+
+// Seatings says for each shard who holds its seats.
+//
+// A bridge names them after it has saved a ban, and leaves out a holder whose seat it has begun to vacate. The first
+// of two holders to be vacated needs the other's log for that. So if both saved the ban and named each other, it
+// reaches the third ahead of the change, and two holders have it from then on.
+type Seatings []*wire.Seating
+
+// SeatingsIn returns those that a map gives.
+func SeatingsIn(m *netmap.Map) (all Seatings) {
+	for _, shard := range m.Shards {
+		all = append(all, &wire.Seating{Epoch: shard.Epoch, MapVersion: m.Version, Holders: shard.Seats[:]})
+	}
+	return all
+}
+
+// With adds what another bridge knows. A shard's later seating wins, and of the same one, only the holders that both name.
+func (s Seatings) With(others Seatings) Seatings {
+	s = slices.Clone(s)
+	for i, other := range others[:min(len(others), len(s))] {
+		switch own := s[i]; cmp.Or(cmp.Compare(other.Epoch, own.Epoch), cmp.Compare(other.Index, own.Index), cmp.Compare(other.MapVersion, own.MapVersion)) {
+		case 1:
+			s[i] = other
+		case 0:
+			agreed := slices.DeleteFunc(slices.Clone(own.Holders), func(name string) bool { return !slices.Contains(other.Holders, name) })
+			s[i] = &wire.Seating{Epoch: own.Epoch, Index: own.Index, MapVersion: own.MapVersion, Holders: agreed}
+		}
+	}
+	return s
+}
+
+// Unreached lists the shards that keep a revocation from being confirmed.
+func (s Seatings) Unreached(saved Bridges) (shards []uint32) {
+	for i, shard := range s {
+		if !saved.Quorum(shard) {
+			shards = append(shards, uint32(i))
+		}
+	}
+	return shards
+}
 
 // Bridges is a set of them, by name.
 type Bridges map[string]bool
 
-func (b Bridges) in(shard netmap.Shard) int {
-	return len(slices.DeleteFunc(shard.Seats[:], func(name string) bool { return !b[name] }))
+func (b Bridges) in(shard *wire.Seating) (holders int) {
+	for _, name := range shard.Holders {
+		if b[name] {
+			holders++
+		}
+	}
+	return holders
 }
 
-// Quorum reports whether they hold most of a shard's seats.
-func (b Bridges) Quorum(shard netmap.Shard) bool { return b.in(shard) > netmap.Seats/2 }
+// Quorum reports whether they hold most of a shard's seats, vacant ones included.
+func (b Bridges) Quorum(shard *wire.Seating) bool { return b.in(shard) > netmap.Seats/2 }
 
-// Most reports whether they are over half of the seated bridges, or half with the first seat of shard 0 among
-// them. Any two such sets share a bridge.
+// All reports whether they hold every seat that is not vacant.
+func (b Bridges) All(s Seatings) bool {
+	return !slices.ContainsFunc(s, func(shard *wire.Seating) bool { return b.in(shard) < len(shard.Holders) || !b.Quorum(shard) })
+}
+
+// Most reports whether they are over half of the bridges that a map seats, or half with the first seat of shard 0
+// among them. Any two such sets share a bridge, which would not be so if vacancies changed the count.
 func (b Bridges) Most(m *netmap.Map) bool {
 	seated, in := Bridges{}, 0
 	for _, shard := range m.Shards {
@@ -33,19 +85,4 @@ func (b Bridges) Most(m *netmap.Map) bool {
 		}
 	}
 	return 2*in > len(seated) || 2*in == len(seated) && b[m.Shards[0].Seats[0]]
-}
-
-// All reports whether they hold every seat.
-func (b Bridges) All(m *netmap.Map) bool {
-	return !slices.ContainsFunc(m.Shards, func(shard netmap.Shard) bool { return b.in(shard) < netmap.Seats })
-}
-
-// Unreached lists the shards that keep a revocation from being confirmed.
-func Unreached(m *netmap.Map, saved Bridges) (shards []uint32) {
-	for i, shard := range m.Shards {
-		if !saved.Quorum(shard) {
-			shards = append(shards, uint32(i))
-		}
-	}
-	return shards
 }

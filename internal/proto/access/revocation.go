@@ -24,16 +24,32 @@ type revocation struct {
 	Revoke bool `json:"revoke"`
 	// Channel, if present, is the only one in which they are void.
 	Channel *string `json:"channel,omitempty"`
+	// AnyClock says that the grants may have been dated by other clocks than this, and that all until now are meant.
+	AnyClock bool `json:"any_clock,omitempty"`
 }
 
 // Revoke signs a revocation of a user's grants until now, in one channel or, with nil, in all. None of
 // them may last longer than lifetime, unless that is 0.
 func Revoke(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
+	return newRevocation(user, channel, now, lifetime).sign(issuer)
+}
+
+// RevokeByAnyClock is Revoke for a signer that is not the backend, and so has another clock than the grants'.
+func RevokeByAnyClock(issuer ed25519.PrivateKey, user string, channel *string, now time.Time, lifetime time.Duration) (string, error) {
+	if lifetime != 0 {
+		lifetime += IssuerSkew
+	}
+	claims := newRevocation(user, channel, now, lifetime)
+	claims.AnyClock = true
+	return claims.sign(issuer)
+}
+
+func newRevocation(user string, channel *string, now time.Time, lifetime time.Duration) revocation {
 	claims := revocation{RegisteredClaims: jwt.RegisteredClaims{Subject: user, IssuedAt: jwt.NewNumericDate(now)}, Channel: channel}
 	if lifetime != 0 {
 		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime + time.Second))
 	}
-	return claims.sign(issuer)
+	return claims
 }
 
 // SignBan signs the revocation that a ban was made from.
@@ -72,7 +88,7 @@ func ParseRevocation(token string, m *netmap.Map, now time.Time) (*wire.Ban, err
 	if err != nil {
 		return nil, fmt.Errorf("bad revocation: %w", err)
 	}
-	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli()}
+	ban := &wire.Ban{User: claims.Subject, ThroughMs: claims.IssuedAt.UnixMilli(), TakenMs: now.UnixMilli(), AnyClock: claims.AnyClock}
 	if claims.Channel != nil {
 		ban.Channel = *claims.Channel
 	}

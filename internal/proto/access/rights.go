@@ -56,19 +56,34 @@ func (r Rights) Under(bans []*wire.Ban) (_ Rights, rejected []*wire.Rejected) {
 		return r, nil
 	}
 	r.grants = slices.DeleteFunc(slices.Clone(r.grants), func(g *Grant) bool {
-		touches := func(ban *wire.Ban) bool {
-			return (g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)) && r.voids(g, ban.Channel)
+		ban := furthestBan(bans, g)
+		if ban == nil {
+			return false
 		}
-		whole := r.voids(g, "")
-		if whole {
-			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Problem: wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")})
-		} else if i := slices.IndexFunc(bans, touches); i >= 0 {
-			problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked in %q", bans[i].Channel)
-			rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Partly: true, Problem: problem})
+		problem := wire.Problemf(wire.Code_CODE_DENIED, "the grant has been revoked")
+		if ban.Channel != "" {
+			problem.Detail += fmt.Sprintf(" in %q", ban.Channel)
 		}
-		return whole
+		rejected = append(rejected, &wire.Rejected{Grant: g.tag, Revoked: true, Partly: ban.Channel != "", Ban: ban, Problem: problem})
+		return ban.Channel == ""
 	})
 	return r, rejected
+}
+
+// furthestBan returns the latest of the bans that take all of a grant, or else of those that take some, or nil.
+func furthestBan(bans []*wire.Ban, g *Grant) *wire.Ban {
+	var whole, part *wire.Ban
+	for _, ban := range bans {
+		furthest := &whole
+		if ban.Channel != "" {
+			furthest = &part
+		}
+		later := Reaches(ban, g.IssuedAt.UnixMilli()) && ban.ThroughMs >= (*furthest).GetThroughMs()
+		if later && (ban.Channel == "" || g.Tail || g.MayRead(ban.Channel) || g.MayPost(ban.Channel) || g.MayModerate(ban.Channel)) {
+			*furthest = ban
+		}
+	}
+	return cmp.Or(whole, part)
 }
 
 func (r Rights) voids(g *Grant, channel string) bool {
@@ -83,8 +98,21 @@ func (r Rights) voidsAnywhere(g *Grant) bool {
 // Voids reports whether a user's bans void a grant with that iat in a channel.
 func Voids(bans []*wire.Ban, channel string, issuedMs int64) bool {
 	return slices.ContainsFunc(bans, func(ban *wire.Ban) bool {
-		return (ban.Channel == "" || ban.Channel == channel) && issuedMs <= ban.ThroughMs
+		return (ban.Channel == "" || ban.Channel == channel) && Reaches(ban, issuedMs)
 	})
+}
+
+// Reaches reports whether a ban is of the grants with that iat.
+func Reaches(ban *wire.Ban, issuedMs int64) bool {
+	return issuedMs == ban.ThroughMs || issuedMs < ban.ThroughMs && !ban.Exact
+}
+
+// DatesMs returns the iat of each grant.
+func (r Rights) DatesMs() (issuedMs []int64) {
+	for _, g := range r.grants {
+		issuedMs = append(issuedMs, g.Issued().UnixMilli())
+	}
+	return issuedMs
 }
 
 // IssuedMs returns the latest iat among the grants.
@@ -100,7 +128,7 @@ func (r Rights) IssuedMs() (issuedMs int64) {
 // Warrant names the latest current grant that allows a post, or a moderator's deletion. It is nil without one.
 func (r Rights) Warrant(channel string, moderates bool, nowMs int64, mapVersion uint64) (warrant *wire.Warrant) {
 	for _, g := range r.grants {
-		allows := moderates && g.MayModerate(channel) || !moderates && g.MayPost(channel)
+		allows := (moderates && g.MayModerate(channel) || !moderates && g.MayPost(channel)) && !r.voids(g, channel)
 		if issuedMs := g.IssuedAt.UnixMilli(); allows && g.ExpiresAt.UnixMilli() > nowMs && issuedMs >= warrant.GetIssuedMs() {
 			warrant = &wire.Warrant{IssuedMs: issuedMs, Issuer: g.signer.Signer(), MapVersion: mapVersion}
 		}

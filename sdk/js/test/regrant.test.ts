@@ -6,11 +6,12 @@ import { listen } from "./support/talk.js";
 /** A phone whose backend signs the same grant throughout a second, which is void if a ban fell in that second. */
 async function phone(model: Model) {
   const second = () => Math.floor(model.networkMs / 1000);
-  const backend = { voidThrough: -1, signedIn: -1, token: "", stuck: false, unique: false };
+  const backend = { voidThrough: -1, signedIn: -1, token: "", stuck: false, unique: false, secondsBehind: 0 };
   function grant() {
-    if (backend.unique) backend.token = model.grant();
-    if (!backend.stuck && backend.signedIn !== second()) [backend.signedIn, backend.token] = [second(), model.grant()];
-    if (backend.signedIn <= backend.voidThrough) model.ban();
+    const date = backend.stuck ? backend.signedIn : second() - backend.secondsBehind;
+    if (backend.unique || backend.signedIn !== date)
+      [backend.signedIn, backend.token] = [date, model.grant(3600, date)];
+    if (backend.signedIn <= backend.voidThrough) model.ban(backend.voidThrough * 1000);
     return backend.token;
   }
   const client = await model.client("phone", { grant });
@@ -55,18 +56,36 @@ test("a backend whose grants all differ, and are all void, has said no", () =>
   Model.play({ rttMs: 20 }, async (model) => {
     const { backend, client, banEarlyInASecond } = await phone(model);
     await banEarlyInASecond();
-    Object.assign(backend, { unique: true, voidThrough: Infinity });
+    Object.assign(backend, { unique: true, stuck: true });
     const post = await client.send("club", "banned");
     await sleep(5000);
     expect(post).toMatchObject({ state: "failed", error: { code: "denied" } });
   }));
 
-test("expected to fail, see journal/bugs/last-ts-repeated-revoke-drops-posts.md: revocations in a row cost posts", () =>
+test("revocations in a row cost no post and no subscription", () =>
   Model.play({ rttMs: 20 }, async (model) => {
-    const { backend, client, banEarlyInASecond } = await phone(model);
-    await banEarlyInASecond();
-    backend.voidThrough += 3;
-    const post = await client.send("club", "between revocations");
+    const { backend, client, heard } = await phone(model);
+    const posts = [];
+    for (let i = 0; i < 12; i++) {
+      backend.voidThrough = Math.floor(model.networkMs / 1000);
+      model.ban();
+      posts.push(await client.send("club", `after revocation ${i}`));
+      await sleep(500 + 100 * i);
+    }
     await until(() => client.outbox.length === 0);
-    expect(post.state, "the bug has not shown").toBe("failed");
+    expect(posts.filter(({ state }) => state === "failed")).toEqual([]);
+    await until(() => heard.texts.length === posts.length);
   }));
+
+test.each([3, 60])("a post waits for a backend whose clock is %d s behind the revocation", (secondsBehind) =>
+  Model.play({ rttMs: 20 }, async (model) => {
+    const { backend, client, heard, banEarlyInASecond } = await phone(model);
+    backend.secondsBehind = secondsBehind;
+    await client.refreshGrant();
+    await banEarlyInASecond();
+    const post = await client.send("club", "in the end");
+    await sleep(secondsBehind * 1000 + 5000);
+    expect(post.state).toBe("saved");
+    expect(heard.texts).toEqual(["in the end"]);
+  }),
+);

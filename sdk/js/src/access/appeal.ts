@@ -8,7 +8,7 @@ export type Review = (problem: Problem) => Problem;
 /**
  * A denial says only that the bridge had no grant for it. It is final once the backend has had its say:
  * the request must have left under a grant that was asked for after the app made it, or after its last success,
- * and that grant must not have run out, or have been asked for on the heels of a revocation that voids it.
+ * and that grant must not have run out, or be void only because it was asked for too soon after a revocation.
  */
 export class Appeal {
   /** Only a later call of the backend settles it. Unset from a success until the next denial. */

@@ -13,10 +13,12 @@ const HUNG_MS = 1000;
 const LONGEST_GAP_MS = 20_000;
 /** A grant counts as over this much early, so that its end is never taken for a lack of rights. */
 const MARGIN_MS = 500;
-/** How long a revocation may void new grants too: the rest of its second, and one for clocks that differ. */
-const VOID_MS = 2000;
-/** More grants than a request's denial can lag behind. */
-const REMEMBERED_TAGS = 16;
+/** Long enough for a backend that dates its grants by a clock to give a later `iat`. */
+const DATE_STEP_MS = 1100;
+/** Bridges let a clock be five minutes ahead. One that is further behind a revocation than twice that is not waited for. */
+const FURTHEST_BEHIND_MS = 600_000;
+/** More revocations than a request's denial can lag behind. */
+const REMEMBERED_REVOCATIONS = 16;
 
 /** What a Hello has room for. */
 const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
@@ -24,6 +26,7 @@ const MAX_GRANT_BYTES = MAX_FRAME_BYTES - 4096;
 /** Its times are network time. */
 export interface Grant {
   readonly token: string;
+  readonly issuedMs: number;
   readonly renewAtMs: number;
   readonly expiresMs: number;
 }
@@ -38,11 +41,25 @@ export interface Ban {
   readonly afterCall: number;
 }
 
-/** When the call that brought a grant began, and when the backend first gave that grant. */
+/** One of the backend's answers. */
 interface Answer {
-  readonly token: string;
-  readonly askedAt: number;
+  readonly call: number;
+  /** The grant's `iat`, and when the backend first gave that date. */
+  readonly issuedMs: number;
   readonly firstAt: number;
+  /** The date has stood still for longer than a clock's would. */
+  readonly still: boolean;
+}
+
+/** The dates of the grants that a revocation voids, and the calls that had begun when a bridge told of it. */
+interface Revocation {
+  readonly throughMs: number;
+  readonly exact: boolean;
+  readonly afterCall: number;
+}
+
+function reaches({ throughMs, exact }: Revocation, issuedMs: number): boolean {
+  return exact ? issuedMs === throughMs : issuedMs <= throughMs;
 }
 
 function parse(answer: string): Grant {
@@ -53,7 +70,7 @@ function parse(answer: string): Grant {
   }
   const { iat, exp } = decodeJwt(token);
   if (iat === undefined || exp === undefined) throw new Error("the grant lacks an iat or exp claim");
-  return { token, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
+  return { token, issuedMs: Math.floor(iat) * 1000, renewAtMs: ((iat + exp) / 2) * 1000, expiresMs: exp * 1000 };
 }
 
 /** Keeps a current grant, renewing it halfway through its life. */
@@ -69,12 +86,7 @@ export class Grants {
   private endedAt = 0;
   answer?: Answer;
   ban?: Ban;
-  /** When the client heard of the revocation that has voided each grant since. */
-  private revokedAt = Infinity;
-  /** The last call that had begun by then. A later one that brings only another void grant is the backend's no. */
-  private revokedAfter = 0;
-  /** The ends of the latest grants that bridges have called revoked. */
-  private revokedTags: string[] = [];
+  private revocations: Revocation[] = [];
   /** A denial waits for a grant from a later call than this. */
   private demandedAfter = -1;
   /** While the latest call is open. */
@@ -98,9 +110,15 @@ export class Grants {
   /** Starts a renewal if one is due. */
   tick(now: number): void {
     const free = !this.waiting || (this.hurried && now - this.waiting.since > HUNG_MS);
+    if (this.due && free && now >= this.nextCallAt()) void this.fetch();
+  }
+
+  private nextCallAt(): number {
+    const { answer } = this;
+    const soonest = this.endedAt + LEAST_GAP_MS;
+    if (answer?.call === this.ended && this.premature(answer)) return Math.max(soonest, answer.firstAt + DATE_STEP_MS);
     // A banned user's backend may fail for good, and a post must not wait out the backoff for its denial.
-    const pressed = this.ban && this.calls <= this.demandedAfter;
-    if (this.due && free && now >= (pressed ? this.endedAt + LEAST_GAP_MS : this.backoff.notBefore)) void this.fetch();
+    return this.ban && this.calls <= this.demandedAfter ? soonest : this.backoff.notBefore;
   }
 
   /** By this device's clock, which may be wrong. So it is a reason to wait or to ask again, never to give a grant up. */
@@ -109,12 +127,15 @@ export class Grants {
   }
 
   /**
-   * Whether a revoked grant was asked for so soon that a willing backend could give no better.
-   * One that has repeated a grant for that long is not dating them by its clock.
+   * Whether a grant is void only because it was asked for too soon. A backend that goes on granting gives void grants
+   * too, until its clock has passed the revocation. Only one whose date stands still after the news has said no.
    */
   premature(answer: Answer | undefined): boolean {
-    if (!answer || !this.revokedTags.some((tag) => answer.token.endsWith(tag))) return false;
-    return answer.askedAt < Math.min(this.revokedAt, answer.firstAt) + VOID_MS;
+    if (!answer) return false;
+    return this.revocations.some((revocation) => {
+      const catchingUp = !answer.still && revocation.throughMs - answer.issuedMs <= FURTHEST_BEHIND_MS;
+      return reaches(revocation, answer.issuedMs) && (catchingUp || answer.call <= revocation.afterCall);
+    });
   }
 
   /** The grant for a new link. It may seem over, and the bridge decides. */
@@ -143,25 +164,28 @@ export class Grants {
   }
 
   /** A bridge does not honour a grant, named by its end. Returns whether that is the current one. */
-  reject({ grant: tag, revoked, partly, withdrawn, problem }: Rejected): boolean {
-    if (revoked && !this.revokedTags.includes(tag)) {
-      this.revokedTags = [tag, ...this.revokedTags].slice(0, REMEMBERED_TAGS);
-    }
+  reject({ grant: tag, revoked, partly, ban, problem }: Rejected): boolean {
+    const revocation = ban && this.remember(Number(ban.throughMs), ban.exact);
     if (!this.current?.token.endsWith(tag)) return false;
     this.rejected = this.current;
     if (revoked && (!this.ban || (!this.ban.whole && !partly))) {
-      if (withdrawn || this.revokedAt === Infinity)
-        [this.revokedAt, this.revokedAfter] = [performance.now(), this.calls];
-      const afterCall = this.ban ? this.calls : this.revokedAfter;
+      const afterCall = revocation?.afterCall ?? this.calls;
       this.ban = { token: this.current.token, whole: !partly, detail: problem?.detail ?? "", afterCall };
     }
     return true;
   }
 
+  private remember(throughMs: number, exact: boolean): Revocation {
+    const known = this.revocations.find((other) => other.throughMs === throughMs && other.exact === exact);
+    if (known) return known;
+    const revocation = { throughMs, exact, afterCall: this.calls };
+    this.revocations = [revocation, ...this.revocations].slice(0, REMEMBERED_REVOCATIONS);
+    return revocation;
+  }
+
   /** A bridge has taken the grant. */
   forgetFailures(): void {
     this.rejected = undefined;
-    if (!this.ban) this.revokedAt = Infinity;
     this.backoff.reset();
   }
 
@@ -206,9 +230,9 @@ export class Grants {
     if (call < this.answered) return;
     const last = this.current;
     this.answered = call;
-    const repeated = grant.token === this.answer?.token ? this.answer : undefined;
-    this.answer = { token: grant.token, askedAt, firstAt: repeated?.firstAt ?? performance.now() };
-    if (!repeated && !this.ban) this.revokedAt = Infinity;
+    const { issuedMs } = grant;
+    const firstAt = this.answer?.issuedMs === issuedMs ? this.answer.firstAt : performance.now();
+    this.answer = { call, issuedMs, firstAt, still: askedAt >= firstAt + DATE_STEP_MS };
     if (grant.token !== this.ban?.token) this.ban = undefined;
     if (grant.token !== last?.token) {
       this.current = grant;

@@ -43,6 +43,8 @@ export class Model implements Stage {
   revokedThrough = 0;
   /** The grants up to this number have been revoked in all channels. */
   bannedThrough = 0;
+  /** The date through which bridges say that they are. */
+  bannedThroughMs = 0;
   /** Bridges of release 0.3.0 do not say what a silent home had committed. */
   tellsCommitted = true;
   /** How fast new links bring what a client is sent, and take what it sends. */
@@ -77,8 +79,7 @@ export class Model implements Stage {
     return Date.now() - this.clockErrorMs;
   }
 
-  grant(seconds = 3600): string {
-    const iat = Math.floor(this.networkMs / 1000);
+  grant(seconds = 3600, iat = Math.floor(this.networkMs / 1000)): string {
     return jwt({ sub: "user", iat, exp: iat + seconds, jti: Math.random(), number: ++this.grants });
   }
 
@@ -111,8 +112,8 @@ export class Model implements Stage {
   }
 
   /** Revokes every grant so far. */
-  ban(): void {
-    this.bannedThrough = this.grants;
+  ban(throughMs = this.networkMs): void {
+    [this.bannedThrough, this.bannedThroughMs] = [this.grants, Math.floor(throughMs / 1000) * 1000];
     for (const session of this.sessions) if (session.open) session.shutOut();
   }
 

@@ -76,7 +76,8 @@ export class Session implements FarEnd {
   }
 
   shutOut(): void {
-    this.socket.give({ case: "rejected", value: { grant: this.token.slice(-16), revoked: true, problem: REVOKED } });
+    const [grant, ban] = [this.token.slice(-16), { throughMs: BigInt(this.model.bannedThroughMs) }];
+    this.socket.give({ case: "rejected", value: { grant, revoked: true, ban, problem: REVOKED } });
     this.socket.give({ case: "goodbye", value: { ...REVOKED, unpassedFrom: this.passed + 1n } });
     this.hangUp();
   }
