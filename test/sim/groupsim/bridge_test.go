@@ -209,6 +209,8 @@ func (b *bridge) Applied(job replica.Apply, changes *apply.Changes) {
 func (b *bridge) Rebuilt(rebuild *replica.Rebuild, before, after seat.Image) {
 	if !rebuild.Found && rebuild.Manifest != nil {
 		b.checkPrefix(before, after)
+	} else if rebuild.Found {
+		b.checkStillDeleted(b, after, b.gathered[b.number])
 	}
 	if after.Hard.BaseTerm > after.Hard.Term {
 		broken("%v has a log of term %d, and is in term %d", b, after.Hard.BaseTerm, after.Hard.Term)

@@ -227,6 +227,14 @@ func (w *world) checkHistory(b *bridge) {
 		messages := b.disk.Now().Messages[name]
 		for i, m := range messages {
 			w.checkMessage(channel, m)
+			switch {
+			case m.ID().Seq() != uint64(i+1) || i > 0 && m.ID().Stamp() <= messages[i-1].ID().Stamp():
+				broken("message %d of channel %d has the ID %v", i+1, channel, m.ID())
+			case b.disk.Now().Gaps.Cover(m.ID().Stamp(), m.ID().Stamp()):
+				broken("%v takes send %s for lost, since it was stamped in a gap", b, m.Key())
+			case !m.Deletes().IsZero():
+				continue
+			}
 			s := w.sendOf(m.Record)
 			switch {
 			case !found[s].IsZero():
@@ -235,10 +243,6 @@ func (w *world) checkHistory(b *bridge) {
 				broken("send %s was saved, though every attempt was refused", s.key)
 			case s.behind != nil && found[s.behind].IsZero():
 				broken("send %s was saved before the one that it was behind", s.key)
-			case m.ID().Seq() != uint64(i+1) || i > 0 && m.ID().Stamp() <= messages[i-1].ID().Stamp():
-				broken("message %d of channel %d has the ID %v", i+1, channel, m.ID())
-			case b.disk.Now().Gaps.Cover(m.ID().Stamp(), m.ID().Stamp()):
-				broken("%v takes send %s for lost, since it was stamped in a gap", b, s.key)
 			}
 			found[s] = m.ID()
 		}
@@ -266,7 +270,7 @@ func (w *world) checkCopies() {
 		check(err)
 		for _, added := range changes.Runs {
 			for seq := added.Run.After() + 1; seq <= added.Run.Through(); seq++ {
-				if s := w.sendOf(added.Run.Record(seq)); len(s.open) == 0 {
+				if s := w.sendOf(added.Run.Record(seq)); len(s.open) == 0 && added.Run.Record(seq).Deletes().IsZero() {
 					broken("a copy of a disk would save send %s, though every attempt was refused", s.key)
 				}
 			}

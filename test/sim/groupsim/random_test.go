@@ -105,6 +105,9 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 		s.every(pick(w, 30*ms, 300*ms), s.post)
 		s.every(100*ms, func() { pick(w, w.bridges[:]...).read(func() {}); pick(w, w.seated()...).read(func() {}) })
 		s.every(pick(w, 500*ms, 2*time.Second), func() { pick(w, faults...)() })
+		if seed%2 == 0 {
+			deleting(s)
+		}
 		for _, extra := range extras {
 			extra(s)
 		}
@@ -285,11 +288,13 @@ func (s *storm) replaceTooEarly() {
 }
 
 // force begins a new epoch from one seat, perhaps with new bridges in the other two.
-func (s *storm) force() {
+func (s *storm) force() { s.forceFrom(func() int { return s.rand.IntN(3) }) }
+
+func (s *storm) forceFrom(choose func() (seat int)) {
 	if !s.sound() || s.undo != nil {
 		return
 	}
-	survivor := s.rand.IntN(3)
+	survivor := choose()
 	s.carryOver(s.seated()[survivor])
 	s.publish(func(l *replica.Layout) {
 		l.Epoch, l.Survivor, l.Empty = l.Epoch+1, survivor, true

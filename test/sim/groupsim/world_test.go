@@ -50,6 +50,7 @@ type world struct {
 	snapshots  int
 	story      []string
 	checker
+	deletionChecker
 }
 
 func newWorld(seed uint64, conditions weather) *world {
@@ -205,6 +206,7 @@ func (w *world) heal() {
 		w.confirm(b)
 		w.checkHistory(b)
 	}
+	w.checkDeletions()
 	w.askAboutDoubts()
 	w.checkCopies()
 }

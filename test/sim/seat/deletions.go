@@ -3,8 +3,10 @@ package seat
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // Tombstones returns those under a send key.
@@ -58,4 +60,51 @@ func (im Image) DeletedBefore(shard, epoch uint32) []apply.Tombstone {
 	}
 	rest := im.Entries[im.Progress.Index-im.Hard.BaseIndex:]
 	return im.withChanges(must(apply.Entries(im, shard, im.Hard.Epoch, im.Progress, rest))).Deleted
+}
+
+// Merge adds tombstones to the disk's set, with a sync if any is new.
+func (d *Disk) Merge(all []apply.Tombstone) {
+	if merged := d.Now().withTombstones(all...); len(merged.Deleted) > len(d.Now().Deleted) {
+		d.put(merged)
+		d.sync(len(d.Images) - 1)
+	}
+}
+
+// Gatherer is a Machine in whose simulation messages are deleted.
+type Gatherer interface {
+	// GatherDeletions merges the other bridges' sets into the disk's, and then calls done in an event of the process.
+	GatherDeletions(done func())
+}
+
+func (p *Process) gatherDeletions() {
+	gatherer, deletes := p.machine.(Gatherer)
+	switch done := p.Core.WantedDeletions(); {
+	case done == nil || p.gathering:
+	case !deletes:
+		done()
+	default:
+		p.gathering = true
+		gatherer.GatherDeletions(func() {
+			p.gathering = false
+			done()
+		})
+	}
+}
+
+// Redelete has a leader attempt the deletions that its copy owes its set. It is for an event.
+func (p *Process) Redelete() {
+	if !p.Core.Leads() {
+		return
+	}
+	p.Read(func() {
+		im, epoch := p.disk.Now(), p.Core.Status().Epoch
+		judge := apply.Judge{Find: im.Find, Tombstones: im.Tombstones, Cutoff: chain.Stamp(im.Progress.Cutoff), Epoch: epoch}
+		for _, t := range im.Deleted {
+			if owed := must(judge.Owed(t)); owed != nil {
+				now, _ := p.machine.Clocks()
+				owed.ExpiresMs = p.Core.Now().UnixMilli() + apply.MaxLifetime.Milliseconds()/3
+				p.Desk.Offer(now, admit.Request{Send: &wire.Send{Content: owed, Epoch: epoch}, Arrived: now, Done: func(*wire.Ack) {}})
+			}
+		}
+	})
 }

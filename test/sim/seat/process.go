@@ -65,8 +65,8 @@ type Process struct {
 	applies []replica.Apply
 	reads   []read
 	// staged are the snapshots that have arrived.
-	staged            []Image
-	writing, applying bool
+	staged                       []Image
+	writing, applying, gathering bool
 }
 
 type read struct {
@@ -109,10 +109,7 @@ func (p *Process) Turn(event func()) []replica.Loss {
 		p.Core.SetOrder(replica.Order{Epoch: p.Core.Status().Epoch, LogEnd: p.Core.LogEnd()})
 	}
 	event()
-	if done := p.Core.WantedDeletions(); done != nil {
-		// No simulated sender deletes.
-		done()
-	}
+	p.gatherDeletions()
 	if must(p.Desk.Serve(now)) {
 		p.machine.Soon(0, func() {})
 	}
@@ -204,7 +201,7 @@ func (p *Process) write() {
 	written := len(p.disk.Images) - 1
 	p.machine.Soon(p.machine.TimeFor(Syncing), func() {
 		if sync {
-			p.disk.sync(written)
+			p.disk.sync(max(written, p.disk.Synced))
 		}
 		p.writes, p.writing = p.writes[count:], false
 		for range count {
