@@ -42,6 +42,9 @@ type Message struct {
 	Payload []byte
 	// Deleted is set on a message that has been deleted. It keeps its place, and has no payload.
 	Deleted bool
+	// Lost is set, with Deleted, on a message whose last copy damage has destroyed. It keeps its Seq, has no
+	// user or key, and may have another ID and time than it had.
+	Lost bool
 	// Deletes is set if this is no post, but the deletion by User of the earlier message with that ID.
 	// Drop any copy of that one.
 	Deletes ID
@@ -51,7 +54,8 @@ func messageOf(channel string, record chain.Record) Message {
 	id := record.ID()
 	m := Message{
 		ID: id, Channel: channel, Seq: id.Seq(), Time: id.Time(), Sender: record.Sender(),
-		User: string(record.User()), Key: string(record.Key()), Deleted: record.Erased(), Deletes: record.Deletes(),
+		User: string(record.User()), Key: string(record.Key()),
+		Deleted: record.Erased() || record.Lost(), Lost: record.Lost(), Deletes: record.Deletes(),
 	}
 	if m.Deletes.IsZero() {
 		m.Payload = record.Payload()

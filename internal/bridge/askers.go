@@ -1,15 +1,18 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
+	"github.com/shardline/shardline/internal/home/admit"
 	"github.com/shardline/shardline/internal/home/group"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
@@ -100,7 +103,8 @@ func (a *asker) receive(id wire.LinkID, frame *wire.Frame) error {
 func (a *asker) take(from wire.LinkID, send *wire.Send) {
 	shard := a.netmap.Load().Home(send.Content.Channel)
 	leader := a.host.Leader(shard)
-	if send.Via != 0 || leader == a.name {
+	// This release has dropped any field that it does not know, so it must not pass such an attempt on.
+	if send.Via != 0 || leader == a.name || !feature.Allows(feature.Level, send.Content) {
 		a.save(shard, send)
 		return
 	}
@@ -126,7 +130,7 @@ func (a *asker) save(shard uint32, send *wire.Send) {
 		}
 		a.Send(answer)
 	}
-	if problem := a.checkWarrant(send, a.netmap.Load()); problem != nil {
+	if problem := cmp.Or(admit.CheckLevel(feature.Level, send.Content), a.checkWarrant(send, a.netmap.Load())); problem != nil {
 		done(&wire.Ack{Problem: problem})
 		return
 	}

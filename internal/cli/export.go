@@ -23,6 +23,7 @@ type export struct {
 	bar      progressBar
 	reported time.Time
 	written  uint64
+	lost     uint64
 	// stalls end the export unless their shards resume.
 	stalls map[int]*time.Timer
 	fail   context.CancelCauseFunc
@@ -47,9 +48,15 @@ func (e *export) run(ctx context.Context, tail *shardline.Tail, user string) err
 	defer e.bar.hide()
 	var line []byte
 	for event, err := range tail.Events(ctx) {
+		if event.Message.Lost {
+			e.lost++
+		}
 		switch {
 		case err != nil:
 		case event.Kind == shardline.EventCaughtUp:
+			if e.lost > 0 {
+				e.note("%d messages, of unknown users, were lost to damage", e.lost)
+			}
 			_ = json.NewEncoder(e.out).Encode(struct {
 				End      bool   `json:"end"`
 				Messages uint64 `json:"messages"`

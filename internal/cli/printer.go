@@ -50,6 +50,8 @@ func (p printer) message(line []byte) error {
 			user = value.Str
 		case "deleted":
 			mark = "[deleted]"
+		case "lost":
+			mark = "[lost]"
 		case "deletes":
 			mark = "[deletes " + value.Str + "]"
 		}

@@ -29,6 +29,7 @@ type Message struct {
 	Base64 []byte  `json:"base64,omitempty"`
 	// With either of these there is no payload. See shardline.Message.
 	Deleted bool         `json:"deleted,omitempty"`
+	Lost    bool         `json:"lost,omitempty"`
 	Deletes shardline.ID `json:"deletes,omitzero"`
 }
 

@@ -26,6 +26,8 @@ func AppendMessage(dst []byte, m shardline.Message) []byte {
 	dst = appendString(append(dst, `","user":`...), []byte(m.User))
 	dst = appendString(append(dst, `,"key":`...), []byte(m.Key))
 	switch {
+	case m.Lost:
+		return append(dst, `,"deleted":true,"lost":true}`+"\n"...)
 	case m.Deleted:
 		return append(dst, `,"deleted":true}`+"\n"...)
 	case !m.Deletes.IsZero():

@@ -91,6 +91,9 @@ func (d *Desk) take(t *ticket, judge apply.Judge) (*flight, error) {
 		return nil, err
 	}
 	if !outcome.Decided() {
+		outcome.Problem = CheckLevel(d.log.Progress().Level, send)
+	}
+	if !outcome.Decided() {
 		outcome = d.boots.overtaken(send, judge.Now)
 	}
 	if !outcome.Decided() {

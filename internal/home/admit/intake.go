@@ -76,6 +76,8 @@ func CheckSend(send *wire.Content) *wire.Problem {
 	switch {
 	case err != nil:
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	case feature.Of(send.Kind).Right == feature.Nobody:
+		return wire.Problemf(wire.Code_CODE_INVALID, "a record of kind %d cannot be sent", send.Kind)
 	case len(send.Payload) > chain.MaxPayloadBytes:
 		return wire.Problemf(wire.Code_CODE_INVALID, "%v", chain.ErrPayloadTooLarge)
 	case len(send.Salt) != chain.SaltBytes || send.Behind != nil && len(send.Behind.Salt) != chain.SaltBytes:

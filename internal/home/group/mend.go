@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -23,9 +24,12 @@ const (
 	mendWait = 3 * time.Second
 	// mendRest follows a failure, at random up to twice that, so that two damaged seats can help each other.
 	mendRest = 2 * time.Second
+	// cutAfter is how long a table that nobody mends may hold up the compactions of all shards.
+	cutAfter = 10 * time.Second
 )
 
 func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan struct{}) {
+	lastFree := time.Now()
 	for pause := mendInterval; rest(ctx, pause); {
 		rots, err := s.Rots()
 		for _, rot := range rots {
@@ -44,6 +48,11 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 				signal(mended)
 			}
 		}
+		if !s.HoldsUpCompactions() {
+			lastFree = time.Now()
+		} else if time.Since(lastFree) > cutAfter {
+			err = errors.Join(err, h.cutOut(ctx, s))
+		}
 		switch pause = mendInterval; {
 		case errors.Is(err, store.ErrDamaged):
 			h.fail(err)
@@ -53,6 +62,18 @@ func (h *Host) keepMending(ctx context.Context, s *store.Store, mended chan stru
 			pause = mendRest + rand.N(mendRest)
 		}
 	}
+}
+
+func (h *Host) cutOut(ctx context.Context, s *store.Store) error {
+	rots, err := s.Rots()
+	for _, rot := range slices.DeleteFunc(rots, store.Rot.HasTombstones) {
+		aside, failure := s.CutOut(ctx, h.netmap.Load(), rot)
+		if failure == nil && aside != "" {
+			h.config.Logger.Warn("cut out a damaged table that no seat has mended yet", "shard", rot.Shard, "kept_in", aside)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
 }
 
 // mend asks the other seats in turn. It returns ErrDamaged if none will ever do.

@@ -4,14 +4,23 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
-
-	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// These are expected to fail. Each excuses only the loss of messages that the damage has not touched.
-
-const onlyCopyEntry = "journal/bugs/late-force-bad-block-takes-whole-shard.md"
+// wantLostAround checks that a channel lacks only the block with a seq, and takes the lost records' IDs for its own.
+func (c stalled) wantLostAround(channel string, seq uint64) {
+	c.t.Helper()
+	var lost []uint64
+	for i, record := range c.history(c.survivor, channel) {
+		if record.Lost() {
+			lost, c.ids[channel][i] = append(lost, record.ID().Seq()), record.ID()
+		}
+	}
+	if !slices.Contains(lost, seq) || len(lost) > 3 {
+		c.t.Fatalf("a block of three messages with seq %d has cost %v", seq, lost)
+	}
+}
 
 func TestABadBlockInAnOnlyCopyCostsNoMessageBeforeIt(t *testing.T) {
 	t.Parallel()
@@ -20,13 +29,8 @@ func TestABadBlockInAnOnlyCopyCostsNoMessageBeforeIt(t *testing.T) {
 	c.loseOtherDisks()
 	c.force(c.survivor, true)
 	c.start(c.nodes...)
-	c.wantHistory("cats", c.ids["cats"], c.survivor)
-	// A block has three or four messages.
-	span := c.locate(c.survivor, &wire.Query{Channel: "bees", BeforeSeq: 4})
-	if span.ExpiredThrough == 0 {
-		t.Fatal("the bug of " + onlyCopyEntry + " has not shown")
-	}
-	t.Skipf("expected to fail, see %s: a block with seq 9 has cost seqs 1 to %d", onlyCopyEntry, span.ExpiredThrough)
+	c.wantLostAround("bees", 9)
+	c.wantAll(c.nodes...)
 }
 
 func TestABadBlockInAnOnlyCopysLogCostsNoAppliedMessage(t *testing.T) {
@@ -41,12 +45,12 @@ func TestABadBlockInAnOnlyCopysLogCostsNoAppliedMessage(t *testing.T) {
 		}
 	}
 	c.loseOtherDisks()
-	c.force(c.survivor, true)
+	c.force(c.survivor, false)
 	c.start(c.nodes...)
-	if copies, _ := c.survivor.host.Load().Copies(); copies[0].Index > 0 {
-		c.wantAll(c.nodes...)
-		t.Fatal("the bug of " + onlyCopyEntry + " has not shown")
-	}
 	c.awaitWaiting(c.survivor, "a seat's data was damaged")
-	t.Skipf("expected to fail, see %s: all the messages are in damaged-1 alone", onlyCopyEntry)
+	c.force(c.survivor, true)
+	c.wantAll(c.nodes...)
+	if id := c.save("bees", "5", textOf("bees", 5)); id != c.ids["bees"][4] {
+		t.Errorf("a repeat got seq %d", id.Seq())
+	}
 }

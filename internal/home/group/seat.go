@@ -226,6 +226,7 @@ func (s *seat) loop() {
 		s.perform(s.core.Take())
 		s.queueCheck()
 		s.followSpare()
+		s.followRecovery()
 		s.gatherDeletions()
 		s.show()
 		s.release(now)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica"
@@ -27,7 +26,8 @@ type check struct {
 	epoch  uint32
 	ctx    context.Context
 	cancel context.CancelFunc
-	queued bool
+	// queued and recovers belong to the loop.
+	queued, recovers bool
 }
 
 // followForce belongs to the loop. It holds the core back from the moment that it knows of a force.
@@ -96,6 +96,9 @@ func (c *check) run() error {
 // salvage replaces damaged tables. Those of records come first, since their audit expects the send keys.
 func (c *check) salvage(rots []store.Rot) error {
 	holes, err := c.disk.Holes(c.ctx, rots)
+	if err == nil {
+		holes, err = c.disk.FillFromAsides(c.ctx, c.host.netmap.Load(), holes)
+	}
 	for pause := mendInterval; err == nil && len(holes) > 0; pause = min(2*pause, mendRest) {
 		if holes, err = c.fill(holes); err == nil && len(holes) > 0 && !rest(c.ctx, pause) {
 			return c.ctx.Err()
@@ -126,14 +129,14 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 		c.withhold(waitingForCopies)
 		return holes, nil
 	}
-	forfeit, err := c.disk.ForfeitOf(holes)
-	if err != nil {
-		return nil, err
+	messages := uint64(0)
+	for _, hole := range holes {
+		first, last := hole.Seqs()
+		messages += last + 1 - first
 	}
-	channels := slices.Sorted(maps.Keys(forfeit.Through))
 	reason := fmt.Sprintf("%sthe survivor's copy is damaged, and no other seat has that part, so restore a copy on another seat's bridge, "+
-		"or force the shard again with --empty to give up the oldest %d messages of %d channels, such as %q",
-		replica.WaitingForOperator, forfeit.Messages, len(channels), channels[0])
+		"or force the shard again with --empty to give up %d messages, the first of them in channel %q",
+		replica.WaitingForOperator, messages, holes[0].Channel())
 	m := c.host.netmap.Load()
 	if shard := m.Shards[c.shard]; !shard.Empty || shard.Epoch != c.epoch {
 		c.withhold(reason)
@@ -145,10 +148,9 @@ func (c *check) fill(holes []store.Hole) ([]store.Hole, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range channels {
-		c.logger.Error("giving up damaged messages that no seat has, and those before them", "channel", name, "through_seq", forfeit.Through[name].ID.Seq(), "kept_in", aside)
-	}
-	return nil, c.disk.GiveUp(forfeit)
+	c.logger.Warn("keeping the damaged copy", "in", aside)
+	c.logLost(holes)
+	return nil, c.disk.GiveUp(c.ctx, holes)
 }
 
 func (c *check) fetchFrom(other *netmap.Bridge) store.Fetch {

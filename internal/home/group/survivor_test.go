@@ -140,11 +140,8 @@ func TestALoneSurvivorGivesUpMessagesOnlyOnTheOperatorsWordAndReadersAreTold(t *
 	c.wantNothingSetAside(c.survivor)
 
 	c.force(c.survivor, true)
-	gone := c.locate(c.survivor, &wire.Query{Channel: "bees"}).ExpiredThrough
-	if gone < 5 || gone > 8 {
-		t.Fatalf("for a block with seq 5, the channel has lost %d messages", gone)
-	}
-	c.ids["bees"] = append(c.ids["bees"][gone:], c.save("bees", "13", nil))
+	c.wantLostAround("bees", 5)
+	c.ids["bees"] = append(c.ids["bees"], c.save("bees", "13", nil))
 	c.wantAll(c.nodes...)
 	if !slices.ContainsFunc(must(filepath.Glob(c.survivor.dir+"/damaged-1/*.sst")), func(name string) bool {
 		return bytes.Contains(must(os.ReadFile(name)), []byte("<bees 1>"))

@@ -68,3 +68,7 @@ func (e *election) endReign(reason Reason) {
 	}
 	e.reign = reign{}
 }
+
+// WaitingForRecovery is the reason while no seat holds anything, and one has set damaged data aside.
+const WaitingForRecovery = WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or force the shard " +
+	"with --empty from the bridge with the damaged-N, which recovers what it can and logs how that goes, or delete every damaged-N and restart those bridges"

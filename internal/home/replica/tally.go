@@ -93,7 +93,7 @@ func (rc *rollCall) obstacle(t tally) string {
 	case unfounded && rc.disk.tail.Index == 0 && (t.outdated || rc.copies.spare.Index > 0):
 		return WaitingForOperator + "force the shard from another survivor: this one holds nothing, and another seat does"
 	case t.blank && rc.disk.tail.Index == 0 && t.damaged:
-		return WaitingForOperator + "a seat's data was damaged and the shard would begin empty, so restore a copy, or delete every damaged-N and restart those bridges"
+		return WaitingForRecovery
 	case unfounded && rc.disk.tail.Index == 0 && !rc.members.layout.Empty:
 		// The messages may be in the backup of a former holder, where no seat can see them.
 		return WaitingForOperator + "the survivor holds nothing of this shard, so restore a copy there, or force the shard from a bridge that has one, or with --empty"

@@ -79,6 +79,9 @@ func (a *audit) follow(l leg) error {
 		}
 		for after = run.After(); after < run.Through(); after++ {
 			record := run.Record(after + 1)
+			if record.Lost() {
+				continue
+			}
 			a.owed = append(a.owed, owedKey{hashName(apply.NameOfRecord(l.name, record)), record.ID(), l.name})
 			delete(a.erased, Post{l.name, record.Deletes()})
 			if a.erased != nil && record.Erased() {

@@ -74,6 +74,11 @@ func (s *Store) draftBackup(draft string, finish []func(draft string) error) err
 	if err == nil {
 		err = s.checkCopy(copied)
 	}
+	for i := range s.parts {
+		if err == nil && len(s.parts[i].cutRanges()) > 0 {
+			err = fmt.Errorf("a table of shard %d is damaged, so try again once the bridge has mended it", i)
+		}
+	}
 	for _, step := range finish {
 		if err == nil {
 			err = step(draft)

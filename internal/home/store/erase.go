@@ -35,7 +35,7 @@ func (s *Shard) record(name string, id chain.ID) (chain.Record, chain.Hash, erro
 		return nil, chain.Hash{}, err
 	}
 	record, mark, err := decodeRecord(value)
-	if err != nil || mark.ID != id {
+	if err != nil || mark.ID != id || record.Lost() {
 		return nil, chain.Hash{}, s.store.events.check(err)
 	}
 	return record, mark.Hash, nil

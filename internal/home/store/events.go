@@ -25,6 +25,8 @@ type events struct {
 
 	// rotten has the file names of damaged tables that can be mended.
 	rotten sync.Map
+	// heldUp is set once a compaction has met one of those.
+	heldUp atomic.Bool
 	// excising is the range that a mending is cutting out, or nil.
 	excising    atomic.Pointer[Rot]
 	compactions *compactions
@@ -123,6 +125,9 @@ func (e *events) failedInBackground(err error) {
 		e.Fatalf("%v", err)
 	}
 	err = e.check(err)
+	if errors.Is(err, ErrRotten) {
+		e.heldUp.Store(true)
+	}
 	e.complaints.Do(func() { e.logger.Error("storage error", "error", err.Error()) })
 }
 

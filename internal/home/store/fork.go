@@ -8,19 +8,24 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// onChain takes a cursor among removed messages on trust, if its epoch is not too late for them, and
-// its time is neither in a gap nor past that epoch's end.
+// onChain takes a cursor among removed or lost messages on trust.
 func (f *finder) onChain(cursor *wire.Cursor) bool {
 	if cursor.Seq < f.gone.ID.Seq() {
-		first, last := chain.StampsIn(cursor.TimeMs)
-		end, had := f.view.endOf(cursor.Epoch)
-		return cursor.Epoch <= f.gone.ID.Epoch() && !f.gaps.Cover(first, last) && (!had || first <= end)
+		return f.mayPrecede(cursor, f.gone.ID)
 	}
 	if cursor.Seq > f.head.ID.Seq() {
 		return false
 	}
 	id := f.idAt(cursor.Seq)
-	return id.Epoch() == cursor.Epoch && (cursor.TimeMs == 0 || cursor.TimeMs == id.Stamp().UnixMilli())
+	return id.Epoch() == cursor.Epoch && (cursor.TimeMs == 0 || cursor.TimeMs == id.Stamp().UnixMilli()) ||
+		f.isLost(cursor.Seq) && cursor.TimeMs <= id.Stamp().UnixMilli()+1 && f.mayPrecede(cursor, id)
+}
+
+// mayPrecede reports whether a cursor's epoch is not too late for a record, and its time is neither in a gap nor past that epoch's end.
+func (f *finder) mayPrecede(cursor *wire.Cursor, id chain.ID) bool {
+	first, last := chain.StampsIn(cursor.TimeMs)
+	end, had := f.view.endOf(cursor.Epoch)
+	return cursor.Epoch <= id.Epoch() && !f.gaps.Cover(first, last) && (!had || first <= end)
 }
 
 // fork returns the last seq that the chain is known to share with a cursor that is off it. What has
@@ -43,7 +48,7 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 // lost reports whether a reader after an ID, which has some messages before it, may hold one that this
 // shard has lost, and where the chain then forked. The ID may be another channel's, or stand for a time.
 func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
-	if id.Seq() == 0 {
+	if id.Seq() == 0 || f.isLost(id.Seq()) && f.idAt(id.Seq()) == id {
 		return 0, false
 	}
 	if end, cut := f.cutBefore(id); cut {

@@ -37,7 +37,7 @@ func (s *Shard) tombstonesIn(channel string, run chain.Run) (all []apply.Tombsto
 	for seq := run.After() + 1; seq <= run.Through(); seq++ {
 		switch record := run.Record(seq); {
 		case record.Deletes().IsZero():
-		case record.Deletes().Seq() > run.After():
+		case record.Deletes().Seq() > run.After() && !run.Record(record.Deletes().Seq()).Lost():
 			all = append(all, apply.NewTombstone(channel, run.Record(record.Deletes().Seq()), record))
 		default:
 			one, err := s.tombstoneOf(channel, record)

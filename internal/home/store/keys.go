@@ -25,8 +25,10 @@ const (
 	kindLog       = 'l' // index (8) → term (8), data
 	kindRecord    = 'm' // period (4), name's length (1), name, seq (8) → chain hash (32), chain.Record
 	kindProgress  = 'p' // → savepb.Progress
+	kindCut       = 'q' // a Rot's lower key after its length (1), its upper key → nothing
 	kindUnproven  = 'u' // → 1
 	kindResidue   = 'x' // period (4), a random number (8) → nothing
+	kindNumber    = 'z' // only in a recovery's scratch database, and with no shard: a key → its write's number (8)
 
 	nameHashBytes = 16
 	periodBytes   = 4
@@ -42,6 +44,8 @@ const (
 type period uint32
 
 func periodOf(stamp chain.Stamp) period { return period(stamp >> (16 + 22)) }
+
+func (p period) start() chain.Stamp { return chain.Stamp(p) << (16 + 22) }
 
 func prefix(kind byte, shard uint32, room int) []byte {
 	return append(make([]byte, 0, prefixBytes+room), kind, byte(shard>>8), byte(shard))
@@ -237,6 +241,9 @@ func decodeChannel(data []byte) (c channel, err error) {
 }
 
 func decodeRecord(value []byte) (chain.Record, apply.Mark, error) {
+	if len(value) == len(gap) {
+		return nil, apply.Mark{}, errCutOut
+	}
 	record, err := chain.NextRecord(value[min(hashBytes, len(value)):])
 	if err != nil {
 		return nil, apply.Mark{}, damaged("%w", err)

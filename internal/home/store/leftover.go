@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +35,12 @@ func (s *Store) Discard(number uint32) error {
 // SetShardAside links the tables with a shard's messages into a folder of damaged data, and returns which.
 // Discard then takes nothing off the disk that the shard may need.
 func (s *Store) SetShardAside(m *netmap.Map, number uint32) (string, error) {
+	return s.linkAside(m, number, s.shard(number).linkTables)
+}
+
+func (s *Store) linkAside(m *netmap.Map, number uint32, link func(dir string) error) (string, error) {
+	s.linking.Lock()
+	defer s.linking.Unlock()
 	f := s.folder
 	aside := f.nextAside()
 	epoch, _, err := s.Holds(number)
@@ -43,7 +48,7 @@ func (s *Store) SetShardAside(m *netmap.Map, number uint32) (string, error) {
 		err = errors.Join(s.events.unlessDead(s.db.Flush), makeDurableDir(f.fs, aside))
 	}
 	if err == nil {
-		err = s.shard(number).linkTables(aside)
+		err = link(aside)
 	}
 	if err == nil && epoch == m.Shards[number].Epoch {
 		err = f.writeEpochs(aside, epochsNote(m))
@@ -61,21 +66,28 @@ func (s *Shard) linkTables(dir string) error {
 	if err = errors.Join(err, s.read(s.store.db, kindProgress, &progress)); err != nil {
 		return err
 	}
-	f, kinds, linked := s.store.folder, []byte{kindRecord}, map[string]bool{}
+	kinds := []byte{kindRecord}
 	// The log shares its tables with other shards, whose deletions would not reach them.
 	if held.Index > progress.Index {
 		kinds = append(kinds, kindLog)
 	}
+	var tables []pebble.SSTableInfo
 	for _, kind := range kinds {
-		levels, err := s.store.db.SSTables(pebble.WithKeyRangeFilter(s.bounds(kind)))
-		for _, table := range slices.Concat(levels...) {
-			if name := fileOf(table); err == nil && !linked[name] {
-				linked[name], err = true, vfs.LinkOrCopy(f.fs, f.fs.PathJoin(f.dir, databaseName, name), f.fs.PathJoin(dir, name))
-			}
-		}
+		some, err := s.store.tablesIn(s.bounds(kind))
 		if err != nil {
 			return err
 		}
+		tables = append(tables, some...)
 	}
-	return nil
+	return s.store.link(tables, dir)
+}
+
+func (s *Store) link(tables []pebble.SSTableInfo, dir string) (err error) {
+	f, linked := s.folder, map[string]bool{}
+	for _, table := range tables {
+		if name := fileOf(table); err == nil && !linked[name] {
+			linked[name], err = true, vfs.LinkOrCopy(f.fs, f.fs.PathJoin(f.dir, databaseName, name), f.fs.PathJoin(dir, name))
+		}
+	}
+	return err
 }

@@ -36,10 +36,14 @@ type Rot struct {
 
 // Rots lists what is waiting to be mended.
 func (s *Store) Rots() (rots []Rot, err error) {
+	var cuts []Rot
+	for i := range s.parts {
+		cuts = append(cuts, s.parts[i].cutRanges()...)
+	}
 	none := true
 	s.events.rotten.Range(func(_, _ any) bool { none = false; return false })
 	if none {
-		return nil, nil
+		return cuts, nil
 	}
 	tables, err := s.listTables()
 	for _, table := range tables {
@@ -47,7 +51,10 @@ func (s *Store) Rots() (rots []Rot, err error) {
 			rots = append(rots, rangeOf(table))
 		}
 	}
-	return rots, err
+	if len(rots) == 0 {
+		s.events.heldUp.Store(false)
+	}
+	return append(rots, cuts...), err
 }
 
 func rangeOf(table pebble.SSTableInfo) Rot {
@@ -122,6 +129,9 @@ func (s *Shard) Mend(ctx context.Context, rot Rot, fetch Fetch) error {
 	}
 	if err == nil {
 		err = s.replace(ctx, rot, fetch)
+	}
+	if err == nil {
+		err = s.forgetCuts(rot)
 	}
 	if err != nil || !rot.HasRecords() {
 		return err

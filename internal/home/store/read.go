@@ -154,8 +154,12 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 		if query.BeforeIsGuess {
 			bound = chain.NewID(surelyCommitted(f.gaps, bound.Stamp()), 0, 0, 0)
 		}
+		end := f.upTo(bound, false)
+		if query.Limit == nil || query.GetLimit() > 0 {
+			end = f.withLost(end, bound)
+		}
 		// Where removed messages may have come before the bound, the range keeps them, to say so.
-		through, endsAmongRemoved = min(through, max(f.upTo(bound, false), gone)), bound.Compare(lastGone) <= 0
+		through, endsAmongRemoved = min(through, max(end, gone)), bound.Compare(lastGone) <= 0
 	}
 	if query.BeforeSeq > 0 {
 		through = min(through, query.BeforeSeq-1)
@@ -180,6 +184,14 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 		span.After.Epoch = lastGone.Epoch()
 	}
 	return span
+}
+
+// withLost moves a range's end past the lost records that follow it, since their messages may have come before the bound.
+func (f *finder) withLost(end uint64, bound chain.ID) uint64 {
+	for f.isLost(end+1) && f.idAt(end+1) != bound {
+		end++
+	}
+	return end
 }
 
 // surelyCommitted moves a guess at the committed time back past each change of term that it may lie in.
@@ -237,9 +249,26 @@ func (f *finder) idAt(seq uint64) chain.ID {
 	if i := slices.IndexFunc(f.epochEnds, func(end chain.ID) bool { return end.Seq() == seq }); i >= 0 {
 		return f.epochEnds[i]
 	}
+	if record := f.recordAt(seq); record != nil {
+		return record.ID()
+	}
+	return chain.ID{}
+}
+
+// isLost reports whether a lost record has a seq.
+func (f *finder) isLost(seq uint64) bool {
+	if f.epoch == 0 || seq <= f.gone.ID.Seq() || seq > f.head.ID.Seq() || f.err != nil {
+		return false
+	}
+	record := f.recordAt(seq)
+	return record != nil && record.Lost()
+}
+
+// recordAt needs a seq after gone, up to the head. The record lasts until the next call, and is nil after an error.
+func (f *finder) recordAt(seq uint64) chain.Record {
 	if len(f.stretches) == 0 || f.stretches[0].first > seq {
 		if f.stretches, f.err = f.view.shard.stretchesFrom(f.view.moment, f.name, seq); f.err != nil {
-			return chain.ID{}
+			return nil
 		}
 	}
 	later := sort.Search(len(f.stretches), func(i int) bool { return f.stretches[i].first > seq })
@@ -248,13 +277,13 @@ func (f *finder) idAt(seq uint64) chain.ID {
 		if f.err = f.iterator.Error(); f.err == nil {
 			f.err = damaged("channel %q lacks seq %d", f.name, seq)
 		}
-		return chain.ID{}
+		return nil
 	}
 	value, err := f.iterator.ValueAndErr()
 	if f.err = err; err != nil {
-		return chain.ID{}
+		return nil
 	}
-	_, mark, err := decodeRecord(value)
+	record, _, err := decodeRecord(value)
 	f.err = err
-	return mark.ID
+	return record
 }

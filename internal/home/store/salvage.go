@@ -2,9 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sort"
 
@@ -82,33 +82,51 @@ func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 	return legs, err
 }
 
-// Holes finds what cannot be read of some damaged tables. A read that fails can take Pebble a second, so it
-// looks at each stretch from both ends, and does not try what lies between two failures.
-func (s *Shard) Holes(ctx context.Context, rots []Rot) (holes []Hole, err error) {
+// Holes finds what cannot be read of some damaged tables.
+func (s *Shard) Holes(ctx context.Context, rots []Rot) ([]Hole, error) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	return s.holes(ctx, rots)
+}
+
+func (s *Shard) holes(ctx context.Context, rots []Rot) (holes []Hole, err error) {
 	for _, rot := range joined(rots) {
-		legs, err := s.legsIn(rot)
+		suspect, err := s.unreached(ctx, rot)
+		if err == nil {
+			suspect, err = s.rescue(ctx, rot, suspect)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, l := range legs {
-			readable := func(seq uint64) bool {
-				_, err = s.store.get(s.store.db, s.recordKey(l.period, l.name, seq))
-				return err == nil && ctx.Err() == nil
-			}
-			for l.first <= l.through && readable(l.first) {
-				l.first++
-			}
-			for l.first < l.through && errors.Is(err, ErrRotten) && readable(l.through) {
-				l.through, err = l.through-1, ErrRotten
-			}
-			if ctx.Err() != nil || err != nil && !errors.Is(err, ErrRotten) {
-				return nil, errors.Join(err, ctx.Err())
-			} else if l.first <= l.through {
-				holes = append(holes, Hole{l})
-			}
-		}
+		holes = append(holes, suspect...)
 	}
 	return holes, nil
+}
+
+// unreached looks at each stretch from both ends, and not between two failures, since a read that fails can take Pebble a second.
+func (s *Shard) unreached(ctx context.Context, rot Rot) (holes []Hole, err error) {
+	legs, err := s.legsIn(rot)
+	for _, l := range legs {
+		readable := func(seq uint64) bool {
+			_, failure := s.store.get(s.store.db, s.recordKey(l.period, l.name, seq))
+			if !errors.Is(failure, ErrRotten) {
+				err = cmp.Or(err, failure, ctx.Err())
+			}
+			return failure == nil && err == nil
+		}
+		for l.first <= l.through && readable(l.first) {
+			l.first++
+		}
+		for l.first < l.through && readable(l.through) {
+			l.through--
+		}
+		if err != nil {
+			return nil, err
+		} else if l.first <= l.through {
+			holes = append(holes, Hole{l})
+		}
+	}
+	return holes, err
 }
 
 // joined returns the ranges of records in order, with those that overlap as one.
@@ -181,88 +199,32 @@ func (s *Shard) fill(batch *pebble.Batch, h *Hole, theirs map[string][]byte) err
 	return err
 }
 
-// Forfeit is what giving holes up takes: of each channel, the records through a mark. A channel has no gaps,
-// and the hash before a hole's next record is lost with it, so that is all up to and with that record.
-type Forfeit struct {
-	Messages uint64
-	Through  map[string]apply.Mark
-}
-
-// ForfeitOf takes holes in their order.
-func (s *Shard) ForfeitOf(holes []Hole) (Forfeit, error) {
-	f := Forfeit{Through: map[string]apply.Mark{}}
-	for _, h := range slices.Backward(holes) {
-		if _, later := f.Through[h.name]; later {
-			continue
-		}
-		c, err := s.channel(s.store.db, h.name)
-		mark := c.head
-		if err == nil && h.through < c.head.ID.Seq() {
-			_, mark, err = s.recordAt(h.name, h.through+1)
-		}
-		if err != nil {
-			return f, err
-		}
-		f.Through[h.name] = mark
-		f.Messages += mark.ID.Seq() - min(c.gone.ID.Seq(), mark.ID.Seq())
-	}
-	return f, nil
-}
-
-// GiveUp removes a Forfeit, of which readers are told as they are of retention.
-func (s *Shard) GiveUp(f Forfeit) error {
-	// The rest of the log may delete some of these, and has yet to learn their send keys.
-	if err := (Deletions{s}).AddLogged(math.MaxUint32); err != nil {
-		return err
-	}
-	return s.repair(func(batch *pebble.Batch) error {
-		for name, mark := range f.Through {
-			c, err := s.channel(s.store.db, name)
-			if err != nil {
-				return err
-			} else if mark.ID.Seq() <= c.gone.ID.Seq() {
-				continue
-			}
-			stretches, err := s.stretchesFrom(s.store.db, name, c.gone.ID.Seq()+1)
-			if err != nil {
-				return err
-			}
-			end, kept := c.head.ID.Seq(), mark.ID.Seq()+1
-			for _, st := range slices.Backward(stretches) {
-				if st.first < kept {
-					_ = batch.DeleteRange(s.recordKey(st.period, name, 0), s.recordKey(st.period, name, kept), nil)
-					s.noteResidue(batch, st.period)
-				}
-				if end < kept {
-					_ = batch.Delete(s.stretchKey(name, st.period), nil)
-				}
-				end = st.first - 1
-			}
-			c.raiseGone(mark)
-			s.putChannel(batch, name, c)
-		}
-		return nil
-	})
-}
-
 // Rewrite replaces a Rot that has no holes by the records that it holds. It drops send keys and tombstones, which Prove restores.
 func (s *Shard) Rewrite(ctx context.Context, rot Rot) error {
 	return s.Mend(ctx, rot, func(_ uint32, span Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
-		legs, err := s.legsIn(span)
-		for _, l := range legs {
-			for seq := l.first; err == nil && seq <= l.through; seq++ {
-				key := s.recordKey(l.period, l.name, seq)
-				var value []byte
-				if value, err = s.store.get(s.store.db, key); value != nil {
-					err = errors.Join(take(&savepb.Pairs{Keys: [][]byte{key}, Values: [][]byte{value}}), ctx.Err())
-				}
-			}
-		}
-		if err != nil {
+		if err := s.sendOwn(ctx, span, nil, take); err != nil {
 			return nil, err
 		}
 		return s.tips()
 	})
+}
+
+// sendOwn passes take the records in a range, with gaps for some holes.
+func (s *Shard) sendOwn(ctx context.Context, span Rot, holes []Hole, take func(*savepb.Pairs) error) error {
+	lacking := setOf(holes)
+	legs, err := s.legsIn(span)
+	for _, l := range legs {
+		for seq := l.first; err == nil && seq <= l.through; seq++ {
+			key, value := s.recordKey(l.period, l.name, seq), gap
+			if !lacking.has(s.number, key) {
+				value, err = s.store.get(s.store.db, key)
+			}
+			if value != nil {
+				err = errors.Join(take(&savepb.Pairs{Keys: [][]byte{key}, Values: [][]byte{value}}), ctx.Err())
+			}
+		}
+	}
+	return err
 }
 
 // Prove audits a copy that an epoch is to begin from. Its chains are whole afterwards, unless there are Rots.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,6 +38,8 @@ func TestASalvageTakesOnlyRecordsOfItsOwnHistory(t *testing.T) {
 			bad := p.table(kindRecord, channels...)
 			p.table(kindRecord, "bees")
 			p.restart(at, nil, bad)
+			// A bad footer alone leaves no hole.
+			p.restart(61, nil, bad)
 			holes := must(p.Holes(t.Context(), must(p.CheckTables(t.Context()))))
 			if left := must(p.Fill(holes, (&pair{helper: rival}).fetch)); len(holes) != 2 || !slices.Equal(left, holes) {
 				t.Fatalf("of %v, another history left %v", holes, left)
@@ -73,18 +76,23 @@ func (p *pair) fillAsIfLost(name string, first, through uint64) error {
 	return err
 }
 
-func TestReadersAreToldOfWhatIsGivenUpAndMissNothingElse(t *testing.T) {
+// Format 5 has such channels, and so has a recovered copy that has lost a channel's head and its first records.
+func TestReadersAreToldOfAChannelsStartThatIsGivenUpAndMissNothingElse(t *testing.T) {
 	t.Parallel()
 	s := open(t, vfs.NewMem(), "/data")
 	var ids []chain.ID
 	for i, name := range []string{"ants", "bees", "cats", "ants", "bees", "ants", "bees", "cats", "ants"} {
 		ids = append(ids, s.save(name, fmt.Sprint(i), nil))
 	}
-	period := periodOf(stampOf(1))
-	forfeit := must(s.ForfeitOf([]Hole{{leg{"bees", period, 1, 1}}, {leg{"cats", period, 2, 2}}}))
-	if ok(s.GiveUp(forfeit)); forfeit.Messages != 4 {
-		t.Errorf("%d messages were given up", forfeit.Messages)
-	}
+	ok(s.repair(func(batch *pebble.Batch) error {
+		for _, name := range []string{"bees", "cats"} {
+			c := must(s.channel(s.store.db, name))
+			c.raiseGone(must(s.markAt(name, 2)))
+			s.putChannel(batch, name, c)
+			ok(batch.DeleteRange(s.recordKey(periodOf(stampOf(1)), name, 1), s.recordKey(periodOf(stampOf(1)), name, 3), nil))
+		}
+		return nil
+	}))
 	ok(s.Prove(t.Context()))
 	s.found(1)
 	for after, want := range map[chain.Stamp]tailer{
@@ -135,7 +143,7 @@ func TestADeletedMessageThatIsGivenUpKeepsItsSendKey(t *testing.T) {
 		s.save("club", key, []byte("text"))
 	}
 	s.commit(deletion(5, "ada", false, secret))
-	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(secret.Stamp()), 3, 3}}}))))
+	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(secret.Stamp()), 1, 4}}}))
 	ok(s.Prove(t.Context()))
 	retry := s.entry(1, 6, "club", "secret", []byte("text"))
 	must(s.Rebuild(&replica.Write{
@@ -148,10 +156,14 @@ func TestADeletedMessageThatIsGivenUpKeepsItsSendKey(t *testing.T) {
 	s.wantKeyHeld(t, "lost", chain.ID{})
 }
 
-// forceWithout gives up the channel through the record after a bad one, and begins the next epoch.
+// forceWithout gives up the channel through a bad record, and begins the next epoch.
 func (s *seat) forceWithout(bad chain.ID, tail ...*raftpb.Entry) {
 	ok(s.Write([]*replica.Write{{Entries: tail, Sync: true}}))
-	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), bad.Seq()}}}))))
+	var holes []Hole
+	for _, l := range must(s.legsIn(Rot{Upper: append(s.keyOf("club", bad), 0)})) {
+		holes = append(holes, Hole{l})
+	}
+	ok(s.GiveUp(context.Background(), holes))
 	ok(s.Prove(context.Background()))
 	must(s.Rebuild(&replica.Write{
 		Hard: &savepb.Hard{Epoch: s.epoch + 1, BaseTerm: 1, BaseIndex: s.last + 1}, Rebuild: &replica.Rebuild{Found: true, Tail: tail},
@@ -205,7 +217,7 @@ func TestADeletedMessageKeepsItsSendKeyBetweenBadBlocksOrByAnotherSeatsWord(t *t
 	told, bad, between := s.save("club", "told", nil), s.save("club", "bad", nil), s.save("club", "between", nil)
 	worse, word := s.save("club", "worse", nil), apply.NewTombstone("club", must(s.Page("club", 0, 1)).Record(1), nil)
 	s.commit(deletion(5, "ada", false, between))
-	ok(s.GiveUp(must(s.ForfeitOf([]Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq()}}}))))
+	ok(s.GiveUp(context.Background(), []Hole{{leg{"club", periodOf(bad.Stamp()), bad.Seq(), worse.Seq() + 1}}}))
 	ok(Deletions{s.Shard}.Add(word))
 	s.found(1)
 	s.wantKeyHeld(t, "told", told)

@@ -36,6 +36,9 @@ type sharedDisk struct {
 	wiping bool
 	// undeleted has the names of files that are of no use, and may hold deleted text.
 	undeleted sync.Map
+	// keeping puts removals off until the database has shown that it is whole. After damage in the manifest or in a log,
+	// Pebble takes files for obsolete that have the only copy of some writes.
+	keeping atomic.Bool
 }
 
 func (d *sharedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -64,12 +67,17 @@ func (d *sharedDisk) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 }
 
 func (d *sharedDisk) Remove(name string) error {
+	holdsWrites := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")
+	if holdsWrites && d.keeping.Load() {
+		d.undeleted.Store(name, true)
+		return nil
+	}
 	if strings.HasSuffix(name, ".log") {
 		d.naming.Lock()
 		defer d.naming.Unlock()
 	}
 	err := d.FS.Remove(name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && holdsWrites {
 		d.undeleted.Store(name, true)
 	}
 	return err

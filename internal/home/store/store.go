@@ -2,6 +2,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -46,8 +47,8 @@ type Store struct {
 	tables *pebble.Options
 	// copying keeps a purge from emptying a log that a backup has yet to copy.
 	copying sync.Mutex
-	// mending lets in one at a time.
-	mending sync.Mutex
+	// These each let in one at a time.
+	mending, recovering, linking sync.Mutex
 }
 
 // prepareMalloc does something only where Pebble's cache lives in the C library's heaps.
@@ -71,6 +72,7 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	events := newEvents(logger)
 	options := tuned(f.fs, events)
 	disk := options.FS.(*sharedDisk)
+	disk.keeping.Store(true)
 	options.CacheSize, options.MemTableSize = int64(f.Memory.Store()), f.memTableBytes()
 	// Without its manifest, Pebble would start afresh and delete the tables.
 	options.ErrorIfNotExists = len(names) > 0
@@ -98,6 +100,8 @@ func (f *Folder) Open(m *netmap.Map, logger *slog.Logger) (*Store, error) {
 	options.EnsureDefaults()
 	s := &Store{folder: f, db: db, events: events, disk: disk, tables: options, parts: make([]part, len(m.Shards))}
 	if err = events.unlessDead(func() error { return s.prepare(m, restored) }); err == nil {
+		disk.keeping.Store(false)
+		_ = s.RetryRemovals() // The purge tries again, and reports.
 		return s, nil
 	}
 	err = fmt.Errorf("data folder %s: %w", f.dir, err)
@@ -113,10 +117,10 @@ func showsDamage(err error) bool {
 }
 
 func (s *Store) prepare(m *netmap.Map, restored bool) error {
-	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath())); err != nil {
+	if err := errors.Join(s.claim(m), s.folder.fs.RemoveAll(s.mendingPath()), s.folder.fs.RemoveAll(s.recoveryPath())); err != nil {
 		return err
 	}
-	if err := s.takeBatons(); err != nil || !restored {
+	if err := cmp.Or(s.takeBatons(), s.checkOrphans(), s.loadCuts()); err != nil || !restored {
 		return err
 	}
 	return s.distrustBackup()
@@ -171,8 +175,8 @@ func (s *Store) get(from reader, key []byte) (value []byte, err error) {
 			_ = closer.Close()
 		}
 	})
-	if death != nil || errors.Is(err, pebble.ErrNotFound) {
-		return nil, death
+	if failure := cmp.Or(death, s.checkUncut(key, value)); failure != nil || errors.Is(err, pebble.ErrNotFound) {
+		return nil, failure
 	} else if err != nil {
 		return nil, s.events.check(err)
 	}
@@ -181,13 +185,18 @@ func (s *Store) get(from reader, key []byte) (value []byte, err error) {
 
 // scan visits keys from lower up to upper, until visit returns false or an error.
 func (s *Store) scan(from reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	if err := s.checkUncut(lower, nil); err != nil {
+		return err
+	}
 	iterator, err := s.iterate(from, lower, &pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return s.events.check(err)
 	}
 	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
 		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
+		value, err = iterator.ValueAndErr()
+		err = cmp.Or(err, s.checkUncut(iterator.Key(), value))
+		if err == nil {
 			more, err = visit(iterator.Key(), value)
 		}
 	}

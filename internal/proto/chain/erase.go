@@ -43,9 +43,9 @@ func (r Record) HasSalt(salt []byte) bool {
 	return string(r[len(r)-tagBytes:]) == string(sum[:tagBytes])
 }
 
-// AppendErased appends a record without its payload. A deletion stays as it is.
+// AppendErased appends a record without its payload. One that has no text stays as it is.
 func AppendErased(dst []byte, r Record) []byte {
-	if r.Erased() || r.Kind() == wire.Kind_KIND_DELETION {
+	if r.Erased() || r.Lost() || r.Kind() == wire.Kind_KIND_DELETION {
 		return append(dst, r...)
 	}
 	saltAt := r.saltOffset()

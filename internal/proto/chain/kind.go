@@ -29,9 +29,12 @@ func (r Record) Kind() wire.Kind {
 // Erased reports whether the record has lost its payload.
 func (r Record) Erased() bool { return r[lengthBytes] != kindByte(r.Kind()) }
 
+// Lost reports whether the record stands for one that damage has destroyed.
+func (r Record) Lost() bool { return r.Kind() == wire.Kind_KIND_LOST }
+
 // Shown reports whether a reader of this release gives the record to its program. It skips any other.
 func (r Record) Shown() bool {
-	return r.Kind() == wire.Kind_KIND_POST || r.Kind() == wire.Kind_KIND_DELETION
+	return r.Kind() == wire.Kind_KIND_POST || r.Kind() == wire.Kind_KIND_DELETION || r.Lost()
 }
 
 func (r Record) fitsItsKind() bool {
@@ -40,6 +43,8 @@ func (r Record) fitsItsKind() bool {
 		return false
 	case kind == wire.Kind_KIND_DELETION:
 		return !r.Erased() && rest == SaltBytes+len(ID{})
+	case kind == wire.Kind_KIND_LOST:
+		return !r.Erased() && rest == SaltBytes
 	case r.Erased():
 		return r[lengthBytes] == erasedByte(kind) && rest == erasedBytes
 	default:

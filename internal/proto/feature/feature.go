@@ -14,6 +14,8 @@ const (
 	MayPost Right = iota
 	// MayPostOrModerate also lets a moderator act on others' messages, within a rate limit of its own.
 	MayPostOrModerate
+	// Nobody is for records that only a shard itself makes.
+	Nobody
 )
 
 // Cost is what a record is charged to.
@@ -48,6 +50,7 @@ type Rules struct {
 var kinds = map[wire.Kind]Rules{
 	wire.Kind_KIND_POST:     {Level: 0, Right: MayPost, Cost: RatesAndSlowMode, Retention: UntilExpiredOrDeleted},
 	wire.Kind_KIND_DELETION: {Level: 0, Right: MayPostOrModerate, Cost: Rates, Retention: UntilExpired},
+	wire.Kind_KIND_LOST:     {Level: 0, Right: Nobody, Retention: UntilExpired},
 }
 
 // Level is the highest feature level that this release has.

@@ -1,0 +1,45 @@
+package group
+
+import (
+	"errors"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/store"
+)
+
+// followRecovery belongs to the loop. A survivor turns to its damaged data only when no seat has anything better, and only by
+// the operator's word, since some of it may be lost.
+func (s *seat) followRecovery() {
+	c := s.check.Load()
+	if c == nil || c.recovers || !s.layout.Empty || s.core.Status().Waiting != replica.WaitingForRecovery {
+		return
+	}
+	c.recovers = true
+	s.jobs.put(stateJob{spare: c.recoverCopy})
+}
+
+func (c *check) recoverCopy() {
+	for pause := mendRest; ; pause = min(2*pause, mostPurgeRest) {
+		c.logger.Warn("recovering the shard from damaged data")
+		losses, err := c.disk.Recover(c.ctx, c.host.netmap.Load())
+		switch {
+		case err == nil:
+			c.logger.Warn("recovered the shard from damaged data", "lost_log_entries", losses.Entries)
+			c.logLost(losses.Holes)
+			c.do(func() { c.takeSpareBack("it has been recovered from damaged data") })
+			return
+		case errors.Is(err, store.ErrNoRemains) || c.ctx.Err() != nil:
+			c.logger.Warn("the shard was not recovered", "error", err)
+			return
+		}
+		c.logger.Error("the shard cannot be recovered from damaged data yet", "error", err)
+		rest(c.ctx, pause)
+	}
+}
+
+func (c *check) logLost(holes []store.Hole) {
+	for _, hole := range holes {
+		first, last := hole.Seqs()
+		c.logger.Error("giving up damaged messages that no seat has", "channel", hole.Channel(), "first_seq", first, "last_seq", last)
+	}
+}

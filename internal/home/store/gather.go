@@ -1,0 +1,135 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/store/rawfile"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// readFile visits what is sound of a table or a write-ahead log. One that is mostly bad sectors has nothing.
+func (s *Store) readFile(path string, visit func(rawfile.Write) error) error {
+	data, err := readPastBadSectors(s.folder.fs, path)
+	if err != nil && !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	writes := rawfile.Table(data, s.tables.MakeReaderOptions())
+	if name, isLog := strings.CutSuffix(s.folder.fs.PathBase(path), ".log"); isLog {
+		number, _ := strconv.ParseUint(name, 10, 64)
+		writes = rawfile.Log(data, number)
+	}
+	for w := range writes {
+		if err := visit(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// remains are the files of one folder of damaged data, and what a first pass has found there of one shard.
+type remains struct {
+	paths []string
+	// whole is 1 for what was a database or a spare, and 0 for some tables of one.
+	whole int
+	// newest is the stamp of the last record, or 1 if there is only a log.
+	newest chain.Stamp
+	// deleted has the ranges that reach into each kind of key.
+	deleted map[byte]deletedRanges
+}
+
+// gathered are the kinds of key that a recovery takes. It makes the others again.
+var gathered = []byte{kindChannel, kindGaps, kindHard, kindTombstone, kindLog, kindRecord, kindProgress}
+
+func (s *Shard) gathers(key []byte) bool {
+	return len(key) >= prefixBytes && shardOf(key) == s.number && slices.Contains(gathered, key[0])
+}
+
+// bestRemains returns those with the latest copy of the shard, or nil.
+func (s *Shard) bestRemains(ctx context.Context, m *netmap.Map) (best *remains, err error) {
+	files, byFolder := s.store.folder.fs, map[string][]string{}
+	for _, path := range s.store.folder.asideFiles(m) {
+		byFolder[files.PathDir(path)] = append(byFolder[files.PathDir(path)], path)
+	}
+	for dir, paths := range byFolder {
+		r := &remains{paths: paths, deleted: map[byte]deletedRanges{}}
+		if names, _ := files.List(dir); slices.ContainsFunc(names, func(name string) bool { return name != epochsName && !strings.HasSuffix(name, ".sst") }) {
+			r.whole = 1
+		}
+		for _, path := range paths {
+			if err := s.store.readFile(path, func(w rawfile.Write) error { s.survey(r, w); return ctx.Err() }); err != nil {
+				return nil, err
+			}
+		}
+		if r.newest > 0 && (best == nil || cmp.Or(cmp.Compare(r.whole, best.whole), cmp.Compare(r.newest, best.newest)) > 0) {
+			best = r
+		}
+	}
+	return best, nil
+}
+
+func (s *Shard) survey(r *remains, w rawfile.Write) {
+	switch {
+	case w.Op == rawfile.DeleteRange:
+		for _, kind := range gathered {
+			if lower, upper := s.bounds(kind); bytes.Compare(w.Key, upper) < 0 && bytes.Compare(lower, w.Value) < 0 {
+				r.deleted[kind] = append(r.deleted[kind], kept(w))
+			}
+		}
+	case w.Op != rawfile.Set || !s.gathers(w.Key):
+	case w.Key[0] == kindLog:
+		r.newest = max(r.newest, 1)
+	case w.Key[0] == kindRecord:
+		_, mark, _ := decodeRecord(w.Value)
+		r.newest = max(r.newest, mark.ID.Stamp())
+	}
+}
+
+// gather fills an empty store's shard with the newest sound value of each key. It needs no manifest, since every write has its number.
+func (s *Shard) gather(ctx context.Context, r *remains) error {
+	for _, path := range slices.Sorted(slices.Values(r.paths)) {
+		batch := s.store.db.NewIndexedBatch()
+		err := s.store.readFile(path, func(w rawfile.Write) error {
+			if w.Op == rawfile.DeleteRange || !s.gathers(w.Key) || r.deleted[w.Key[0]].hide(w) {
+				return nil
+			}
+			return cmp.Or(ctx.Err(), s.putIfNewest(batch, w))
+		})
+		if err = cmp.Or(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Shard) putIfNewest(batch *pebble.Batch, w rawfile.Write) error {
+	if w.Key[0] == kindTombstone {
+		// The set only grows, and its values can be joined.
+		if w.Op == rawfile.Delete {
+			return nil
+		}
+		return batch.Merge(w.Key, w.Value, nil)
+	}
+	numberKey := append([]byte{kindNumber}, w.Key...)
+	newest, err := s.store.get(batch, numberKey)
+	if err != nil || newest != nil && binary.BigEndian.Uint64(newest) > w.Number {
+		return err
+	}
+	if err := batch.Set(numberKey, binary.BigEndian.AppendUint64(nil, w.Number), nil); err != nil {
+		return err
+	}
+	if w.Op == rawfile.Delete || s.store.checkUncut(w.Key, w.Value) != nil {
+		return batch.Delete(w.Key, nil)
+	}
+	return batch.Set(w.Key, w.Value, nil)
+}

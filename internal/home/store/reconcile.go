@@ -1,0 +1,111 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/proto/chain"
+)
+
+// reconciliation makes the channels of a gathered shard agree with its records. Any key may be missing, or have an old value.
+type reconciliation struct {
+	*Shard
+	batch    *pebble.Batch
+	channels map[string]*reconciled
+	holes    []Hole
+	// rehash has each channel's first seq whose hash does not follow from the one before.
+	rehash map[string]uint64
+	newest chain.ID
+}
+
+// reconciled is a channel as it was found, and how far its records have been followed.
+type reconciled struct {
+	channel
+	last   apply.Mark
+	period period
+}
+
+func (s *Shard) reconcile(ctx context.Context) (*reconciliation, error) {
+	r := &reconciliation{Shard: s, channels: map[string]*reconciled{}, rehash: map[string]uint64{}}
+	return r, s.repair(func(batch *pebble.Batch) error {
+		r.batch = batch
+		err := s.eachChannel(s.store.db, func(name string, c channel) error {
+			r.channels[name] = &reconciled{channel: c, last: c.gone}
+			return nil
+		})
+		lower, upper := s.bounds(kindRecord)
+		err = cmp.Or(err, s.store.scan(s.store.db, lower, upper, func(key, value []byte) (bool, error) {
+			r.take(key, value)
+			return true, ctx.Err()
+		}))
+		for name, c := range r.channels {
+			r.finish(name, c)
+		}
+		return err
+	})
+}
+
+func follows(id, last chain.ID) bool {
+	return id.Seq() > last.Seq() && id.Stamp() > last.Stamp() && id.Epoch() >= last.Epoch()
+}
+
+func (r *reconciliation) take(key, value []byte) {
+	_, name, _, keyErr := parseRecordKey(key)
+	record, mark, err := decodeRecord(value)
+	if keyErr != nil || err != nil || !bytes.Equal(key, r.keyOf(name, mark.ID)) {
+		_ = r.batch.Delete(key, nil)
+		return
+	}
+	c, seq := r.channelOf(name, mark.ID), mark.ID.Seq()
+	if staged := !c.staged.ID.IsZero() && seq > c.head.ID.Seq(); staged || !follows(mark.ID, c.last.ID) {
+		_ = r.batch.Delete(key, nil)
+		return
+	}
+	if record.Extend(c.last.Hash) != mark.Hash {
+		r.rehash[name] = cmp.Or(r.rehash[name], seq)
+		if blanked(record) {
+			put(r.batch, key, mark.Hash[:], chain.AppendErased(nil, record))
+		}
+	}
+	r.advance(name, c, mark, seq-1)
+}
+
+// channelOf takes what came before the first record of a channel whose head is lost for expired.
+func (r *reconciliation) channelOf(name string, first chain.ID) *reconciled {
+	if r.channels[name] == nil {
+		c := new(reconciled)
+		if first.Seq() > 1 {
+			c.gone.ID = chain.NewID(first.Stamp()-1, r.number, first.Epoch(), first.Seq()-1)
+		}
+		c.last, r.channels[name] = c.gone, c
+	}
+	return r.channels[name]
+}
+
+// advance moves a channel to a mark. It lacks any records that it has not had, through a seq.
+func (r *reconciliation) advance(name string, c *reconciled, to apply.Mark, lacksThrough uint64) {
+	p, next := periodOf(to.ID.Stamp()), c.last.ID.Seq()+1
+	if next <= lacksThrough {
+		r.holes = append(r.holes, Hole{leg{name, p, next, lacksThrough}})
+	}
+	if p != c.period {
+		r.putStretch(r.batch, name, stretch{p, next})
+	}
+	c.last, c.period = to, p
+}
+
+func (r *reconciliation) finish(name string, c *reconciled) {
+	if follows(c.head.ID, c.last.ID) {
+		r.advance(name, c, c.head, c.head.ID.Seq())
+	}
+	c.head = c.last
+	c.unstage()
+	r.putChannel(r.batch, name, c.channel)
+	if c.head.ID.Compare(r.newest) > 0 {
+		r.newest = c.head.ID
+	}
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// Damage in a log, in the heads or in the manifest sets a whole database aside. If that was a shard's only copy, a force recovers it:
+// whatever is sound goes into a scratch database, is made consistent there, and becomes the seat's spare. The result may differ
+// from what the shard had, so it can only begin a new epoch.
+
+// ErrNoRemains says that no folder of damaged data has anything for the force.
+var ErrNoRemains = errors.New("no damaged-N folder has a copy of the shard from before the force")
+
+// Losses are what a recovery has found missing.
+type Losses struct {
+	Holes []Hole
+	// Entries counts those in the midst of the log that had not been applied.
+	Entries int
+}
+
+func (s *Store) recoveryPath() string { return s.folder.fs.PathJoin(s.folder.dir, "recovery") }
+
+// Recover writes a spare from the folders of damaged data, which it leaves as they are. The seat must hold nothing.
+func (s *Shard) Recover(ctx context.Context, m *netmap.Map) (Losses, error) {
+	s.store.recovering.Lock()
+	defer s.store.recovering.Unlock()
+	found, err := s.bestRemains(ctx, m)
+	if err != nil || found == nil {
+		return Losses{}, cmp.Or(err, ErrNoRemains)
+	}
+	files := s.store.folder.fs
+	folder := &Folder{Memory: s.store.folder.Memory / 4, fs: files, dir: s.store.recoveryPath()}
+	if err := cmp.Or(files.RemoveAll(folder.dir), makeDurableDir(files, folder.dir)); err != nil {
+		return Losses{}, err
+	}
+	defer files.RemoveAll(folder.dir) //nolint:errcheck // The next start does too.
+	scratch, err := folder.Open(m, s.store.events.logger)
+	if err != nil {
+		return Losses{}, err
+	}
+	var losses Losses
+	err = scratch.events.unlessDead(func() (err error) {
+		losses, err = s.recoverIn(ctx, scratch.shard(s.number), found, m.Shards[s.number].Epoch)
+		return errors.Join(err, scratch.Close())
+	})
+	if errors.Is(err, ErrDamaged) {
+		// It says nothing about the bridge's own database.
+		return Losses{}, errors.New(err.Error())
+	} else if err != nil {
+		return Losses{}, err
+	}
+	spare := s.store.sparePath(s.number, "")
+	return losses, cmp.Or(s.DropSpare(), files.Rename(scratch.sparePath(s.number, ""), spare), syncDir(files, files.PathDir(spare)))
+}
+
+func (s *Shard) recoverIn(ctx context.Context, scratch *Shard, found *remains, epoch uint32) (Losses, error) {
+	if err := scratch.gather(ctx, found); err != nil {
+		return Losses{}, err
+	}
+	r, err := scratch.reconcile(ctx)
+	if err != nil {
+		return Losses{}, err
+	}
+	losses := Losses{Holes: r.holes}
+	if losses.Entries, err = scratch.recoverLog(r.newest, epoch); err != nil {
+		return Losses{}, err
+	}
+	if err := scratch.rechain(ctx, r.holes, r.rehash); err != nil {
+		return Losses{}, err
+	}
+	if err := scratch.EachTombstone(func(t apply.Tombstone) error { return Deletions{s}.Add(t) }); err != nil {
+		return Losses{}, err
+	}
+	// The survivor's check makes the send keys again.
+	_, err = scratch.WriteSpare(ctx)
+	return losses, err
+}
+
+// recoverLog makes the progress agree with the newest record, and keeps the entries that follow. It returns how many of those are missing.
+func (s *Shard) recoverLog(newest chain.ID, before uint32) (missing int, err error) {
+	hard, progress := new(savepb.Hard), new(savepb.Progress)
+	gaps, err := s.readGaps(s.store.db)
+	if err = errors.Join(err, s.read(s.store.db, kindHard, hard), s.read(s.store.db, kindProgress, progress)); err != nil {
+		return 0, err
+	}
+	entries, err := s.unappliedRemains(progress, newest.Stamp())
+	if err != nil {
+		return 0, err
+	}
+	progress.Stamp, progress.Index, progress.Term = max(progress.Stamp, uint64(newest.Stamp())), max(progress.Index, 1), max(progress.Term, 1)
+	w := &replica.Write{Hard: &savepb.Hard{Epoch: max(hard.Epoch, newest.Epoch()), Term: max(hard.Term, progress.Term), Version: max(hard.Version, 1)}}
+	if w.Hard.Epoch >= before {
+		return 0, ErrNoRemains
+	}
+	if len(entries) > 0 {
+		progress.Index = entries[0].GetIndex() - 1
+	}
+	for _, entry := range entries {
+		for index := progress.Index + 1 + uint64(len(w.Entries)); index < entry.GetIndex(); index++ {
+			w.Entries = append(w.Entries, &raftpb.Entry{Index: &index, Term: entry.Term})
+		}
+		w.Entries, w.Hard.Term = append(w.Entries, entry), max(w.Hard.Term, entry.GetTerm())
+	}
+	w.Hard.BaseIndex, w.Hard.BaseTerm, s.base, s.last = progress.Index, progress.Term, progress.Index, progress.Index
+	return len(w.Entries) - len(entries), s.repair(func(batch *pebble.Batch) error {
+		s.clear(batch, kindLog)
+		s.putWrite(batch, w)
+		s.putProgress(batch, progress)
+		if last := len(gaps) - 1; gaps.Open() && newest.Stamp() > gaps[last].After {
+			s.gaps = gaps
+			s.putGaps(batch, gaps[:last])
+		}
+		return nil
+	})
+}
+
+// unappliedRemains moves a progress that is lost or old past the entries that a record's stamp shows to be applied, and returns the rest.
+func (s *Shard) unappliedRemains(progress *savepb.Progress, newest chain.Stamp) (entries []*raftpb.Entry, err error) {
+	outdated := progress.Stamp < uint64(newest)
+	err = s.store.scan(s.store.db, s.logKey(max(progress.Index, 1)+1), s.logKey(math.MaxUint64), func(key, value []byte) (bool, error) {
+		var batch savepb.Batch
+		if len(key) != prefixBytes+8 || len(value) < 8 || batch.UnmarshalVTUnsafe(value[8:]) != nil {
+			return true, nil //nolint:nilerr // It is one more entry that is lost.
+		}
+		index, term := binary.BigEndian.Uint64(key[prefixBytes:]), binary.BigEndian.Uint64(value)
+		if outdated && batch.Stamp != 0 && batch.Stamp < uint64(newest) {
+			progress.Index, progress.Term, entries = index, term, nil
+			progress.Cutoff, progress.Level = max(progress.Cutoff, batch.Cutoff), max(progress.Level, batch.Level)
+			return true, nil
+		}
+		for i, encoded := range batch.Sends {
+			var send wire.Content
+			if send.UnmarshalVTUnsafe(encoded) == nil && !send.Deletes() && isBlank(send.Salt) && isBlank(send.Payload) {
+				// A purge has been here. An empty send is turned away, and keeps the others' places.
+				batch.Sends[i] = nil
+			}
+		}
+		batch.SeatRecord = nil
+		entries = append(entries, &raftpb.Entry{Index: &index, Term: &term, Data: savepb.Encode(&batch)})
+		return true, nil
+	})
+	return entries, err
+}
+
+func isBlank(data []byte) bool {
+	return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 })
+}
+
+// blanked reports whether a record looks as a purge leaves one in a folder of damaged data.
+func blanked(record chain.Record) bool {
+	return !record.Erased() && record.Kind() != wire.Kind_KIND_LOST && isBlank(record.Text())
+}
