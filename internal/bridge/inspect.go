@@ -2,9 +2,11 @@ package bridge
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -19,6 +21,8 @@ type Inspection struct {
 	User  *UserStatus `json:"user,omitempty"`
 	// Refusal says why the order that came with the question is not in effect.
 	Refusal string `json:"refusal,omitempty"`
+	// PastTerms has the last marks of the finished terms, for each shard whose epoch is about to end.
+	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
 	// Rivals are signed maps.
 	Rivals []string `json:"rivals,omitempty"`
 }
@@ -39,7 +43,11 @@ func (b *Bridge) inspect(l *link.Link, request *wire.Inspect) Inspection {
 	ctx, cancel := context.WithTimeout(b.hub.Context(), startingWait)
 	defer cancel()
 	answer.Busiest = b.host.Busiest(ctx)
-	answer.Rivals = b.signedRivals()
+	answer.Rivals, answer.PastTerms = b.signedRivals(), b.pastTerms.all()
+	shards := b.netmap.Load().Shards
+	maps.DeleteFunc(answer.PastTerms, func(shard uint32, _ []marks.Mark) bool {
+		return int(shard) >= len(shards) || b.marks.Of(shard).Epoch >= shards[shard].Epoch
+	})
 	return answer
 }
 

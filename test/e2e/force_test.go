@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/url"
 	"testing"
 
 	"github.com/shardline/shardline/internal/cli/operate"
@@ -86,4 +87,24 @@ func TestRivalForcesStopTheirShardWhenTheyMeet(t *testing.T) {
 	c.Operate("network", "force", "0", "--survivor", "bridge-0,bridge-2,one", "--yes")
 	c.AwaitHealthy()
 	wantText(t, c.Operate("export"), "on side 0")
+}
+
+// The ID stands for a time. Had the epoch between begun, a reader after it could hold anything, and would go back to the start.
+func TestAForceThatWasCutShortSendsNoReaderBackToTheStart(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	channels := c.Channels("talk")
+	ledger.Post(c.Peers[0], channels[0])
+	survivor := c.Leader(0).Name
+	elsewhere := c.Options("ada")
+	elsewhere.Shard = new(1)
+	signAlone(c.Dir, operate.Force([]uint32{0}, []string{survivor}))
+	c.Operate("network", "publish")
+	awaitStall(t, c, "no command is forcing this shard")
+	meanwhile := cluster.Must(c.Open(elsewhere).Send(patient(t), channels[1], nil))
+	c.Operate("network", "force", "0", "--survivor", survivor, "--yes")
+	ledger.Post(c.Peers[0], channels[0])
+	if history, _ := cluster.History(t, c.Peers[0], url.Values{"channel": channels[:1], "after": {meanwhile.ID.String()}}); len(history) != 1 {
+		t.Errorf("want only the post since the force, got %+v", history)
+	}
 }

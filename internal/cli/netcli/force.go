@@ -1,6 +1,7 @@
 package netcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,10 +199,27 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 			say(fmt.Sprintf("  %s does not answer, so what it holds is not known.", name))
 		}
 	}
+	say("  " + describeMarks(survey, shard, next.Survivor))
 	for _, name := range survey.LaterCopies(shard, next.Survivor) {
 		say(fmt.Sprintf("  %s holds a later copy than %s.", name, next.Survivor))
 	}
 	if leader := survey.Leader(m, shard); leader != "" {
 		say(fmt.Sprintf("  This shard is not stalled: %s leads it.", leader))
+	}
+}
+
+func describeMarks(survey operate.Survey, shard uint32, survivor string) string {
+	switch end, latest, beyond := survey.Lost(shard, survivor); {
+	case !beyond:
+		return fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s.", survivor)
+	case end.Index == 0 || latest.Epoch != end.Epoch:
+		return fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost.", latest, latest.Epoch)
+	default:
+		shared := end.Index
+		if latest.Term > end.Term {
+			shared = min(shared, cmp.Or(latest.TermStart, latest.Index)-1)
+		}
+		return fmt.Sprintf("The shard had saved up to %v, and the log of %s ends at %v. At least %d entries are lost, each of which can hold many messages.",
+			latest, survivor, end, latest.Index-shared)
 	}
 }

@@ -129,7 +129,8 @@ func Force(shards []uint32, survivors []string) Edit {
 					"if a survivor has had a seat there, give it back with --move %[1]d:HOLDER=SURVIVOR", shard, m.Shards[shard].Seats)
 			}
 			s := &m.Shards[shard]
-			s.Epoch, s.Survivor, s.Forced, s.Seen, s.Empty = s.Epoch+1, survivors[first], m.Version, 0, false
+			s.Epoch, s.Survivor, s.Forced, s.Seen = s.Epoch+1, survivors[first], m.Version, 0
+			s.Empty, s.Unbegun = false, 0
 		}
 		return nil
 	}

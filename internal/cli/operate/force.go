@@ -98,8 +98,8 @@ type wait struct {
 // run keeps the order in effect until every epoch has begun. Each visit's links stay open until the next has brought it again.
 func (f *forcing) run(ctx context.Context) error {
 	for _, shard := range f.shards {
-		if name := f.stopped.unacceptedLoss(f.accepted, f.Map, shard); name != "" {
-			return fmt.Errorf("%s shows that shard %d would lose more than this command has said", name, shard)
+		if f.stopped.losesMore(f.accepted, shard, f.Map.Shards[shard].Survivor) {
+			return fmt.Errorf("shard %d would lose more than this command has said, since it has gone on or another bridge has answered", shard)
 		}
 	}
 	ctx, endOrder := context.WithCancel(ctx)
@@ -140,7 +140,7 @@ func (f *forcing) order(seats Survey) (signed string, err error) {
 	for _, number := range f.shards {
 		shard := f.Map.Shards[number]
 		end, _ := seats.copyAt(shard.Survivor, number)
-		order.Shards[number] = replica.Order{Epoch: shard.Epoch, LogEnd: end}
+		order.Shards[number] = replica.Order{Epoch: shard.Epoch, LogEnd: end, Marks: f.stopped.termsOf(number, end)}
 	}
 	key, err := f.networkKey()
 	if err != nil {

@@ -75,7 +75,7 @@ func mergeShard(draft *netmap.Map, number uint32, best side, sides []side, say f
 	if clash {
 		shard.Survivor, shard.Forced, shard.Seen, shard.Empty = named(best.fullest(number)), draft.Version, 0, false
 		// Every seat calls the roll in a new epoch, and nobody has displaced these from their own history.
-		shard.Since = ours.Since
+		shard.Since, shard.Unbegun = ours.Since, 0
 		say(fmt.Sprintf("  A force has parted the sides, and only one side's messages can stay. The shard is stopped until you choose, "+
 			"as with `shardline network force %d --survivor %s`.", number, shard.Survivor))
 	} else if slices.ContainsFunc(sides, func(s side) bool { return s.Shards[number].Epoch < shard.Epoch }) {

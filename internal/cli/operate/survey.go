@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/access"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -32,8 +33,9 @@ type Report struct {
 	// held is the bridge's map, and rivals are the forks of it that the bridge has been shown.
 	held   *netmap.Map
 	rivals []*netmap.Map
-	// refusal is as in bridge.Inspection.
-	refusal string
+	// refusal and pastTerms are as in bridge.Inspection.
+	refusal   string
+	pastTerms map[uint32][]marks.Mark
 }
 
 // isOf reports whether a bridge was asked at the address that it is listed with.
@@ -173,7 +175,7 @@ func (v visit) read(text []byte, report *Report) error {
 	if report.Status, report.User = &answer.Status, answer.User; answer.Taken && v.giveUp != nil {
 		v.giveUp(errReserved)
 	}
-	report.refusal = answer.Refusal
+	report.refusal, report.pastTerms = answer.Refusal, answer.PastTerms
 	for _, signed := range answer.Rivals {
 		rival, err := netmap.Parse(signed, v.own.Network)
 		if err != nil {

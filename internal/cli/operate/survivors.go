@@ -34,11 +34,15 @@ func (s Survey) LaterCopies(shard uint32, than string) (names []string) {
 // ForceFromBest is Force, from the seated survivor that is seen to hold the most.
 func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 	return func(m *netmap.Map) error {
+		before := slices.Clone(m.Shards)
 		if err := Force(shards, survivors)(m); err != nil {
 			return err
 		}
 		for _, number := range shards {
 			shard := &m.Shards[number]
+			if s.neverBegan(number, before[number]) {
+				shard.Unbegun = before[number].Unbegun + 1
+			}
 			for _, name := range survivors {
 				if m.HasSeat(name, number) && slices.Contains(s.LaterCopies(number, shard.Survivor), name) {
 					shard.Survivor = name
@@ -89,23 +93,6 @@ func (s Survey) CheckSurvivors(forced *netmap.Map, shards []uint32) (err error) 
 			"or begin from what this one has with --empty:\n%w", err)
 	}
 	return nil
-}
-
-// unacceptedLoss names a bridge that holds more beyond the survivor's copy than it was seen to when the operator
-// accepted the loss, or returns "". Whoever forces a running shard gives up its last moments too.
-func (s Survey) unacceptedLoss(accepted Survey, forced *netmap.Map, shard uint32) string {
-	for _, report := range accepted {
-		if seat := report.Seat(shard); seat != nil && seat.Cleared && !seat.OutOfTouch {
-			return ""
-		}
-	}
-	for _, name := range s.LaterCopies(shard, forced.Shards[shard].Survivor) {
-		before, _ := accepted.copyAt(name, shard)
-		if now, _ := s.copyAt(name, shard); now.Later(before) {
-			return name
-		}
-	}
-	return ""
 }
 
 // Stalled lists the shards in which fewer than two seats keep up.

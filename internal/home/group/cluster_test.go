@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/memory"
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -31,8 +32,8 @@ const patience = 60 * time.Second
 
 // cluster is hosts on real sockets. The first three are seated in every shard; the rest are spares.
 type cluster struct {
-	// unattended is set while no command orders the forces in the map.
-	unattended atomic.Bool
+	// outsidersMark, if set, is what a force is told of its shard.
+	outsidersMark atomic.Pointer[marks.Mark]
 
 	t       testing.TB
 	network ed25519.PrivateKey
@@ -223,9 +224,12 @@ func (c *cluster) config(n *node) Config {
 		},
 		// The operator's command stays, and is repeated whenever a survivor restarts.
 		Order: func(shard uint32) (order replica.Order) {
-			if h := n.host.Load(); h != nil && !c.unattended.Load() {
+			if h := n.host.Load(); h != nil {
 				copies, _ := h.Copies()
 				order = replica.Order{Epoch: h.netmap.Load().Shards[shard].Epoch, LogEnd: copies[shard]}
+			}
+			if mark := c.outsidersMark.Load(); mark != nil {
+				order.Marks = []marks.Mark{*mark}
 			}
 			return order
 		},

@@ -3,6 +3,7 @@ package group
 import (
 	"testing"
 
+	"github.com/shardline/shardline/internal/home/marks"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
@@ -59,5 +60,10 @@ func TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey(t *testing.T) {
 	if ack := c.send(stray); ack.Problem.GetCode() != wire.Code_CODE_KEY_REUSED {
 		t.Fatal(ack)
 	}
-	expectToFail(t, string(c.forceFromLastCopy(survivor)[1].Payload()) == "stray", "the send has taken its rival's place")
+	view := must(c.awaitLeader().host.Load().seat(0).disk.View())
+	c.outsidersMark.Store(new(marks.Of(0, view.Progress)))
+	view.Close()
+	if history := c.forceFromLastCopy(survivor); len(history) != 2 {
+		t.Errorf("the send has taken its rival's place: the second of %d messages is %q", len(history), history[1].Payload())
+	}
 }

@@ -40,6 +40,8 @@ type Rebuild struct {
 	// Found keeps the state for a new epoch, and applies Tail to it under that epoch.
 	Found bool
 	Tail  []*raftpb.Entry
+	// Unbegun is as in netmap.Shard.
+	Unbegun uint32
 }
 
 // disk is what the seat has stored, and the work that is on its way there.

@@ -15,13 +15,14 @@ type Layout struct {
 	Epoch   uint32
 	Keys    [netmap.Seats]identity.Key
 	Names   [netmap.Seats]string
-	// Since, Before, Forced, Begun, Empty and Halted are as in netmap.Shard.
-	Since  [netmap.Seats]uint64
-	Before [netmap.Seats]uint64
-	Forced uint64
-	Begun  bool
-	Empty  bool
-	Halted string
+	// Since, Before, Forced, Begun, Unbegun, Empty and Halted are as in netmap.Shard.
+	Since   [netmap.Seats]uint64
+	Before  [netmap.Seats]uint64
+	Forced  uint64
+	Begun   bool
+	Empty   bool
+	Halted  string
+	Unbegun uint32
 	// ForcedAt is netmap.Shard.ForcedMs.
 	ForcedAt chain.Stamp
 	// Survivor is the seat from whose disk the epoch starts, or Nobody.
@@ -41,6 +42,7 @@ func LayoutOf(m *netmap.Map, shard uint32) Layout {
 		ForcedAt:  chain.StampAt(time.UnixMilli(m.Shards[shard].ForcedMs)),
 		Begun:     m.Shards[shard].Begun(),
 		Empty:     m.Shards[shard].Empty,
+		Unbegun:   m.Shards[shard].Unbegun,
 		Halted:    m.Shards[shard].Halted,
 		Survivor:  slices.Index(m.Shards[shard].Seats[:], m.Shards[shard].Survivor),
 		Retention: time.Duration(min(m.Limits.RetentionSeconds, century)) * time.Second,

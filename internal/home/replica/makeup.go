@@ -29,7 +29,7 @@ func (rc *rollCall) awaitedBeforeFounding(t tally) (awaited string) {
 	}
 	heard := &rc.hearsay
 	for _, seat := range rc.peers.others() {
-		if rc.members.layout.ForcedAt != 0 && rc.peers.of[seat].last == nil {
+		if rc.peers.of[seat].last == nil {
 			// Its clock and its retention are taken in after its answer.
 			awaited = WaitingForAnswers
 		}
@@ -57,7 +57,7 @@ func (r *Replica) WantedDeletions() (done func()) {
 
 // makeUp adds to the rest of the log, from which the epoch begins.
 func (rc *rollCall) makeUp(tail []*raftpb.Entry) []*raftpb.Entry {
-	end, last := rc.endOfLog(), rc.disk.log.last()
+	end, last := rc.endOfLog(), rc.disk.log.at(rc.disk.handed+uint64(len(tail)))
 	rc.hearsay = hearsay{}
 	aged, cutoff := rc.ageAtForce(end)
 	if end.Stamp == 0 || aged == 0 {

@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/shardline/shardline/internal/home/marks"
+
 // A map that raises a shard's epoch only stops the old one, which loses nothing. The survivor begins the new epoch on
 // an order, which lasts as long as the operator's command. So no force waits on a disk while its consent goes stale.
 
@@ -11,6 +13,8 @@ type Order struct {
 	Epoch uint32 `json:"epoch"`
 	// LogEnd is the survivor's copy as the operator saw it.
 	LogEnd Copy `json:"log_end"`
+	// Marks are what the bridges remember of that copy's epoch.
+	Marks []marks.Mark `json:"marks"`
 }
 
 // WantsOrder reports whether this seat is a survivor that may have to begin its epoch.

@@ -213,6 +213,7 @@ func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 			rc.members.noteActive(seat)
 		}
 	}
+	rest := rc.foundingTail(tally)
 	rc.calling, rc.version, rc.floor = false, tally.version, tally.floor
 	rc.waiting = WaitingForLog
 	rc.laterTerm = tally.term > rc.disk.hard.Term
@@ -220,7 +221,7 @@ func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	rc.copyExpendable = !tally.blank && rc.copies.refillsFirst() == Nobody
 	rebuild := rc.enterEpoch(tally)
 	if rebuild != nil && rebuild.Found {
-		rebuild.Tail = rc.makeUp(rebuild.Tail)
+		rebuild.Tail = rc.makeUp(rest)
 	}
 	rc.reachFloor(rc.disk.tail)
 	rc.disk.write(&Write{Rebuild: rebuild, Hard: rc.disk.hard, Sync: true})

@@ -126,7 +126,7 @@ func (rc *rollCall) enterEpoch(t tally) *Rebuild {
 	if t.blank {
 		// The tail is not known to be committed, and another history may have used its seqs. Under
 		// the new epoch's IDs, no cursor can mistake the one for the other.
-		rebuild = &Rebuild{Found: true, Tail: rc.disk.log.after(rc.disk.handed)}
+		rebuild = &Rebuild{Found: true, Unbegun: rc.members.layout.Unbegun}
 		rc.disk.hard.Term++
 		rc.disk.tail = Position{rc.disk.hard.Term, rc.disk.tail.Index + 1}
 	} else {

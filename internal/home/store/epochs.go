@@ -9,8 +9,8 @@ import (
 )
 
 // withEnd returns the ends of earlier epochs, and that of the epoch which stops at progress.
-func withEnd(progress *savepb.Progress, epoch uint32) []*savepb.End {
-	return append(slices.Clone(progress.Ends), &savepb.End{Epoch: epoch, Stamp: progress.Stamp})
+func withEnd(progress *savepb.Progress, epoch, unbegun uint32) []*savepb.End {
+	return append(slices.Clone(progress.Ends), &savepb.End{Epoch: epoch, Stamp: progress.Stamp, Unbegun: unbegun})
 }
 
 // endOf returns the stamp through which the shard has an epoch's messages, if it is known to descend from that epoch.

@@ -90,7 +90,7 @@ func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, cut bool) {
 			if n+1 < len(ends) {
 				next = ends[n+1].Epoch
 			}
-			if next > force.Epoch+1 {
+			if next > force.Epoch+force.Unbegun+1 {
 				// The reader may have had an epoch between them, which can have left this chain anywhere.
 				return 0, true
 			}

@@ -69,6 +69,8 @@ type Shard struct {
 	Survivor string `json:"survivor,omitempty"`
 	// Forced is the map version that started this epoch, which tells it from one of the same number in a fork.
 	Forced uint64 `json:"forced,omitempty"`
+	// Unbegun counts the epochs just before this one whose forces were cut short, so that no reader can have had them.
+	Unbegun uint32 `json:"unbegun,omitempty"`
 	// ForcedMs is the operator's time at the last force under retention, or 0. A reader may ignore it.
 	ForcedMs int64 `json:"forced_ms,omitempty"`
 	// Empty lets this epoch start from a survivor that holds nothing, or not the latest copy.

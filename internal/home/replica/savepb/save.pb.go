@@ -391,9 +391,11 @@ func (x *Progress) GetLevel() uint32 {
 
 // The shard has every message of an epoch that was stamped up to here.
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Stamp         uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stamp uint64                 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// So many of the epochs between this one and the shard's next never began.
+	Unbegun       uint32 `protobuf:"varint,60,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *End) GetEpoch() uint32 {
 func (x *End) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *End) GetUnbegun() uint32 {
+	if x != nil {
+		return x.Unbegun
 	}
 	return 0
 }
@@ -2464,10 +2473,11 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04ends\x18\a \x03(\v2\x16.shardline.save.v1.EndR\x04ends\x12\x1d\n" +
 	"\n" +
 	"term_start\x18( \x01(\x04R\ttermStart\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"1\n" +
+	"\x05level\x182 \x01(\rR\x05level\"K\n" +
 	"\x03End\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\"\xb7\x03\n" +
+	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x18\n" +
+	"\aunbegun\x18< \x01(\rR\aunbegun\"\xb7\x03\n" +
 	"\x04Hard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -282,6 +282,13 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unbegun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unbegun))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Stamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
@@ -2197,6 +2204,9 @@ func (m *End) SizeVT() (n int) {
 	if m.Stamp != 0 {
 		n += 9
 	}
+	if m.Unbegun != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unbegun))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3563,6 +3573,25 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unbegun", wireType)
+			}
+			m.Unbegun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unbegun |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

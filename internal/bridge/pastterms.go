@@ -1,0 +1,95 @@
+package bridge
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+const (
+	termsNote = "terms.1"
+	keptTerms = 16
+	// termsDelay keeps the note's writes away from the elections that cause them.
+	termsDelay = 5 * time.Second
+)
+
+// pastTerms has the last mark of each shard's latest finished terms. A force's survivor may be many elections
+// behind, and only the start of the very next term shows which of its entries were never committed.
+type pastTerms struct {
+	network identity.Key
+	changed chan struct{}
+
+	mu sync.Mutex
+	// byShard's lists are replaced, never changed.
+	byShard map[uint32][]marks.Mark
+}
+
+// recallPastTerms believes only intact lines of this network.
+func recallPastTerms(notes notebook, network identity.Key) *pastTerms {
+	p := &pastTerms{network: network, byShard: map[uint32][]marks.Mark{}}
+	inside, outside := notes.read(termsNote)
+	for line := range strings.Lines(string(outside) + "\n" + string(inside)) {
+		var shard uint32
+		var m marks.Mark
+		if _, err := fmt.Sscan(line, &shard, &m.Epoch, &m.Term, &m.Index, &m.TermStart); err == nil && line == p.line(shard, m) {
+			p.add(shard, m)
+		}
+	}
+	p.changed = make(chan struct{}, 1)
+	return p
+}
+
+func (p *pastTerms) line(shard uint32, m marks.Mark) string {
+	fields := fmt.Sprint(shard, m.Epoch, m.Term, m.Index, m.TermStart)
+	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(p.network.String()+fields)))
+}
+
+func (p *pastTerms) add(shard uint32, last marks.Mark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := append(slices.Clone(p.byShard[shard]), last)
+	slices.SortFunc(all, marks.Mark.Compare)
+	all = slices.Compact(all)
+	p.byShard[shard] = all[max(len(all)-keptTerms, 0):]
+	select {
+	case p.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pastTerms) all() map[uint32][]marks.Mark {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return maps.Clone(p.byShard)
+}
+
+// keepPastTerms needs the data folder's lock.
+func (b *Bridge) keepPastTerms() {
+	for done := b.hub.Context().Done(); ; {
+		select {
+		case <-b.pastTerms.changed:
+		case <-done:
+			return
+		}
+		select {
+		case <-time.After(termsDelay):
+		case <-done:
+		}
+		var text []byte
+		for shard, past := range b.pastTerms.all() {
+			for _, mark := range past {
+				text = append(text, b.pastTerms.line(shard, mark)...)
+			}
+		}
+		if err := b.notes.write(termsNote, text); err != nil {
+			b.config.Logger.Warn("the shards' past terms cannot be stored", "error", err)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package operate
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/marks"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// marksOf returns every mark of a shard that a bridge has told, each once, oldest first.
+func (s Survey) marksOf(shard uint32) (all []marks.Mark) {
+	for _, report := range s {
+		if report.Status != nil && int(shard) < len(report.Status.Marks) {
+			all = append(append(all, report.pastTerms[shard]...), report.Status.Marks[shard])
+		}
+	}
+	slices.SortFunc(all, marks.Mark.Compare)
+	return slices.DeleteFunc(slices.Compact(all), func(m marks.Mark) bool { return m.Index == 0 })
+}
+
+// termsOf returns the latest mark of each term that could say something of a copy's last entries.
+func (s Survey) termsOf(shard uint32, end replica.Copy) []marks.Mark {
+	all := slices.DeleteFunc(s.marksOf(shard), func(m marks.Mark) bool { return m.Epoch != end.Epoch })
+	slices.Reverse(all)
+	return slices.CompactFunc(all, func(a, b marks.Mark) bool { return a.Term == b.Term && a.TermStart == b.TermStart })
+}
+
+// Lost returns the end of a survivor's log, and the shard's latest mark. That is beyond the end if committed entries would be lost.
+func (s Survey) Lost(shard uint32, survivor string) (end, latest marks.Mark, beyond bool) {
+	held, _ := s.copyAt(survivor, shard)
+	end = marks.Mark{Epoch: held.Epoch, Term: held.Term, Index: held.Index}
+	if all := s.marksOf(shard); len(all) > 0 {
+		latest = all[len(all)-1]
+	}
+	return end, latest, latest.Compare(end) > 0
+}
+
+// losesMore reports whether a force would give up more than it was seen to when the operator accepted the loss.
+// Whoever forces a running shard gives up its last moments too.
+func (s Survey) losesMore(accepted Survey, shard uint32, survivor string) bool {
+	for _, report := range accepted {
+		if seat := report.Seat(shard); seat != nil && seat.Cleared && !seat.OutOfTouch {
+			return false
+		}
+	}
+	_, before, _ := accepted.Lost(shard, survivor)
+	if _, latest, beyond := s.Lost(shard, survivor); beyond && latest.Compare(before) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(s.LaterCopies(shard, survivor), func(name string) bool {
+		before, _ := accepted.copyAt(name, shard)
+		now, _ := s.copyAt(name, shard)
+		return now.Later(before)
+	})
+}
+
+// neverBegan reports whether a forced epoch's survivor still has its copy from before, and no bridge knows better.
+func (s Survey) neverBegan(number uint32, shard netmap.Shard) bool {
+	end, latest, _ := s.Lost(number, shard.Survivor)
+	return !shard.Begun() && end.Index > 0 && latest.Epoch < shard.Epoch && !slices.ContainsFunc(s, func(r Report) bool {
+		held, _ := s.copyAt(r.Name, number)
+		return held.Epoch >= shard.Epoch
+	})
+}
