@@ -16,9 +16,12 @@ Only a record outside the shard could, which would be a fourth copy that can be 
 
 **Erased users: fixed but for a moment.** `erase` notes the user, and each shard's epoch and time, in the operator's folder. `force` repeats the orders once the shard runs, and `network check` fails until they have been repeated. The time keeps the user's later posts. The repeat has a field of its own, so that a bridge of 0.4.0, which would ignore the time, deletes nothing. The map was no place for the orders: every peer gets it, and it would list the erased users' names. The text is served from the shard's start until the repeat has reached it, and orders from before 0.5.0 or from another copy of the folder are not known. `TestARestoreErasesAgainWhatWasErasedSinceItsBackup` failed first.
 
-**A reused key.** A leader that is cut off logs an attempt. The others save a rival under its key, so its repeat gets `key_reused`. The shard is then forced from the old leader, which applies the attempt and has no rival. That disk is the same as if the attempt had been committed and acknowledged, so dropping the rest of the log would lose saved messages. The sender could call such a send unknown, but the same post would be saved, and no repeat could ever settle it. That was tried for the audit and taken back. The key still names one message, and readers of the rival get a `reset`.
+**A reused key: fixed where a bridge has the marks.** A leader that is cut off logs an attempt. The others save a rival under its key, so its repeat gets `key_reused`. The shard was then forced from the old leader, which applied the attempt.
+It now [drops the entries](../online-force.md#the-end-of-the-survivors-log) from where a later term began. `TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey` and `TestAForceSavesNoSendThatFailedForItsKeyTwoElectionsAgo` fail without that.
+If no bridge that answers remembers the next term, the survivor's disk is the same as if the attempt had been committed and acknowledged, so dropping it could lose a saved message. That is a limit.
+Calling such a send unknown was tried for the audit and taken back: the same post was saved, and no repeat could settle it. The key still names one message, and readers of the rival get a `reset`.
 
 **Tests.** `TestAForceKeepsTheDeletionsOfTheCopiesThatItGivesUp` and `TestAnUnseatedBridgeThatComesBackHasItsDeletionsSavedAgain` fail without the fixes.
-Expected to fail: `TestAForceKeepsADeletionThatNoCopyHas`, `TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey`.
+Expected to fail: `TestAForceKeepsADeletionThatNoCopyHas`.
 
 A bridge that is unseated while its copy is in a spare [returns none of that copy's deletions](final-unseated-spare-keeps-deletions.md).

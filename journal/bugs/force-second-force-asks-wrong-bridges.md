@@ -8,4 +8,6 @@
 
 **Fix.** It has room for six, the present holders first. All are asked at once, so that costs no more time. A third such force in a row can push the first one's out.
 
-**Test.** `TestASecondForceAsksTheBridgesThatEitherHasUnseated`, which failed first.
+[The online force](../online-force.md) has since replaced that rule. The command now asks every bridge itself, after the shard has stopped.
+
+**Test.** `TestAForceGivesUpNothingThatWasSavedAfterItsPreview`.

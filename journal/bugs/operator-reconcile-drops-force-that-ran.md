@@ -9,8 +9,6 @@ No message was seen to be lost by that alone: the old seats could not begin with
 
 **Cause.** Any bridge that answered without the force counted as proof that it had reached none. [An earlier fix](operator-pending-force-goes-out-with-minority.md) had made one such bridge enough.
 
-**Fix.** A force begins only on all three of its own seats. `reconcile` drops it if two of those answer without it and the map has not seen it begin. Otherwise it names the seats and refuses, unless `--keep` says that they are given up.
+**Fix.** `reconcile` names the force's seats and refuses, unless `--keep` says that they are given up.
 
-**Cost.** With two of the seats down, dropping a force takes `--keep`.
-
-**Test.** `TestReconcileDoesNotDropAForceThatHasRun` and `TestAForceThatTwoOfItsSeatsLackIsDroppedUnlessItWasSeenToBegin`, which failed first.
+**Test.** `TestReconcileDoesNotDropAForceThatHasRun`, which failed first, and `TestAForceThatOnlyTheFolderHasIsDroppedOnlyOnPurpose`.

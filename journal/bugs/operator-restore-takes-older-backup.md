@@ -14,4 +14,4 @@ Letting the best seat begin the epoch by itself was rejected. Two seats could th
 Between two disks that have both taken part all along, the named survivor still counts, and the preview says which bridge holds more.
 
 A force of stopped bridges from the older backup costs a second force. The guard needs all three seats on this release.
-Tests: `TestAShardThatIsForcedFromTheOlderBackupWaitsAndNamesTheNewer` and `TestAForcePassesOverALaterBackupOnlyWhenToldTo`.
+Tests: `TestAForceWaitsForTheBridgesAndTakesTheNewerBackup` and `TestAForcePassesOverALaterBackupOnlyWhenToldTo`.

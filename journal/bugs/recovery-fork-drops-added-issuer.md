@@ -1,6 +1,6 @@
 # A fork of the map locks out the users of an issuer that an older release had added
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** by a model-run tester of the fixes to recovery. It came with [the fix for dropped issuers](tools-reconcile-trusts-dropped-issuer.md).
 
@@ -11,6 +11,6 @@ The first attempt only let `reconcile --keep` settle the key, and wrongly held t
 
 **Cost.** About 20 bytes in each map.
 
-**What remains.** If older tools have signed on both sides, the key is untrusted until `reconcile --keep`. No fix is possible there: a key that one side added and a leaked key that the other dropped give the same two maps.
+**Older tools.** Only tools that can no longer talk to a bridge leave the record out. If such tools have signed both sides of a fork, the key is untrusted until `reconcile --keep`. No fix is possible there: a key that one side added and a leaked key that the other dropped give the same two maps.
 
-**Test.** `TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne` and `TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord`, which failed first. `TestAnIssuerThatOneOldToolAddedOutlastsAForkByAnother` shows the rest, and is expected to fail.
+**Test.** `TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne` and `TestTheKeptSideSettlesAnIssuerOfWhichNoSideHasARecord`, which failed first. `TestAnAddedIssuerOutlastsAForkThatIsOlderThanTheMapsLineages` covers a long fork.

@@ -8,6 +8,6 @@
 
 **Fix.** While most bridges answer without it, a pending force goes out only if that shard is forced again, with a new preview and consent.
 
-**Cost.** A force that was signed while the bridges were down cannot be finished with `publish`. The case of most bridges down has [its own entry](operator-pending-force-goes-out-with-minority.md).
+[The online force](../online-force.md) has since replaced that rule.
 
-**Test.** `TestAForceThatReachedNoBridgeDoesNotGoOutUnasked`.
+**Test.** `TestAForceThatNoBridgeTakesIsNotInTheFolder`.

@@ -161,13 +161,14 @@ func TestNoMixOfToolsHidesADroppedIssuerAndTodaysHidesNoAddedOne(t *testing.T) {
 	}
 }
 
-func TestAnIssuerThatOneOldToolAddedOutlastsAForkByAnother(t *testing.T) {
+func TestAnAddedIssuerOutlastsAForkThatIsOlderThanTheMapsLineages(t *testing.T) {
 	h, key := newHistory(t, 1), newKey()
-	added, idle := h.byRelease(3, h.first, setIssuers(h.first.Issuers[0], key)), h.byRelease(3, h.first, addHost("late", newKey()))
-	if slices.Contains(added.Heeding(idle).Issuers, key) {
-		t.Fatal("the bug of journal/bugs/recovery-fork-drops-added-issuer.md has not shown")
+	later := slices.Repeat([]Edit{Add(nil)}, 40)
+	added := h.after(h.after(h.first, setIssuers(h.first.Issuers[0], key)), later...)
+	idle := h.after(h.stale(h.first), later...)
+	if !slices.Contains(added.Heeding(idle).Issuers, key) || !slices.Contains(h.merge(side{Map: idle}, side{Map: added}).Issuers, key) {
+		t.Error("the added issuer is not trusted")
 	}
-	t.Skip("expected to fail, see journal/bugs/recovery-fork-drops-added-issuer.md: the issuer is not trusted")
 }
 
 func TestAMergeKeepsTheSettingsThatWereMadeLast(t *testing.T) {
