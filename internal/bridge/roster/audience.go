@@ -2,22 +2,6 @@ package roster
 
 import "github.com/shardline/shardline/internal/proto/wire"
 
-// Peers returns how many have this bridge as their primary.
-func (r *Roster) Peers() (peers int) {
-	for _, count := range r.counts {
-		peers += count.own
-	}
-	return peers
-}
-
-// Audience returns how many of the bridge's peers count as a channel's members.
-func (r *Roster) Audience(channel string) int {
-	if t := r.topics.Get(channel); t != nil {
-		return t.audience
-	}
-	return 0
-}
-
 // mostDevices is the most that one user counts for in a channel. All its channels share what is over one.
 const mostDevices = 64
 

@@ -22,74 +22,71 @@ type banNews struct {
 	tellEach int
 }
 
-// Ban voids grants at once, and returns the bans that were new.
-func (r *Roster) Ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
-	networkMs := r.Feeds.NetworkMs(now)
-	added, users := r.Bans.Add(bans, networkMs), map[string]bool{}
+func (rs *rights) ban(now time.Duration, bans []*wire.Ban) []*wire.Ban {
+	networkMs := rs.Feeds.NetworkMs(now)
+	added, users := rs.Bans.Add(bans, networkMs), map[string]bool{}
 	for _, ban := range added {
 		if users[ban.User] = true; mattersToRelays(ban, networkMs) {
-			r.recent = append(r.recent, ban)
+			rs.recent = append(rs.recent, ban)
 		}
 	}
 	if len(added) == 0 {
 		return nil
 	}
 	var early []*wire.Ban
-	for slot := range r.slots {
-		for peer := range r.slots[slot].All {
-			if !peer.untold && r.lacksBans(peer) {
-				peer.untold, r.untold = true, append(r.untold, peer)
-			}
-			if users[peer.Rights.User] {
-				r.narrow(peer, networkMs)
-				early = append(early, r.Bans.ForEarlyGrants(peer.user, peer.Rights.DatesMs(), networkMs)...)
-			}
+	for peer := range rs.wheel.all {
+		if !peer.untold && rs.lacksBans(peer) {
+			peer.untold, rs.untold = true, append(rs.untold, peer)
+		}
+		if users[peer.Rights.User] {
+			rs.narrow(peer, networkMs)
+			early = append(early, rs.Bans.ForEarlyGrants(peer.user, peer.Rights.DatesMs(), networkMs)...)
 		}
 	}
-	r.tellEach = max(r.tellEach, len(r.untold)/banTurns+1)
-	return append(added, r.Ban(now, early)...)
+	rs.tellEach = max(rs.tellEach, len(rs.untold)/banTurns+1)
+	return append(added, rs.ban(now, early)...)
 }
 
 func mattersToRelays(ban *wire.Ban, networkMs int64) bool {
 	return networkMs < ban.TakenMs+wire.BanLife.Milliseconds()
 }
 
-func (r *Roster) sweepBans(now time.Duration) {
-	networkMs := r.Feeds.NetworkMs(now)
-	r.Bans.Sweep(networkMs)
-	for len(r.recent) > 0 && !mattersToRelays(r.recent[0], networkMs) {
-		r.recent, r.forgotten = r.recent[1:], r.forgotten+1
+func (rs *rights) sweepBans(now time.Duration) {
+	networkMs := rs.Feeds.NetworkMs(now)
+	rs.Bans.Sweep(networkMs)
+	for len(rs.recent) > 0 && !mattersToRelays(rs.recent[0], networkMs) {
+		rs.recent, rs.forgotten = rs.recent[1:], rs.forgotten+1
 	}
-	turn := r.untold[:min(r.tellEach, len(r.untold))]
+	turn := rs.untold[:min(rs.tellEach, len(rs.untold))]
 	for _, peer := range turn {
 		peer.untold = false
-		r.tellBans(peer)
+		rs.tellBans(peer)
 	}
-	if r.untold = r.untold[len(turn):]; len(r.untold) == 0 {
-		r.untold, r.tellEach = nil, 0
+	if rs.untold = rs.untold[len(turn):]; len(rs.untold) == 0 {
+		rs.untold, rs.tellEach = nil, 0
 	}
 }
 
-func (r *Roster) lacksBans(peer *member) bool {
-	return peer.primary && peer.Address.Port() != 0 && len(r.recent) > 0 && peer.toldBans < r.forgotten+len(r.recent)
+func (rs *rights) lacksBans(peer *member) bool {
+	return peer.primary && peer.Address.Port() != 0 && len(rs.recent) > 0 && peer.toldBans < rs.forgotten+len(rs.recent)
 }
 
 // refusedByRelays reports whether they would turn the peer's tickets down, though it has been let back in.
-func (r *Roster) refusedByRelays(peer *member, networkMs int64) bool {
-	return slices.ContainsFunc(r.Bans.Of(peer.Rights.User), func(ban *wire.Ban) bool { return mattersToRelays(ban, networkMs) })
+func (rs *rights) refusedByRelays(peer *member, networkMs int64) bool {
+	return slices.ContainsFunc(rs.Bans.Of(peer.Rights.User), func(ban *wire.Ban) bool { return mattersToRelays(ban, networkMs) })
 }
 
 // tellBans also comes before each join, push and beat, so that a relay has them before any later message of the bridge's.
-func (r *Roster) tellBans(peer *member) {
-	if !r.lacksBans(peer) {
+func (rs *rights) tellBans(peer *member) {
+	if !rs.lacksBans(peer) {
 		return
 	}
-	for bans := range slices.Chunk(r.recent[max(peer.toldBans-r.forgotten, 0):], wire.MaxChannels) {
+	for bans := range slices.Chunk(rs.recent[max(peer.toldBans-rs.forgotten, 0):], wire.MaxChannels) {
 		banned := &wire.Banned{}
 		for _, ban := range bans {
 			banned.Users = append(banned.Users, access.UserHash(ban.User))
 		}
-		r.Effects.Send(peer.link, banned)
+		rs.Effects.Send(peer.link, banned)
 	}
-	peer.toldBans = r.forgotten + len(r.recent)
+	peer.toldBans = rs.forgotten + len(rs.recent)
 }

@@ -91,7 +91,7 @@ func TestChannelsEndWithinASecondOfTheirGrants(t *testing.T) {
 	r := newBanRig()
 	for link := range wire.LinkID(200) {
 		r.admitUser(1+link, fmt.Sprint(link), 0)
-		r.members[1+link].Rights, _ = access.Rights{}.With(grant("brief", 5), 0)
+		r.directory.byLink[1+link].Rights, _ = access.Rights{}.With(grant("brief", 5), 0)
 		r.join(1+link, "brief")
 	}
 	if r.wait(4900 * time.Millisecond); r.Subscribers("brief") != 200 {

@@ -144,7 +144,7 @@ func TestPlacesThatAnotherSeatLeavesFreeAreGivenAway(t *testing.T) {
 		r.Census(r.now, "c", &wire.Census{})
 		r.admit(link+1, true, false)
 		r.wait(60 * time.Millisecond)
-		for link := range r.members {
+		for link := range r.directory.byLink {
 			r.Receive(r.now, link, wire.Wrap(&wire.Ping{}))
 		}
 	}

@@ -24,26 +24,14 @@ type repairs struct {
 	missed uint64
 }
 
-// Chased reports whether some peers are chasing a busy channel, whose history is then live traffic.
-func (r *Roster) Chased() bool { return r.tickedAt < r.chasedUntil }
-
-// Reading notes that a peer is being sent a channel's history.
-func (r *Roster) Reading(link wire.LinkID, channel string) {
-	if peer := r.members[link]; peer != nil {
-		if m := peer.joined.Get(channel); m != nil {
-			r.noteRepair(m)
-		}
-	}
-}
-
-func (r *Roster) noteRepair(m *membership) {
+func (ch *channels) noteRepair(m *membership) {
 	t := m.topic
 	if m.repairedIn <= t.round {
 		m.repairedIn = t.round + 1
 		t.repairing++
 	}
 	if t.missedNow() > burstMessages {
-		r.chasedUntil = r.tickedAt + wire.BeatEvery/2
+		ch.chasedUntil = ch.wheel.tickedAt + wire.BeatEvery/2
 	}
 }
 

@@ -14,10 +14,9 @@ type claim struct {
 	at        time.Duration
 }
 
-// Undo starts a channel afresh, since its home has lost some of it. The next beats tell its members.
-func (r *Roster) Undo(channel string) {
-	if t := r.topics.Get(channel); t != nil {
-		r.restart(t, t.epoch)
+func (ch *channels) undo(channel string) {
+	if t := ch.topics.Get(channel); t != nil {
+		ch.restart(t, t.epoch)
 		t.undone++
 	}
 }
@@ -26,24 +25,24 @@ func (r *Roster) Undo(channel string) {
 func (m *membership) vouched() bool { return m.undone == m.topic.undone && m.claim.seq == 0 }
 
 // stillOnChain ends a membership whose peer may hold messages that the home has lost.
-func (r *Roster) stillOnChain(now time.Duration, m *membership) bool {
-	if m.vouched() || m.undone == m.topic.undone && !r.refutes(now, m) {
+func (ch *channels) stillOnChain(now time.Duration, m *membership) bool {
+	if m.vouched() || m.undone == m.topic.undone && !ch.refutes(now, m) {
 		return true
 	}
 	problem := wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the channel's home has been rolled back")
-	r.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
-	r.leave(m)
+	ch.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
+	ch.leave(m)
 	return false
 }
 
 // refutes settles a claim if it can. One from before the window is let go, since that peer must
 // read history, which checks its cursor.
-func (r *Roster) refutes(now time.Duration, m *membership) bool {
+func (ch *channels) refutes(now time.Duration, m *membership) bool {
 	t, c := m.topic, m.claim
 	if c.seq > t.window.Head.Seq {
 		n := len(t.unsealed)
 		coming := n > 0 && t.unsealed[n-1].Through() >= c.seq
-		return !coming && t.window.Head.Known && r.Feeds.Lag(now, t.home) < now-c.at
+		return !coming && t.window.Head.Known && ch.Feeds.Lag(now, t.home) < now-c.at
 	}
 	m.claim = claim{}
 	hash, held := t.window.HashAt(c.seq)

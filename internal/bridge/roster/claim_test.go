@@ -38,7 +38,7 @@ func TestAHeadThatIsOffTheChainCostsOnlyItsPeer(t *testing.T) {
 		stale := len(r.denied)
 		r.freshAt = r.now
 		r.wait(2 * time.Second)
-		if stale != c.stale || len(r.denied) != c.fresh || r.members[1].joined.Len() != 1 || r.topics.Get("club").window.Head.Seq != 5 {
+		if stale != c.stale || len(r.denied) != c.fresh || r.directory.byLink[1].joined.Len() != 1 || r.channels.topics.Get("club").window.Head.Seq != 5 {
 			t.Errorf("%s: %d and then %d peers were sent back, and %d are left", name, stale, len(r.denied), r.Subscribers("club"))
 		}
 	}
@@ -49,7 +49,7 @@ func TestARollbackSendsBackThoseWhoJoinedBeforeItAndOffersNoneOfThem(t *testing.
 	r.admit(1, true, false)
 	r.join(1, "club")
 	r.Deliver(r.now, "club", chain.At(8, chain.Hash{1}), false)
-	r.members[1].reachable = true
+	r.directory.byLink[1].reachable = true
 	r.Receive(r.now, 1, wire.Wrap(&wire.Standing{Channel: "club", Eager: true, Depth: 1, Room: 8, LeafRoom: 6}))
 	r.admit(2, true, false)
 	if r.join(2, "club"); r.offers != 1 {
@@ -59,7 +59,7 @@ func TestARollbackSendsBackThoseWhoJoinedBeforeItAndOffersNoneOfThem(t *testing.
 	r.Deliver(r.now, "club", chain.At(3, chain.Hash{2}), false)
 	r.admit(3, true, false)
 	r.join(3, "club")
-	if r.wait(2 * time.Second); r.offers != 1 || !slices.Equal(r.denied, []string{"club", "club"}) || r.members[3].joined.Len() != 1 {
+	if r.wait(2 * time.Second); r.offers != 1 || !slices.Equal(r.denied, []string{"club", "club"}) || r.directory.byLink[3].joined.Len() != 1 {
 		t.Errorf("%d parents were offered in all, and %d peers sent back", r.offers, len(r.denied))
 	}
 }

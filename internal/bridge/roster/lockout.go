@@ -44,11 +44,11 @@ func (l *lockouts) lockedOut(now time.Duration) (peers int) {
 	return peers
 }
 
-func (r *Roster) lockoutsOf(shard uint32) *lockouts {
-	if r.lockouts[shard] == nil {
-		r.lockouts[shard] = &lockouts{knocks: map[identity.Key]knock{}}
+func (a *admission) lockoutsOf(shard uint32) *lockouts {
+	if a.lockouts[shard] == nil {
+		a.lockouts[shard] = &lockouts{knocks: map[identity.Key]knock{}}
 	}
-	return r.lockouts[shard]
+	return a.lockouts[shard]
 }
 
 // Fullness is how near a shard is to its cap, as one seat knows it.
@@ -60,12 +60,11 @@ type Fullness struct {
 	LockedOut  int    `json:"locked_out"`
 }
 
-// Fullness reports on one of the bridge's shards.
-func (r *Roster) Fullness(now time.Duration, shard uint32) Fullness {
-	count := r.lockoutsOf(shard)
-	_, places := r.Members(now, shard)
+func (a *admission) fullness(now time.Duration, shard uint32) Fullness {
+	count := a.lockoutsOf(shard)
+	_, places := a.headcounts.places(now, shard)
 	fullness := Fullness{Places: places, TurnedAway: count.turnedAway}
-	if places >= r.netmap.Limits.ShardPeers {
+	if places >= a.netmap.Limits.ShardPeers {
 		fullness.LockedOut = count.lockedOut(now)
 	}
 	return fullness

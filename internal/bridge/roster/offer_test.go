@@ -28,8 +28,8 @@ func (r *tape) stand(link wire.LinkID, standing *wire.Standing) {
 }
 
 func (r *tape) answerOffers() {
-	for len(r.underWay) > 0 {
-		r.stand(r.underWay[0].peer.link, &wire.Standing{After: 7})
+	for len(r.topology.underWay) > 0 {
+		r.stand(r.topology.underWay[0].peer.link, &wire.Standing{After: 7})
 	}
 }
 
@@ -44,7 +44,7 @@ func TestOffersGoOnlyAsFastAsTheyAreAnswered(t *testing.T) {
 	}
 	r.answerOffers()
 	for link := range wire.LinkID(members - 1) {
-		if r.members[link+2].joined.Get("club").eager {
+		if r.directory.byLink[link+2].joined.Get("club").eager {
 			r.stand(link+2, &wire.Standing{Eager: true, After: 7})
 		}
 	}
@@ -61,7 +61,7 @@ func TestOneChildsRepairWarnsItsSiblingsOnce(t *testing.T) {
 	}
 	for i, want := range []int{4, 0} {
 		r.Deliver(r.now, "club", chain.At(uint64(10+i), chain.Hash{2}), false)
-		r.sealDue(r.now + time.Second)
+		r.fanout.sealDue(r.now + time.Second)
 		clear(r.beats)
 		r.Receive(r.now, 2, wire.Wrap(&wire.Pull{After: []*wire.Head{{Channel: "club", Seq: 7}}}))
 		if len(r.beats) != want {

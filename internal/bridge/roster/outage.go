@@ -28,6 +28,10 @@ type outage struct {
 
 // outages are the homes of which the bridge has no news.
 type outages struct {
+	*surroundings
+	headcounts *headcounts
+	strain     *strain
+
 	// stale are those at the last slot.
 	stale []uint32
 	open  []outage
@@ -50,14 +54,14 @@ func (other *report) has(home uint32, since time.Duration) bool {
 
 // staleEverywhere returns those of the homes that no other seat of the shard may have. A seat that is silent, and
 // not dead, may be beyond a cut. But a bridge that is strained expects homes and counts to come and go.
-func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
+func (out *outages) staleEverywhere(now time.Duration, shard uint32, homes []uint32) (everywhere []uint32) {
 	for _, home := range homes {
-		long := slices.ContainsFunc(r.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
-		heard, elsewhere := false, long && r.slack == 0
-		for seat := range r.count(shard).others {
-			if other := &r.count(shard).others[seat]; r.hears(now, other) {
-				heard, elsewhere = true, elsewhere || other.has(home, clearTime+r.slack) || long && other.has(home, censusEvery)
-			} else if other.known && !other.cutOff && r.slack == 0 {
+		long := slices.ContainsFunc(out.open, func(o outage) bool { return o.home == home && now-o.began >= electionTime })
+		heard, elsewhere := false, long && out.strain.slack == 0
+		for seat := range out.headcounts.of(shard).others {
+			if other := &out.headcounts.of(shard).others[seat]; out.strain.hears(now, other) {
+				heard, elsewhere = true, elsewhere || other.has(home, clearTime+out.strain.slack) || long && other.has(home, censusEvery)
+			} else if other.known && !other.cutOff && out.strain.slack == 0 {
 				elsewhere = true
 			}
 		}
@@ -66,55 +70,6 @@ func (r *Roster) staleEverywhere(now time.Duration, shard uint32, homes []uint32
 		}
 	}
 	return everywhere
-}
-
-// tellOutages beats at once for those who follow a home that another seat may have and this one has not, and
-// when a feed has caught up. What that brings is late already, and a peer's parent may have gone with the fault.
-func (r *Roster) tellOutages(now time.Duration) {
-	before := r.stale
-	r.stale = r.Feeds.Stale(now)
-	for _, home := range without(r.stale, before) {
-		r.open = append(r.open, outage{home, now})
-	}
-	var ended []uint32
-	r.open = slices.DeleteFunc(r.open, func(o outage) bool {
-		over := r.Feeds.Lag(now, o.home) < now-o.began
-		if over {
-			ended = append(ended, o.home)
-		}
-		return over
-	})
-	if len(ended) > 0 && r.slack == 0 {
-		r.pushLate(now, ended)
-	}
-	for _, shard := range r.netmap.ShardsOf(r.Name) {
-		count := r.count(shard)
-		told := without(before, count.everywhere)
-		count.everywhere = r.staleEverywhere(now, shard, r.stale)
-		if news := without(without(r.stale, count.everywhere), told); len(news)+len(ended) > 0 && r.slack == 0 {
-			r.beatFollowers(now, shard, news, ended)
-		}
-	}
-}
-
-// pushLate does not wait for the tick with what some homes' feeds have brought, or the beat would name none of it.
-func (r *Roster) pushLate(now time.Duration, homes []uint32) {
-	for t := range r.unsealed.All {
-		if slices.Contains(homes, t.home) {
-			t.sealAt = now
-		}
-	}
-	r.sealDue(now)
-}
-
-func (r *Roster) beatFollowers(now time.Duration, shard uint32, stale, ended []uint32) {
-	for slot := range r.slots {
-		for peer := range r.slots[slot].All {
-			if peer.Shard == shard && (peer.follows(stale) || peer.follows(ended) && !r.mustHold(shard)) && peer.mayUrge(now) {
-				r.beat(now, peer, now)
-			}
-		}
-	}
 }
 
 func (peer *member) follows(homes []uint32) bool {
@@ -130,4 +85,21 @@ func (peer *member) mayUrge(now time.Duration) bool {
 
 func without(homes, others []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(homes), func(home uint32) bool { return slices.Contains(others, home) })
+}
+
+// review takes the feeds' word for what is stale, and returns the homes whose outages have ended.
+func (out *outages) review(now time.Duration) (ended []uint32) {
+	before := out.stale
+	out.stale = out.Feeds.Stale(now)
+	for _, home := range without(out.stale, before) {
+		out.open = append(out.open, outage{home, now})
+	}
+	out.open = slices.DeleteFunc(out.open, func(o outage) bool {
+		over := out.Feeds.Lag(now, o.home) < now-o.began
+		if over {
+			ended = append(ended, o.home)
+		}
+		return over
+	})
+	return ended
 }

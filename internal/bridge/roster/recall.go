@@ -2,10 +2,8 @@ package roster
 
 import "github.com/shardline/shardline/internal/proto/chain"
 
-// Recall returns a channel's records from after+1 to through, if they are in memory and on the chain
-// that ends in a head which the home has named. The chain hashes tie all that is held to that head.
-func (r *Roster) Recall(channel string, epoch uint32, head chain.ID, after, through uint64) (runs []chain.Run) {
-	t := r.topics.Get(channel)
+func (ch *channels) recall(channel string, epoch uint32, head chain.ID, after, through uint64) (runs []chain.Run) {
+	t := ch.topics.Get(channel)
 	if t == nil || t.epoch != epoch || head.Seq() == 0 || !t.window.Head.Known {
 		return nil
 	}

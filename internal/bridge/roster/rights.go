@@ -6,91 +6,90 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
-// Rights returns what the peer on a link may do, and whether the link is a peer's at all.
-func (r *Roster) Rights(link wire.LinkID) (access.Rights, bool) {
-	if peer := r.members[link]; peer != nil {
-		return peer.Rights, true
-	}
-	return access.Rights{}, false
+// rights holds each member to its grants, and to the bans and issuers that are in force.
+type rights struct {
+	*surroundings
+	directory *directory
+	wheel     *wheel
+	channels  *channels
+
+	// dropped are the issuers that earlier maps had, and the present one lacks.
+	dropped []identity.Key
+	banNews
 }
 
-// InForce returns rights less what is revoked or rests on a dropped issuer, and what to tell the peer of that.
-// A grant is checked outside the lock, so all rights pass through here when they are taken in or used.
-func (r *Roster) InForce(rights access.Rights) (access.Rights, []*wire.Rejected) {
-	rights, dropped := rights.Without(r.dropped)
-	rights, revoked := rights.Under(r.Bans.Of(rights.User))
+func (rs *rights) inForce(rights access.Rights) (access.Rights, []*wire.Rejected) {
+	rights, dropped := rights.Without(rs.dropped)
+	rights, revoked := rights.Under(rs.Bans.Of(rights.User))
 	return rights, append(dropped, revoked...)
 }
 
-// Grant widens a peer's rights.
-func (r *Roster) Grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
-	peer := r.members[link]
+func (rs *rights) grant(now time.Duration, link wire.LinkID, grant *access.Grant) error {
+	peer := rs.directory.byLink[link]
 	if peer == nil {
 		return nil
 	}
-	rights, err := peer.Rights.With(grant, r.Feeds.NetworkMs(now))
-	r.Clocks.Note(rights.IssuedMs(), r.Feeds.NetworkMs(now))
-	rights, rejected := r.InForce(rights)
+	rights, err := peer.Rights.With(grant, rs.Feeds.NetworkMs(now))
+	rs.Clocks.Note(rights.IssuedMs(), rs.Feeds.NetworkMs(now))
+	rights, rejected := rs.inForce(rights)
 	peer.Rights = rights
 	if i := slices.IndexFunc(rejected, func(one *wire.Rejected) bool { return one.Grant == grant.Tag() }); i >= 0 {
-		r.Reject(link, rejected[i])
+		rs.reject(link, rejected[i])
 	}
 	return err
 }
 
-// Reject tells a peer that one of its grants is not honoured, and has later denials say why.
-func (r *Roster) Reject(link wire.LinkID, rejected *wire.Rejected) {
-	if peer := r.members[link]; peer != nil {
+func (rs *rights) reject(link wire.LinkID, rejected *wire.Rejected) {
+	if peer := rs.directory.byLink[link]; peer != nil {
 		peer.Rights = peer.Rights.Rejecting(rejected)
-		r.Effects.Send(link, rejected)
-		r.note(peer.Arrival, "grant", "", rejected.Problem)
+		rs.Effects.Send(link, rejected)
+		rs.note(peer.Arrival, "grant", "", rejected.Problem)
 	}
 }
 
 // setIssuers ends the grants of all other issuers. The next beats end the links that rested on them.
-func (r *Roster) setIssuers(issuers []identity.Key) {
-	if slices.Equal(issuers, r.netmap.Issuers) {
+func (rs *rights) setIssuers(issuers []identity.Key) {
+	if slices.Equal(issuers, rs.netmap.Issuers) {
 		return
 	}
-	r.dropped = slices.DeleteFunc(slices.Concat(r.dropped, r.netmap.Issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
-	for slot := range r.slots {
-		for peer := range r.slots[slot].All {
-			r.narrow(peer, r.Feeds.NetworkMs(r.tickedAt))
-		}
+	rs.dropped = slices.DeleteFunc(slices.Concat(rs.dropped, rs.netmap.Issuers), func(key identity.Key) bool { return slices.Contains(issuers, key) })
+	for peer := range rs.wheel.all {
+		rs.narrow(peer, rs.Feeds.NetworkMs(rs.wheel.tickedAt))
 	}
 }
 
 // narrow takes from a peer the grants and channels that are no longer in force.
-func (r *Roster) narrow(peer *member, networkMs int64) {
-	rights, withdrawn := r.InForce(peer.Rights)
+func (rs *rights) narrow(peer *member, networkMs int64) {
+	rights, withdrawn := rs.inForce(peer.Rights)
 	peer.Rights, peer.allowedMs = rights, 0
 	for _, one := range withdrawn {
 		one.Withdrawn = true
-		r.Reject(peer.link, one)
+		rs.reject(peer.link, one)
 	}
 	for m := range peer.joined.All {
 		if m.untilMs = 0; m.ticket != nil && m.ticket.User != rights.TicketUser(m.topic.name) {
 			m.ticket = nil
 		}
-		r.stillAllowed(m, networkMs)
+		rs.stillAllowed(m, networkMs)
 	}
 }
 
-// sweepRights goes round the wheel twice as fast as the beats, so that a channel ends within a second of its grant.
-func (r *Roster) sweepRights(now time.Duration) {
-	networkMs := r.Feeds.NetworkMs(now)
+// sweep goes round the wheel twice as fast as the beats, so that a channel ends within a second of its grant.
+func (rs *rights) sweep(now time.Duration) {
+	networkMs := rs.Feeds.NetworkMs(now)
 	for i := range 2 {
-		for peer := range r.slots[(2*r.turns+i)%beatSlots].All {
+		for peer := range rs.wheel.slots[(2*rs.wheel.turns+i)%beatSlots].All {
 			if peer.allowedMs > networkMs {
 				continue
 			}
 			peer.allowedMs = math.MaxInt64
 			for m := range peer.joined.All {
-				if r.stillAllowed(m, networkMs) {
+				if rs.stillAllowed(m, networkMs) {
 					peer.allowedMs = min(peer.allowedMs, m.untilMs)
 				}
 			}
@@ -99,16 +98,26 @@ func (r *Roster) sweepRights(now time.Duration) {
 }
 
 // stillAllowed ends a membership that no grant covers any more.
-func (r *Roster) stillAllowed(m *membership, networkMs int64) bool {
+func (rs *rights) stillAllowed(m *membership, networkMs int64) bool {
 	if m.untilMs > networkMs {
 		return true
 	}
 	m.untilMs = m.peer.Rights.ReadUntil(m.topic.name)
 	problem := m.peer.Rights.CheckRead(m.topic.name, networkMs)
 	if problem != nil {
-		r.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
-		r.note(m.peer.Arrival, "subscribe", m.topic.name, problem)
-		r.leave(m)
+		rs.Effects.Send(m.peer.link, &wire.Joined{Channel: m.topic.name, Problem: problem})
+		rs.note(m.peer.Arrival, "subscribe", m.topic.name, problem)
+		rs.channels.leave(m)
 	}
 	return problem == nil
+}
+
+func (rs *rights) checkJoin(now time.Duration, peer *member, channel string) *wire.Problem {
+	if err := chain.CheckChannel(channel); err != nil {
+		return wire.Problemf(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if peer.joined.Len() >= wire.MaxChannels {
+		return wire.Problemf(wire.Code_CODE_INVALID, "a peer can join %d channels", wire.MaxChannels)
+	}
+	return peer.Rights.CheckRead(channel, rs.Feeds.NetworkMs(now))
 }

@@ -106,7 +106,7 @@ func TestOnlyASeatThatHearsTheThirdWarnsThePeersOfASilentOne(t *testing.T) {
 		r := newTape()
 		for link, primary := range []identity.Key{{2}, {3}} {
 			r.admit(wire.LinkID(link+1), false, true)
-			r.members[wire.LinkID(link+1)].Primary = primary.Signer()
+			r.directory.byLink[wire.LinkID(link+1)].Primary = primary.Signer()
 		}
 		r.wait(time.Second + 1)
 		for speaking := []string{"b", "c"}; r.now < 5*time.Second; speaking = c.speaking {
@@ -148,8 +148,8 @@ func TestPeersAreOnlyStirredUpWhereAnotherSeatMayHaveTheStaleHome(t *testing.T) 
 				r.Census(r.now, seat, &wire.Census{Doubtful: homes})
 			}
 		}
-		said := r.echo(r.now, r.members[1], 1).Everywhere
-		if stirred := r.members[1].urgings != nil; stirred == c.everywhere || len(said) > 0 != c.everywhere {
+		said := r.heartbeats.echo(r.now, r.directory.byLink[1], 1).Everywhere
+		if stirred := r.directory.byLink[1].urgings != nil; stirred == c.everywhere || len(said) > 0 != c.everywhere {
 			t.Errorf("%s: the peer was stirred up: %v, and is told that %v are stale everywhere", name, stirred, said)
 		}
 	}
@@ -178,7 +178,7 @@ func TestSeatsThatAreOftenALittleLateKeepNobodyOnABridgeThatLacksAHome(t *testin
 		r.Census(r.now, "b", &wire.Census{Doubtful: []uint32{0}})
 		r.Census(r.now, "c", &wire.Census{Doubtful: []uint32{0}})
 	}
-	if said := r.echo(r.now, r.members[1], 1).Everywhere; len(said) > 0 || r.members[1].urgings == nil {
+	if said := r.heartbeats.echo(r.now, r.directory.byLink[1], 1).Everywhere; len(said) > 0 || r.directory.byLink[1].urgings == nil {
 		t.Errorf("the peer is still left to wait, and told that %v are stale everywhere", said)
 	}
 }

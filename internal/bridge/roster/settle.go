@@ -15,10 +15,10 @@ const (
 
 // bookSettling gives a new member the time from which it is called back and, if it is new, introduced. Once all
 // turns are taken, the rest of a crowd are spread among them.
-func (r *Roster) bookSettling(now time.Duration, peer *member, failedOver bool) {
+func (tp *topology) bookSettling(now time.Duration, peer *member, failedOver bool) {
 	const free = settleBurst * settleEvery
-	if count := r.count(peer.Shard); count.booked-free > now+longestSettle {
-		peer.callAt = now + longestSettle - time.Duration(r.Rand.Int64N(int64(longestSettle*3/4)))
+	if count := tp.headcounts.of(peer.Shard); count.booked-free > now+longestSettle {
+		peer.callAt = now + longestSettle - time.Duration(tp.Rand.Int64N(int64(longestSettle*3/4)))
 	} else {
 		count.booked = max(count.booked, now) + settleEvery
 		peer.callAt = max(count.booked-free, now)

@@ -37,7 +37,7 @@ func (s *seat) run(d time.Duration, queues map[string]time.Duration) (beats, all
 		for name, queue := range queues {
 			s.Census(s.now, name, &wire.Census{Members: fullSeat, Stamp: 1, Echo: uint64(s.now - 30*time.Millisecond - queue)})
 		}
-		for _, peer := range s.members {
+		for _, peer := range s.directory.byLink {
 			peer.heard = s.now
 		}
 	}
@@ -89,8 +89,8 @@ func TestAQueueLowersWhatASeatSendsAndAllows(t *testing.T) {
 func TestTheLossOfAFullSeatIsMetBeforeItsQueueShows(t *testing.T) {
 	s := calmSeat()
 	s.BridgeDown("c")
-	if _, allowed := s.run(time.Second, map[string]time.Duration{"b": 0}); allowed > 4*leastSpare || s.slack < maxSlack/2 {
-		t.Errorf("%d beats allow a dial, and the slack is %v", allowed, s.slack)
+	if _, allowed := s.run(time.Second, map[string]time.Duration{"b": 0}); allowed > 4*leastSpare || s.strain.slack < maxSlack/2 {
+		t.Errorf("%d beats allow a dial, and the slack is %v", allowed, s.strain.slack)
 	}
 }
 
@@ -101,8 +101,8 @@ func TestAnEchoFromBeforeARestartIsNoMeasureOfTheWay(t *testing.T) {
 	}
 	// This is no standing queue, unless the 30 ms of the way itself are taken for a part of it.
 	s.run(4*time.Second, map[string]time.Duration{"b": 45 * time.Millisecond, "c": 45 * time.Millisecond})
-	if s.slack > 0 || s.Queue() > 0 {
-		t.Errorf("an idle bridge has a queue of %v, and puts its beats off by %v", s.Queue(), s.slack)
+	if s.strain.slack > 0 || s.Queue() > 0 {
+		t.Errorf("an idle bridge has a queue of %v, and puts its beats off by %v", s.Queue(), s.strain.slack)
 	}
 }
 
@@ -113,8 +113,8 @@ func TestAWayThatHasGrownLongerIsNoQueue(t *testing.T) {
 			longer := 280*time.Millisecond + second%2*swing
 			s.run(time.Second, map[string]time.Duration{"b": longer, "c": longer})
 		}
-		if s.slack > 0 != queued || s.Queue() > 0 != queued {
-			t.Errorf("with a swing of %v the queue is %v, and the slack %v", swing, s.Queue(), s.slack)
+		if s.strain.slack > 0 != queued || s.Queue() > 0 != queued {
+			t.Errorf("with a swing of %v the queue is %v, and the slack %v", swing, s.Queue(), s.strain.slack)
 		}
 	}
 }

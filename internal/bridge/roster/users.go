@@ -21,28 +21,14 @@ type Incident struct {
 
 // Note reports a problem of the peer on a link, if the link is a peer's.
 func (r *Roster) Note(link wire.LinkID, action, channel string, problem *wire.Problem) {
-	if peer := r.members[link]; peer != nil {
+	if peer := r.directory.byLink[link]; peer != nil {
 		r.note(peer.Arrival, action, channel, problem)
 	}
 }
 
-// noteDismissal leaves out what a peer takes in its stride: a bridge that drains, and a standby that is shed.
-func (r *Roster) noteDismissal(peer *member, problem *wire.Problem) {
-	switch problem.GetCode() {
-	case wire.Code_CODE_UNSPECIFIED:
-		r.note(peer.Arrival, "stay", "", wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the device fell silent"))
-	case wire.Code_CODE_SHARD_FULL:
-		r.lockoutsOf(peer.Shard).note(peer.heard, peer.Key)
-		r.note(peer.Arrival, "connect", "", problem)
-	case wire.Code_CODE_DENIED, wire.Code_CODE_KEY_IN_USE:
-		r.note(peer.Arrival, "stay", "", problem)
-	default:
-	}
-}
-
-func (r *Roster) note(of Arrival, action, channel string, problem *wire.Problem) {
-	if r.OnIncident != nil && problem != nil {
-		r.OnIncident(Incident{of.Rights.User, of.Key, action, channel, problem.Code.Label(), problem.Detail})
+func (s *surroundings) note(of Arrival, action, channel string, problem *wire.Problem) {
+	if s.OnIncident != nil && problem != nil {
+		s.OnIncident(Incident{of.Rights.User, of.Key, action, channel, problem.Code.Label(), problem.Detail})
 	}
 }
 
@@ -61,20 +47,18 @@ type Link struct {
 
 // LinksOf returns a user's links.
 func (r *Roster) LinksOf(now time.Duration, user string) (links []Link) {
-	for slot := range r.slots {
-		for peer := range r.slots[slot].All {
-			if peer.Rights.User != user {
-				continue
-			}
-			link := Link{
-				Device: peer.Key, Address: peer.Address.Addr().String(), Shard: peer.Shard, Primary: peer.primary,
-				SilentMs: (now - peer.heard).Milliseconds(), Channels: peer.joined.Len(),
-			}
-			if until := peer.Rights.Until(); until > 0 {
-				link.GrantsEnd = time.UnixMilli(until).UTC()
-			}
-			links = append(links, link)
+	for peer := range r.wheel.all {
+		if peer.Rights.User != user {
+			continue
 		}
+		link := Link{
+			Device: peer.Key, Address: peer.Address.Addr().String(), Shard: peer.Shard, Primary: peer.primary,
+			SilentMs: (now - peer.heard).Milliseconds(), Channels: peer.joined.Len(),
+		}
+		if until := peer.Rights.Until(); until > 0 {
+			link.GrantsEnd = time.UnixMilli(until).UTC()
+		}
+		links = append(links, link)
 	}
 	slices.SortFunc(links, func(a, b Link) int { return slices.Compare(a.Device[:], b.Device[:]) })
 	return links

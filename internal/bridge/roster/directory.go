@@ -1,0 +1,60 @@
+package roster
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shardline/shardline/internal/base/ordered"
+	"github.com/shardline/shardline/internal/proto/follow"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// member is a peer's link to this bridge.
+type member struct {
+	link wire.LinkID
+	Arrival
+	primary bool
+	heard   time.Duration
+	// silent is whether it is left out of its shard's count.
+	silent bool
+	// slot is its place on the wheel, where it is passed over until the wheel's turns reach dueTurn.
+	slot, dueTurn int
+	// held is whether its last beat put off the handshakes that can wait.
+	held bool
+	// alone is whether it has asked for brisk beats, and brisk whether its slot is that near.
+	alone, brisk bool
+	// urgings paces its beats out of turn, once it has had one.
+	urgings *rate.Limiter
+	train   follow.Train
+	joined  ordered.Map[string, *membership]
+
+	// reachable is whether a call back has succeeded, and calling whether one is under way.
+	reachable, calling bool
+	calls              int
+	callAt             time.Duration
+	// allowedMs is a time until which it may read all its channels.
+	allowedMs int64
+	// toldBans counts the roster's recent bans that it has been sent, and untold is whether it waits for more.
+	toldBans int
+	untold   bool
+	// asked is the seat that it was last asked to move to.
+	asked lighter
+	// passed is the highest of its attempts that may have gone to a home.
+	passed uint64
+}
+
+// answerTime is the longest that a peer in good health goes without a ping.
+const answerTime = wire.PingEvery + 2*wire.BeatEvery
+
+func (peer *member) answering(now time.Duration) bool { return now-peer.heard < answerTime }
+
+// directory is the peers that are attached.
+type directory struct {
+	byLink   map[wire.LinkID]*member
+	byKey    map[identity.Key]*member
+	standbys ordered.Map[*member, *member]
+	// draining is set once they are all to leave.
+	draining bool
+}
