@@ -25,6 +25,38 @@ restarts must know whom to ask: it admits nobody until it has had the bans of a 
 Beats are 1.6 s apart, which leaves too little of 2 s, so bans have a sweep of their own. A relay does not learn the channel or the time, so it
 refuses all of that user's tickets for 12 minutes. A user who is banned in one channel, or let back in, is fed by its bridge meanwhile.
 
+## Clocks that no bridge has seen
+
+`revoke` spared the grant of a fast backend that no bridge had lately seen ([K15](bugs/K15.md)). Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Revoke five minutes ahead, and have a new grant name the revocation that it follows | A backend that does not add the claim locks its user out for five minutes. |
+| Derive the `identity` that the backend signs from the revocation | It proves a grant new with no change of the backend. But it breaks backends that know their devices' keys, and grants in files. |
+| The client says when it got each grant | A revoked user can lie. |
+| Extend the revocation through the first early grant's date | A backend with the right time could not let the user in until then. |
+| **Void the first early grant's date alone** | It costs a user whom that backend grants again one more call, a second later. |
+
+## Telling a backend's yes from its no
+
+A backend that goes on granting gives void grants until its clock has passed the revocation, and clients took those for its no.
+
+| option | verdict |
+| --- | --- |
+| A void grant is no verdict for 2 s | Built first. Revocations in a row used the 2 s up, and so did a clock that was behind. In Go it delayed a subscription's denial to 5 to 9 s, and was taken back. |
+| **The rejection names the revocation, and only a date that stands still for 1.1 s is a no** | Built, in both clients. It needs no guess at the clocks' difference. |
+
+With a backend a minute behind, a Go peer's waiting post then ended unknown. My guess was that it had crossed a refused `Hello`, and closing such attempts changed nothing, since a peer sends none before its welcome.
+The outbox calls a send unknown when it has had no link for all of its time. The peer now refuses such a post at once, with the wait as its hint.
+
+## Beside vacant seats
+
+A vacated bridge may not know that it is, and one that saved a revocation must not count for its old shard. Committing a barrier through each shard would settle that, but `revoke` would then fail wherever no leader is elected.
+So each bridge names every shard's holders after it has saved the ban, less any that it has begun to vacate, and a shard is reached when two savers are named by all who know its latest seating.
+The first of those two to be vacated needs the other's log, and bans go ahead of entries on every link. This is argued and not model-checked.
+
+A starting bridge counts the same holders. Its wait for most bridges still counts the map's seats, since two majorities of different sets need not meet, but it ends as soon as all present holders have answered.
+
 ## Measured
 
 On one busy machine, with every node its own process and 200 posts a second in the channel (`TestABanStopsPostsReadsAndDeliveriesWhileABridgeFails`):

@@ -38,7 +38,7 @@ so the budget refuses what they could have delivered. That is the price of not a
 - **Acks of 22 s in a network that had recovered.** A send whose first attempt was lost cannot be refused, so it asked once a second until it was unknown. A user's first sends in doubt now pass.
 - **A refusal at target load,** on real machines. A bridge that woke from a freeze told its few peers before its shrunken audiences, and one seat read too high a load. They now go together.
 - **Clubs waited in calm,** since one bridge's own load is uneven. It now needs 1.6 budgets.
-- By arithmetic, one user's 1,024 devices in every channel would have been two thirds of the stand-in's budget. A user now counts for 64 memberships at a seat.
+- By arithmetic, one user's 1,024 devices in every channel would have been two thirds of the stand-in's budget. A user then counted for 64 memberships at a seat, which [let a large sidebar escape](bugs/overload-large-sidebar-escapes-audience.md).
 
 ## Where it failed open
 

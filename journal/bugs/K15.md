@@ -1,14 +1,16 @@
 # `shardline revoke` succeeded and the user stayed, if the backend's clock was ahead
 
-**State:** partly fixed
+**State:** fixed, apart from a limit
 
 It was a known exception, and a model-run tester of leads showed it. The command signed its own machine's time, and bridges take an `iat` up to 5 minutes ahead.
 
 Bridges note how far ahead the grants of any user have lately been, and answer a revocation with the latest `iat` that an earlier grant can have. The command revokes again through that. This also covers a user who has not connected yet, and an operator's clock that is behind.
 The cost: while one backend's clock is ahead, a new grant from another lets the user back in only after that lead, and the command says until when.
 
-What remains: if no grant of that backend has reached any bridge for five minutes, its lead is unknown, and a grant that it issued within the lead and that is first shown after the command is spared. It has the same claims as a grant that a backend with the right time issues after the command, which must let the user back in, so no bridge can tell them apart. Only voiding five minutes ahead every time would close that, and would keep every user who is let back in waiting as long.
+That missed a backend of which no bridge had seen a grant for five minutes. Now the first grant that shows such a clock after the command is voided by its date alone, in a ban that spreads like any other. [The journal](../revocations.md#clocks-that-no-bridge-has-seen) has the options.
 
-Test: `TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead`, which failed first. `TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen` shows what remains, and is expected to fail.
+**The limit.** A fast backend issues a grant dated T + 4 min just before the command at T, and the user first shows it at T + 4 min. A backend with the right time issues the same bytes at T + 4 min, and that must let the user in. Every bridge sees the same in both histories. So it is for a user who holds two such grants and shows the older first, and for a lead under 3 s.
+
+Tests: `TestRevokeVoidsTheGrantsOfABackendWhoseClockIsAhead` and `TestRevokeVoidsTheGrantOfAFastBackendThatNoBridgeHasSeen`, which showed the fault before their fixes, and `TestOnlyTheFirstGrantOfAnUnknownClockIsVoided`.
 
 Its find is `leads-K15-revoke-spares-fast-backend`.

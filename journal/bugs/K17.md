@@ -15,7 +15,9 @@ Tests: "the post of a user who is banned" in `revoked.test.ts`, whose three case
 
 Open:
 
-- A post that went to a frozen bridge ends unknown. The sender cannot know whether it was saved before the revocation, so no other answer would be true.
+- A post that went to a frozen bridge ends unknown. That answer is true: the sender sees the same as when the bridge saved the post just before the revocation reached it, and then froze.
+  Only the channel's home could tell them apart, and no bridge lets a revoked user in to ask. A link that could only settle sends would mend it, and was not built, since it would give revoked users a way to the leaders.
+  Comparing the post's time with the revocation's would not be safe, because the two can be milliseconds apart.
   `TestARevokedUsersPostToAFrozenBridgeIsDenied` shows it on virtual time, and is expected to fail. It also checks that the post is not saved when the bridge thaws.
 
 No post that is made after the revocation is saved.

@@ -1,6 +1,6 @@
 # Nothing withstood a flood of connections, and over `ws://` a receipt can be forged
 
-**State:** partly fixed
+**State:** fixed, apart from a limit
 
 It was a known exception. Reading the door showed a case that needs no flood: strangers who finished a handshake and sat idle kept their connections for 30 s, and a bridge whose connections were all taken turned every peer away. A peer got in after 31 s.
 
@@ -18,9 +18,11 @@ Measured once, on loopback, with three bridges, the peers and the flood on the s
 
 No post failed. WebSocket floods were not measured.
 
-Open:
+Strangers who took every connection anew within 2 s still kept peers out. A full door now closes the oldest stranger of an address, or of an IPv6 network, that has an eighth of all connections more than the caller's has.
+Test: `TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut`, of the door alone.
 
-- A flood that fills the network link or the kernel's queues, or that takes every connection anew within 2 s, cannot be stopped by the process that it hits. A stranger and a peer look alike until the handshake has been paid for.
-  `TestStrangersThatTakeEveryConnectionAnewKeepNoPeerOut` shows the last of these on virtual time, and is expected to fail. One machine cannot show the others.
+Limits:
+
+- A flood that fills the network link or the kernel's queues cannot be stopped by the process that it hits. Nor can one that comes from many addresses or through the peers' own proxy, since a stranger and a peer then look alike until the handshake has been paid for.
 - Over `ws://` whoever is on the path can forge an acknowledgment, as it can read everything. `wss://` is the protection. A signed acknowledgment would cost a signature for each post and a change of protocol, and was not tried.
   `sdk/js/test/forged.test.ts` shows it against real bridges, and is expected to fail.

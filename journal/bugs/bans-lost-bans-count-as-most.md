@@ -1,6 +1,6 @@
 # A bridge that had lost its bans counted towards the "most" that a starting bridge must hear
 
-**State:** partly fixed
+**State:** fixed, apart from a limit
 
 **Found** by reading the code, and then shown by the test. A shard was down during a revocation, so the call would have failed. It started again beside one bridge of the other shard, whose disk was empty, and admitted the user.
 A revocation that had succeeded was not at risk, since two seats of every shard have that.
@@ -12,7 +12,8 @@ At first its shard's other seats were enough, which missed a revocation that the
 
 **Cost.** After hosts were lost, a shard that starts may wait for more bridges before it admits anyone.
 
-**What remains.** Its fellows are still enough in a shard that `network check` has not seen since its first start or a force. Taking that exception out was tried, and closes the gap.
-But such a network may have no majority that has ever had bans. It would then admit nobody anywhere while one seated bridge is missing, as the dead ones are until their last shard is forced. That is for the sake of a call that had reported failure, so it was taken back.
+**New shards.** Its fellows are enough in a shard that may be new, or a network that has no majority with bans would admit nobody while one bridge is missing. That once meant every shard that `network check` had not seen. A bridge now says whether it read its bans from its own disk, and two holders that did show that their shard is not new.
 
-**Test.** `TestABridgeThatLostItsBansIsNotOneOfMost` and `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt`, which failed first. `TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun` shows the rest, and is expected to fail.
+**The limit.** The exception stays in a forced shard until `network check`. A newcomer beside two old fellows looks the same there as a holder that has lost its disk, and the dead bridges may be the majority. Only a revocation that had reported failure can be missed.
+
+**Tests.** `TestABridgeThatLostItsBansIsNotOneOfMost`, `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt` and `TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun`, each of which showed the fault before its fix.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Each fresh grant clears the rejection, so the verdict waits for a later dial.
 
-**Fix.** That change was taken back in Go, before its release. The cost is the bug that it had mended.
+**Fix.** That change was taken back before its release. In the one that replaced it, the peer knows the revocation, and so needs no dial to see that a fresh grant is void.
 
-**Test.** None of its own. The Go peer's handling of grants is again that of 0.5.0.
+**Test.** `TestABackendThatDatesItsGrantsByTheLoginHasSaidNo` wants the post and the subscription denied within 3 s.
