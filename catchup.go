@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/peer"
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -130,6 +131,7 @@ func (s *Subscription) absorb(result fetched) {
 		s.peer.node.Locked(func(*peer.Live) { l.denied = result.span.Problem })
 	case result.span != nil:
 		s.announce(append(spanNotices(l, result.span), gapNotice(l, result.span)...)...)
+		s.peer.node.Locked(func(*peer.Live) { l.ends = strings.Clone(result.span.Ends) })
 		l.epoch, l.checked, l.proof = result.span.Epoch, l.checking, follow.ProofOf(result.span)
 		// The span of a start as of an earlier time ends short of the head, which stays the target unless it is lost.
 		l.target = max(result.span.Through, min(l.target, l.proof.Head.Seq()))

@@ -21,7 +21,12 @@ type Head struct {
 	Channel string
 	Seq     uint64
 	ID      ID
+
+	ends string
 }
+
+// Cursor returns the place just after the head.
+func (h Head) Cursor() Cursor { return cursorAt(h.ID, h.ends) }
 
 // Heads returns the channels' heads in one request. Less a cursor's Seq, a head's is the unread count.
 // If only some channels fail, it returns all the heads and a [*PartialError], which names those that are blank.
@@ -33,7 +38,7 @@ func (p *Peer) Heads(ctx context.Context, channels []string) ([]Head, error) {
 	heads := make([]Head, len(channels))
 	for i, span := range found.spans {
 		id := chain.IDFromBytes(span.GetHeadId())
-		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id}
+		heads[i] = Head{Channel: channels[i], Seq: id.Seq(), ID: id, ends: cursorAt(id, span.GetEnds()).Ends}
 	}
 	if len(found.failed) > 0 {
 		return heads, &PartialError{Failed: found.failed}

@@ -212,7 +212,7 @@ func (r *historyRead) takeRun(_ int, run chain.Run) error {
 		}
 		if !record.Shown() {
 			r.hidden++
-		} else if !r.yield(messageOf(r.query.Channel, record), nil) {
+		} else if !r.yield(messageOf(r.query.Channel, record, r.first.Ends), nil) {
 			return errLoopEnded
 		}
 	}

@@ -2,6 +2,7 @@ package shardline
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/proto/chain"
@@ -48,13 +49,15 @@ type Message struct {
 	// Deletes is set if this is no post, but the deletion by User of the earlier message with that ID.
 	// Drop any copy of that one.
 	Deletes ID
+
+	ends string
 }
 
-func messageOf(channel string, record chain.Record) Message {
+func messageOf(channel string, record chain.Record, ends string) Message {
 	id := record.ID()
 	m := Message{
 		ID: id, Channel: channel, Seq: id.Seq(), Time: id.Time(), Sender: record.Sender(),
-		User: string(record.User()), Key: string(record.Key()),
+		User: string(record.User()), Key: string(record.Key()), ends: cursorAt(id, ends).Ends,
 		Deleted: record.Erased() || record.Lost(), Lost: record.Lost(), Deletes: record.Deletes(),
 	}
 	if m.Deletes.IsZero() {
@@ -64,11 +67,18 @@ func messageOf(channel string, record chain.Record) Message {
 }
 
 // Cursor returns the place just after the message.
-func (m Message) Cursor() Cursor { return CursorAt(m.ID) }
+func (m Message) Cursor() Cursor { return cursorAt(m.ID, m.ends) }
 
 // CursorAt returns the place just after the message with an ID, in that message's channel. So a
-// program may store the ID alone.
-func CursorAt(id ID) Cursor { return cursorOf(chain.CursorAt(id)) }
+// program may store the ID alone, at the price of the cursor's Ends.
+func CursorAt(id ID) Cursor { return cursorAt(id, "") }
+
+func cursorAt(id ID, ends string) Cursor {
+	if id.Epoch() == 0 {
+		ends = ""
+	}
+	return Cursor{Seq: id.Seq(), Epoch: id.Epoch(), TimeMs: id.Stamp().UnixMilli(), Ends: ends}
+}
 
 // Cursor is a place in a channel, good on any peer. Store it in the same transaction as what the
 // message changed, and each message is applied exactly once across restarts.
@@ -80,6 +90,9 @@ type Cursor struct {
 	// TimeMs is when it was saved, in Unix milliseconds. It does the same after hosts were rolled back
 	// with no new epoch. Only the channel's start has none.
 	TimeMs int64 `json:"time_ms,omitempty"`
+	// Ends says where earlier epochs were cut off, once the shard has been forced. Without it, the restore of a
+	// backup from before the cursor's epoch resets the reader to the channel's start.
+	Ends string `json:"ends,omitempty"`
 	// Start is set, in place of the rest, for a channel that was stalled or denied before it had found its place.
 	// It says where the channel was to begin.
 	Start string `json:"start,omitempty"`
@@ -94,13 +107,14 @@ func (c Cursor) check() error {
 	case c.Seq > 0 && c.TimeMs == 0:
 		return fmt.Errorf("seq %d comes without its time_ms, so it could skip messages after a rollback; store the whole cursor, or the message's ID", c.Seq)
 	}
-	return nil
+	_, err := chain.ParseEnds(c.Ends)
+	return err
 }
 
 func cursorOf(c *wire.Cursor) Cursor {
-	return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch(), TimeMs: c.GetTimeMs()}
+	return Cursor{Seq: c.GetSeq(), Epoch: c.GetEpoch(), TimeMs: c.GetTimeMs(), Ends: strings.Clone(c.GetEnds())}
 }
 
 func (c Cursor) frame() *wire.Cursor {
-	return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch, TimeMs: c.TimeMs}
+	return &wire.Cursor{Seq: c.Seq, Epoch: c.Epoch, TimeMs: c.TimeMs, Ends: c.Ends}
 }

@@ -15,7 +15,9 @@ type Position struct {
 	kind   positionKind
 	cursor Cursor
 	after  ID
-	last   uint64
+	// ends go with after.
+	ends string
+	last uint64
 	// asOf is the first stamp that follows the head from which it counts, or 0 for the present head.
 	asOf   chain.Stamp
 	newest uint64
@@ -54,6 +56,15 @@ func At(cursor Cursor) Position {
 // channel's own, [At] with [CursorAt] is surer.
 func AfterID(id ID) Position { return Position{kind: fromID, after: id} }
 
+// WithEnds gives [AfterID] the [Cursor.Ends] of the channel's shard, as they were when the reader had come to the ID.
+// It changes no other position.
+func (p Position) WithEnds(ends string) Position {
+	if p.kind == fromID {
+		p.ends = ends
+	}
+	return p
+}
+
 // Last starts with the newest n messages.
 func Last(n int) Position { return Position{last: uint64(max(n, 0))} }
 
@@ -83,7 +94,7 @@ func (p Position) MarshalBinary() ([]byte, error) {
 	for _, number := range p.numbers() {
 		data = binary.AppendUvarint(data, number)
 	}
-	return data, nil
+	return append(data, p.cursor.Ends+p.ends...), nil
 }
 
 func (p Position) numbers() []uint64 {
@@ -110,13 +121,15 @@ func (p *Position) UnmarshalBinary(data []byte) error {
 		}
 		numbers[i], rest = number, rest[size:]
 	}
-	if len(rest) > 0 {
+	ends := string(rest)
+	if _, err := chain.ParseEnds(ends); err != nil || ends != "" && read.kind != fromCursor && read.kind != fromID {
 		return errBadPosition
 	}
 	switch read.newest = numbers[0]; read.kind {
 	case fromCursor:
-		read.cursor = Cursor{Seq: numbers[1], Epoch: uint32(numbers[2]), TimeMs: int64(numbers[3])}
+		read.cursor = Cursor{Seq: numbers[1], Epoch: uint32(numbers[2]), TimeMs: int64(numbers[3]), Ends: ends}
 	case fromID:
+		read.ends = ends
 		binary.BigEndian.PutUint64(read.after[:], numbers[1])
 		binary.BigEndian.PutUint64(read.after[8:], numbers[2])
 	default:
@@ -135,6 +148,11 @@ func (p Position) asCursor() Cursor {
 	return Cursor{Start: base64.RawURLEncoding.EncodeToString(data)}
 }
 
+func (p Position) check() error {
+	_, err := chain.ParseEnds(p.ends)
+	return errors.Join(err, p.cursor.check())
+}
+
 // floats reports whether its meaning moves on with the channel.
 func (p Position) floats() bool { return p.kind == fromHead && p.asOf == 0 }
 
@@ -146,7 +164,7 @@ func (p Position) query(channel string) *wire.Query {
 	case p.kind == fromCursor:
 		return &wire.Query{Channel: channel, After: p.cursor.frame()}
 	case p.kind == fromID:
-		return &wire.Query{Channel: channel, AfterId: p.after[:]}
+		return &wire.Query{Channel: channel, AfterId: p.after[:], AfterIdEnds: p.ends}
 	case p.asOf != 0:
 		before := chain.NewID(p.asOf, 0, 0, 0)
 		return &wire.Query{Channel: channel, Newest: true, Limit: &p.last, BeforeId: before[:], BeforeIsGuess: p.kind == fromGuessedHead}
@@ -160,10 +178,10 @@ func (p Position) untilTold(span *wire.Span, home uint32) Cursor {
 	if p.kind != fromID || span.ResetTo == nil {
 		return p.cursor
 	}
-	lost := CursorAt(p.after)
+	lost := cursorAt(p.after, p.ends)
 	// Another channel's seq may lie before the fork, and another home's epoch means nothing here.
 	if lost.Seq = max(lost.Seq, span.ResetTo.Seq+1); p.after.Shard() != home {
-		lost.Epoch = span.ResetTo.Epoch
+		lost.Epoch, lost.Ends = span.ResetTo.Epoch, span.ResetTo.Ends
 	}
 	return lost
 }

@@ -51,7 +51,7 @@ func (s *Subscription) Buffered() bool {
 			s.pop()
 		case next.run.Len() > 0 && !next.run.Record(next.run.After()+1).Shown():
 			l := next.lane
-			l.cursor.Store(new(CursorAt(s.takeRecord().ID())))
+			l.cursor.Store(new(cursorAt(s.takeRecord().ID(), l.ends)))
 		default:
 			return true
 		}
@@ -78,7 +78,7 @@ func (s *Subscription) take() (Event, bool) {
 	next := &s.ready[0]
 	event, l := next.Event, next.lane
 	if next.run.Len() > 0 {
-		message := messageOf(l.channel, s.takeRecord())
+		message := messageOf(l.channel, s.takeRecord(), l.ends)
 		event = Event{Kind: EventMessage, Channel: l.channel, Message: message, Cursor: message.Cursor()}
 	} else {
 		s.pop()

@@ -1,7 +1,6 @@
 package shardline
 
 import (
-	"context"
 	"maps"
 	"time"
 
@@ -39,6 +38,17 @@ func (s *Subscription) Cursors() map[string]Cursor {
 	return cursors
 }
 
+// Ends returns what [Position.WithEnds] takes for a channel. It is empty unless the channel's shard has been forced,
+// and the reader has nothing that the shard has lost.
+func (s *Subscription) Ends(channel string) (ends string) {
+	s.peer.node.Locked(func(*peer.Live) {
+		if l := s.lanes[channel]; l != nil && l.placed && (l.untold.Seq == 0 || *l.cursor.Load() != l.untold) {
+			ends = l.ends
+		}
+	})
+	return ends
+}
+
 // Starts returns the earliest time that stands for "now" in a channel that Add could not place, as in
 // [Position.AsOf]. [Subscription.Positions] has each channel's own.
 func (s *Subscription) Starts() time.Time {
@@ -72,33 +82,4 @@ func (s *Subscription) fixStart(l *lane, called time.Time, committed chain.Stamp
 	if at := l.from.asOf.Time(); s.starts.IsZero() || at.Before(s.starts) {
 		s.starts = at
 	}
-}
-
-// locateStarts is locate for a subscription. A home takes another's ID for a mere time, since any election makes a
-// gap in which that may lie. But once the ID's own home shows a rollback, the others may have shared its hosts. They
-// are then asked about the ID as one of their own, and the positions that stand for that are returned.
-func (p *Peer) locateStarts(ctx context.Context, channels []string, from map[string]Position, early *peer.Early) (map[string]Position, located, error) {
-	found, err := p.locate(ctx, channels, from, early)
-	rolledBack := map[ID]bool{}
-	for i, span := range found.spans {
-		if id := from[channels[i]].after; span.GetResetTo() != nil && !id.IsZero() && span.Epoch == id.Epoch() && p.Home(channels[i]) == int(id.Shard()) {
-			rolledBack[id] = true
-		}
-	}
-	if len(rolledBack) == 0 {
-		return from, found, err
-	}
-	own := maps.Clone(from)
-	p.node.Locked(func(live *peer.Live) {
-		for channel, position := range from {
-			if home, epoch := live.Home(channel); rolledBack[position.after] && home != position.after.Shard() {
-				position.after = chain.NewID(position.after.Stamp(), home, epoch, position.after.Seq())
-				own[channel] = position
-			}
-		}
-	})
-	if !maps.Equal(own, from) {
-		found, err = p.locate(ctx, channels, own, nil)
-	}
-	return own, found, err
 }

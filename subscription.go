@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type lane struct {
 
 	// The rest is the reader's. epoch is the home's when it last found the cursor on the chain.
 	epoch uint32
+	// ends are the home's in that epoch. The peer's lock guards changes to them.
+	ends string
 	// checked is the Start of the live window at that time, and checking that for which it last asked.
 	checked, checking uint64
 	// proof is what the home said then.
@@ -97,7 +100,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		return err
 	}
 	for _, channel := range channels {
-		if err := from[channel].cursor.check(); err != nil {
+		if err := from[channel].check(); err != nil {
 			return invalid(fmt.Errorf("the cursor for %q: %w", channel, err))
 		}
 	}
@@ -115,7 +118,7 @@ func (s *Subscription) Add(ctx context.Context, from map[string]Position) error 
 		}
 	})
 	began := time.Now()
-	from, found, err := s.peer.locateStarts(ctx, channels, from, early)
+	found, err := s.peer.locate(ctx, channels, from, early)
 	s.peer.node.Locked(func(live *peer.Live) {
 		var stalled []*lane
 		called := live.NetworkTime().Add(-time.Since(began))
@@ -173,6 +176,7 @@ func (s *Subscription) place(live *peer.Live, l *lane, span *wire.Span, fetching
 	window, _ := live.Window(l.channel)
 	l.checked, l.checking, l.proof = window.Start, window.Start, follow.ProofOf(span)
 	l.placed, l.epoch, l.target, l.fetching = true, span.Epoch, l.proof.Head.Seq(), fetching
+	l.ends = strings.Clone(span.Ends)
 	start := cursorOf(span.After)
 	// The cursor moves over a reset or an expiry only when the reader is told of it.
 	events := spanNotices(l, span)

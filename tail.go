@@ -229,7 +229,7 @@ func (t *Tail) step() TailEvent {
 		answer.Messages = rest
 		t.done++
 		if record.Shown() {
-			event.Kind, event.Message = EventMessage, messageOf(string(channel), record)
+			event.Kind, event.Message = EventMessage, messageOf(string(channel), record, endsOf(answer.Next))
 		}
 		if len(rest) > 0 {
 			t.places[answer.shard] = &wire.TailPlace{Stamp: uint64(record.ID().Stamp()), Epoch: next.Epoch, Ends: next.Ends}

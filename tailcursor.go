@@ -82,3 +82,12 @@ func (c TailCursor) decode(network identity.Key, shards int) (places []*wire.Tai
 	}
 	return places, nil
 }
+
+// endsOf returns a place's ends as a channel's cursor carries them.
+func endsOf(place *wire.TailPlace) string {
+	var ends []chain.End
+	for _, end := range place.Ends {
+		ends = append(ends, chain.End{Epoch: end.GetEpoch(), Stamp: chain.Stamp(end.GetStamp())})
+	}
+	return chain.FormatEnds(ends)
+}

@@ -345,6 +345,7 @@ components:
         seq: { $ref: "#/components/schemas/Count" }
         epoch: { $ref: "#/components/schemas/Count" }
         time_ms: { $ref: "#/components/schemas/Count", description: "When that message was saved. It is required unless seq is 0." }
+        ends: { type: string, description: "Where earlier epochs were cut off, once the shard has been forced. Hand it back unchanged." }
     From:
       type: object
       additionalProperties: false

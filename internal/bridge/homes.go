@@ -14,6 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/proto/wire"
 )
 
+var errUnanswered = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the bridge has stopped waiting for the channel's home")
+
 // homes is the history server's way to every channel's home.
 type homes struct {
 	bridge *Bridge
@@ -21,13 +23,23 @@ type homes struct {
 }
 
 func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Located {
+	ctx := h.bridge.hub.Context()
+	// The peer waits for little more than one call, so a home that it has not asked for gets only what is left of that.
+	brief, cancel := context.WithTimeout(ctx, feed.CallTime)
+	defer cancel()
+	spans := h.locate(ctx, queries)
+	h.askAsOwn(ctx, queries, spans, h.rolledBackIDs(brief, queries, spans))
+	return spans
+}
+
+func (h homes) locate(ctx context.Context, queries []*wire.Query) []history.Located {
 	b, m := h.bridge, h.bridge.netmap.Load()
 	byHome := map[uint32][]int{}
 	for i, query := range queries {
 		shard := m.Home(query.Channel)
 		byHome[shard] = append(byHome[shard], i)
 	}
-	spans := make([]history.Located, len(queries))
+	spans := slices.Repeat([]history.Located{{Span: &wire.Span{Problem: errUnanswered}}}, len(queries))
 	answers := make(chan func(), len(byHome))
 	now := b.hub.LockBehind()
 	for shard, indices := range byHome {
@@ -53,8 +65,8 @@ func (h homes) Locate(_ context.Context, queries []*wire.Query) []history.Locate
 		select {
 		case take := <-answers:
 			take()
-		case <-b.hub.Context().Done():
-			return slices.Repeat([]history.Located{{Span: &wire.Span{Problem: wire.Problemf(wire.Code_CODE_UNAVAILABLE, "%s is closing", b.name)}}}, len(queries))
+		case <-ctx.Done():
+			return spans
 		}
 	}
 	return spans

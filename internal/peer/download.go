@@ -61,6 +61,7 @@ type part struct {
 	index          int
 	query          *wire.Query
 	epoch          uint32
+	ends           string
 	after, through uint64
 	// seam is the chain hash where the last page ended, if there has been one.
 	seam     *chain.Hash
@@ -278,7 +279,7 @@ func (d *download) takeSpans(spans []*wire.Span) (setback *wire.Problem, err err
 		if span.Epoch != t.epoch || span.ResetTo != nil || span.ExpiredThrough != 0 {
 			t.seam = nil
 		}
-		t.epoch, t.after, t.through = span.Epoch, span.After.GetSeq(), span.Through
+		t.epoch, t.ends, t.after, t.through = span.Epoch, span.Ends, span.After.GetSeq(), span.Through
 		t.query = &wire.Query{Channel: t.query.Channel, After: span.After, BeforeSeq: t.through + 1}
 		if err := d.Span(t.index, span); err != nil {
 			return nil, stopped{err}
@@ -331,7 +332,7 @@ func (d *download) takePage(g *page) error {
 		t.query = &wire.Query{Channel: t.query.Channel, After: t.query.After, BeforeSeq: t.through + 1}
 	} else {
 		t.after = run.Through()
-		t.query = &wire.Query{Channel: t.query.Channel, After: chain.CursorAt(run.Record(t.after).ID()), BeforeSeq: t.through + 1}
+		t.query = &wire.Query{Channel: t.query.Channel, After: chain.WithEnds(chain.CursorAt(run.Record(t.after).ID()), t.ends), BeforeSeq: t.through + 1}
 	}
 	t.seam = &far
 	if err := d.Run(t.index, run); err != nil {

@@ -7,7 +7,7 @@ It was a documented exception, and a model-run tester of the readers reproduced 
 **Cause.** A home took an ID of another shard for a mere time.
 
 **Fix.** After a force, the home knows the time that it cut off, and resets a reader after any message's ID of that time. After a rollback it knows only a gap between terms.
-So a subscription first hears the ID's own home. If that has lost the ID, it asks the other homes about it as one of their own.
+So the reader's bridge [first hears the ID's own home](typescript-K6-history-after-other-homes-id.md). If that has lost the ID, it asks the other homes about it as one of their own.
 
 **Cost.** One more round trip after a rollback. A channel that lost nothing can then get a `reset` that drops nothing, as it can after a force.
 
@@ -15,7 +15,7 @@ So a subscription first hears the ID's own home. If that has lost the ID, it ask
 `TestNoIDIsTakenForALostOneAfterElectionsAndAPowerCut` forbids. So these get no `reset` after a rollback that is not followed by a force:
 
 - A reader after a time, or after an ID that its own home still has. A time names no message, so it gets none after a force either.
-- A history query after another shard's ID, and a subscription with no channel that answers in the ID's shard. The peer has no way to ask that home.
+- A reader after another shard's ID, while that shard gives no answer.
 - A reader after a bare ID, if the clocks went back too and have passed the ID again. It looks just like another channel's ID. Only an index of all stamps could tell, at one more key for each message.
 
 **Tests.** `TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID`, `TestAResetKeepsWhatAQuietChannelHasFromEarlierEpochs`.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline"
@@ -34,4 +35,15 @@ func TestARollbackResetsEveryChannelOfAReaderAfterOneShardsID(t *testing.T) {
 	r.subscribe(stored, r.writer)
 	streamed, _ := r.stream("a stream", r.Peers[0], held, last.String())
 	r.await([]*localCopy{direct, stored, streamed}, keptPosts)
+
+	// This names no channel of the ID's own home.
+	history := r.writer.History(patient(t), shardline.Query{Channel: r.channels[0], After: last})
+	var ids []shardline.ID
+	for message, err := range history.Messages() {
+		must(err)
+		ids = append(ids, message.ID)
+	}
+	if reset := history.End().Reset; reset == nil || reset.Seq != keptPosts || !slices.Equal(ids, r.saved[r.channels[0]][keptPosts:]) {
+		t.Errorf("a history after the other shard's ID got %v, and the reset %v", ids, reset)
+	}
 }

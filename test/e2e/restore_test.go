@@ -132,13 +132,8 @@ func TestABackupRestoredASecondTimeWaitsForASecondForce(t *testing.T) {
 	restore()
 	awaitStall(t, c, "has begun before")
 	force()
-	// The backup knows nothing of epoch 1, and so not where that forked.
-	cluster.NewLedger(t).Post(c.Peers[0], "talk")
-	awaitDeliveries(t, reader, 4)
-	resets, again := reader.Notices(httpapi.EventReset), reader.Deliveries()[2:]
-	if len(resets) != 1 || resets[0].Cursor.Seq != 0 || again[0].Key != "kept" || again[1].ID.Epoch() != 2 {
-		t.Errorf("want a reset to the start, the kept message and one of epoch 2, got %+v and %+v", resets, again)
-	}
+	// The backup knows nothing of epoch 1, but the reader's cursor says where that forked.
+	wantResetBy(t, c.Peers[0], reader, 2, 1)
 }
 
 func TestThreePlainCopiesOfTheDataFoldersWaitToBeForced(t *testing.T) {

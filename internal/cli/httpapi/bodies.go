@@ -93,6 +93,7 @@ type GivenCursor struct {
 	Seq    *uint64 `json:"seq"`
 	Epoch  uint32  `json:"epoch"`
 	TimeMs int64   `json:"time_ms,omitempty"`
+	Ends   string  `json:"ends,omitempty"`
 }
 
 // The kinds of server-sent event.

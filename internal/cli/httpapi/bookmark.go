@@ -29,6 +29,7 @@ const (
 // particular to one peer. A channel that has no cursor yet has seq 0, and in place of an epoch
 // firstStart plus the number of its start. Those positions come last, each after its length. With many
 // channels, the levels follow the digest, and only the channels that are at none have a seq and a time.
+// Once a shard has been forced, the ends of its epochs follow all that.
 //
 // Up to release 0.3.0 such a channel had an epoch of 0, and one time came last, as of which it starts as the request says.
 type bookmark struct {
@@ -45,6 +46,8 @@ type bookmark struct {
 
 	digest, scratch []byte
 	own             []int
+	// used are the levels of the text that was last written or read, in its order.
+	used []*level
 }
 
 func newBookmark(sortedChannels []string) *bookmark {
@@ -64,7 +67,8 @@ func newBookmark(sortedChannels []string) *bookmark {
 
 func (b *bookmark) set(channel string, cursor shardline.Cursor) {
 	if i, found := slices.BinarySearch(b.channels, channel); found {
-		if b.cursors[i], b.starts[i], b.levels[i] = cursor, nil, nil; cursor == b.goals[i] && cursor.Seq > 0 {
+		b.cursors[i], b.starts[i], b.levels[i] = cursor, nil, nil
+		if b.atGoal(i) {
 			b.levels[i] = b.newest
 		}
 	}
@@ -124,7 +128,7 @@ func (b *bookmark) appendText(dst []byte) []byte {
 			raw, lastMs = binary.AppendVarint(raw, cursor.TimeMs-lastMs), cursor.TimeMs
 		}
 	}
-	raw = append(raw, starts...)
+	raw = b.appendEnds(append(raw, starts...), own)
 	b.scratch, b.own, b.repeated = raw, own, b.repeated+len(own)
 	return base64.RawURLEncoding.AppendEncode(dst, raw)
 }
@@ -167,7 +171,9 @@ func (b *bookmark) parse(text string, requested map[string]shardline.Position) e
 			b.cursors[i].TimeMs = lastMs
 		}
 	}
-	if b.readStarts(rest, unplaced, requested); rest.err != nil || rest.Len() > 0 {
+	b.readStarts(rest, unplaced, requested)
+	b.readEnds(rest, own)
+	if rest.err != nil || rest.Len() > 0 {
 		return wrong
 	}
 	return nil

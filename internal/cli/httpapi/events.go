@@ -51,7 +51,7 @@ func (f From) position() (position shardline.Position, err error) {
 	case f.Cursor != nil && f.Cursor.Seq == nil:
 		return position, problemf(CodeInvalid, "the cursor of channel %.40q has no seq", f.Channel)
 	case f.Cursor != nil:
-		return shardline.At(shardline.Cursor{Seq: *f.Cursor.Seq, Epoch: f.Cursor.Epoch, TimeMs: f.Cursor.TimeMs}), nil
+		return shardline.At(shardline.Cursor{Seq: *f.Cursor.Seq, Epoch: f.Cursor.Epoch, TimeMs: f.Cursor.TimeMs, Ends: f.Cursor.Ends}), nil
 	case f.Last != nil && *f.Last < 0:
 		return position, problemf(CodeInvalid, "last is negative")
 	case f.Last != nil:
@@ -122,7 +122,7 @@ func (s *Server) events(w http.ResponseWriter, r *http.Request, request EventsRe
 	}
 	defer subscription.Close()
 	if id, shared := request.sharedAfter(); shared && lastEventID == "" && len(positions) > fewChannels {
-		mark.startAfter(id, s.peer.Home)
+		mark.startAfter(id, s.peer.Home, subscription.Ends)
 	}
 	mark.begin(positions, subscription.Positions())
 	out := openStream(w, mark.appendText, s.OnFullBatch)

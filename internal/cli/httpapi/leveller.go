@@ -48,30 +48,40 @@ func (s *stream) keepLevel(ctx context.Context, peer *shardline.Peer, catchingUp
 // raise makes a level of each home's newest earlier head. A channel is at it once its cursor is at its
 // head, unless that has passed the level.
 func (b *bookmark) raise(earlier, heads []shardline.Head) {
-	ids := map[int]shardline.ID{}
+	ids, ends := map[int]shardline.ID{}, map[int]string{}
 	for _, head := range earlier {
 		if home := int(head.ID.Shard()); head.ID.Compare(ids[home]) > 0 {
-			ids[home] = head.ID
+			ids[home], ends[home] = head.ID, head.Cursor().Ends
 		}
 	}
-	b.newest, b.repeated = newLevel(ids), 0
+	b.newest, b.repeated = newLevel(ids, ends), 0
 	clear(b.goals)
 	for i, head := range heads {
 		if id := ids[int(head.ID.Shard())]; head.Seq > 0 && head.ID.Compare(id) <= 0 && head.ID.Epoch() == id.Epoch() {
-			if b.goals[i] = shardline.CursorAt(head.ID); b.cursors[i] == b.goals[i] {
+			if b.goals[i] = shardline.CursorAt(head.ID); b.atGoal(i) {
 				b.levels[i] = b.newest
 			}
 		}
 	}
 }
 
+func (b *bookmark) atGoal(i int) bool {
+	cursor := b.cursors[i]
+	cursor.Ends = ""
+	return cursor == b.goals[i] && cursor.Seq > 0
+}
+
 // startAfter puts the channels that begin after one ID at a level.
-func (b *bookmark) startAfter(id shardline.ID, homeOf func(channel string) int) {
-	ids := map[int]shardline.ID{}
+func (b *bookmark) startAfter(id shardline.ID, homeOf func(channel string) int, endsOf func(channel string) string) {
+	ids, ends := map[int]shardline.ID{}, map[int]string{}
 	for _, channel := range b.channels {
-		ids[homeOf(channel)] = id
+		home, own := homeOf(channel), endsOf(channel)
+		if shared, seen := ends[home]; seen && shared != own {
+			own = ""
+		}
+		ids[home], ends[home] = id, own
 	}
-	at := newLevel(ids)
+	at := newLevel(ids, ends)
 	for i := range b.levels {
 		b.levels[i] = at
 	}

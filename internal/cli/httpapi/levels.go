@@ -25,14 +25,16 @@ const (
 // the order of IDs, so it has lost one of those only if it has lost that one too.
 type level struct {
 	ids map[int]shardline.ID
-	// raw is its part of a bookmark.
-	raw []byte
+	// ends has those of the homes that have been forced.
+	ends map[int]string
+	// raw and rawEnds are its parts of a bookmark.
+	raw, rawEnds []byte
 }
 
 // startLevel has no ID, so its channels have had no message.
-var startLevel = newLevel(nil)
+var startLevel = newLevel(nil, nil)
 
-func newLevel(ids map[int]shardline.ID) *level {
+func newLevel(ids map[int]shardline.ID, ends map[int]string) *level {
 	raw := binary.AppendUvarint(nil, uint64(len(ids)))
 	var last chain.Stamp
 	for _, home := range slices.Sorted(maps.Keys(ids)) {
@@ -42,12 +44,12 @@ func newLevel(ids map[int]shardline.ID) *level {
 		}
 		raw, last = binary.AppendVarint(raw, int64(id.Stamp()-last)), id.Stamp()
 	}
-	return &level{ids, raw}
+	return &level{ids, ends, raw, appendLevelEnds(nil, ends)}
 }
 
 func (l *level) position(home int) shardline.Position {
 	if id, found := l.ids[home]; found {
-		return shardline.AfterID(id)
+		return shardline.AfterID(id).WithEnds(l.ends[home])
 	}
 	return shardline.Start()
 }
@@ -63,7 +65,7 @@ func (b *bookmark) levelOf(i int) *level {
 // appendLevels writes the levels in use, each channel's as a few bits, and the indexes of the channels
 // that are at none, which it also returns.
 func (b *bookmark) appendLevels(raw []byte, own []int) ([]byte, []int) {
-	used := make([]*level, 0, 8)
+	used := b.used[:0]
 	for i := range b.channels {
 		if at := b.levelOf(i); at == nil {
 			own = append(own, i)
@@ -87,6 +89,7 @@ func (b *bookmark) appendLevels(raw []byte, own []int) ([]byte, []int) {
 	for _, i := range own {
 		raw, next = binary.AppendUvarint(raw, uint64(i-next)), i+1
 	}
+	b.used = used
 	return raw, own
 }
 
@@ -128,7 +131,7 @@ func readLevel(from *numbers) *level {
 		}
 		ids[int(home)] = chain.NewID(stamp, uint32(shard), uint32(epoch), seq)
 	}
-	return newLevel(ids)
+	return newLevel(ids, nil)
 }
 
 // readLevels undoes appendLevels.
@@ -137,6 +140,7 @@ func (b *bookmark) readLevels(from *numbers) (own []int) {
 	for i := range used {
 		used[i] = readLevel(from)
 	}
+	b.used = used
 	width := widthFor(len(used))
 	packed := make([]byte, (width*len(b.channels)+7)/8)
 	_, _ = from.Read(packed)

@@ -67,8 +67,9 @@ func TestALevelledBookmarkResumesExactly(t *testing.T) {
 
 func FuzzLevelledBookmark(f *testing.F) {
 	seed := newBookmark(manyChannels())
-	seed.startAfter(chain.NewID(1<<56, 1, 2, 3), func(channel string) int { return int(channel[3] % 4) })
+	seed.startAfter(chain.NewID(1<<56, 1, 2, 3), func(channel string) int { return int(channel[3] % 4) }, func(string) string { return someEnds(2) })
 	seed.set("c007", shardline.Cursor{Seq: 4, TimeMs: 5})
+	seed.set("c008", shardline.Cursor{Seq: 4, Epoch: 1, TimeMs: 5, Ends: someEnds(1)})
 	seed.set("c009", shardline.Cursor{})
 	f.Add(string(seed.appendText(nil)))
 	f.Fuzz(func(t *testing.T, text string) {
@@ -91,4 +92,39 @@ func TestAnIDWithoutLevelsStillResumesManyChannels(t *testing.T) {
 	if err := mark.parse(base64.RawURLEncoding.EncodeToString(raw), nil); err != nil || mark.cursors[39] != (shardline.Cursor{Seq: 3, TimeMs: 40_000}) || mark.levelOf(39) != nil {
 		t.Errorf("the last channel resumes at %+v: %v", mark.cursors[39], err)
 	}
+}
+
+func someEnds(forces int) string {
+	var ends []chain.End
+	for epoch := range forces {
+		ends = append(ends, chain.End{Epoch: uint32(epoch), Stamp: chain.Stamp(1<<56 + epoch)})
+	}
+	return chain.FormatEnds(ends)
+}
+
+func TestABookmarkKeepsTheEndsOfItsLevelsCursorsAndStarts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		channels := manyChannels()[:rapid.SampledFrom([]int{1, 5, 40}).Draw(t, "channels")]
+		mark, id, forces := newBookmark(channels), chain.NewID(1<<56, 1, 2, 3), rapid.IntRange(0, 6)
+		homeOf, forced := func(channel string) int { return int(channel[3] % 4) }, forces.Draw(t, "forced")
+		if len(channels) > fewChannels {
+			mark.startAfter(id, homeOf, func(channel string) string { return someEnds(forced * homeOf(channel)) })
+		}
+		for _, i := range rapid.SliceOf(rapid.IntRange(0, len(channels)-1)).Draw(t, "moved") {
+			epoch := forces.Draw(t, "epoch")
+			mark.set(channels[i], shardline.Cursor{Seq: 4, Epoch: uint32(epoch), TimeMs: 5, Ends: someEnds(epoch / 2)})
+			if epoch == 3 {
+				mark.cursors[i], mark.starts[i] = shardline.Cursor{}, new(shardline.AfterID(id).WithEnds(someEnds(forced)))
+			}
+		}
+		read := newBookmark(channels)
+		if err := read.parse(string(mark.appendText(nil)), nil); err != nil {
+			t.Fatal(err)
+		}
+		for i := range channels {
+			if got, want := read.position(i, homeOf), mark.position(i, homeOf); got != want {
+				t.Fatalf("%s resumes at %+v, not %+v", channels[i], got, want)
+			}
+		}
+	})
 }

@@ -26,6 +26,26 @@ func (v *View) endOf(epoch uint32) (end chain.Stamp, had bool) {
 	return 0, false
 }
 
+// endsText returns the shard's ends as cursors carry them.
+func (v *View) endsText() string {
+	ends := make([]chain.End, len(v.Progress.Ends))
+	for i, end := range v.Progress.Ends {
+		ends[i] = chain.End{Epoch: end.Epoch, Stamp: chain.Stamp(end.Stamp)}
+	}
+	return chain.FormatEnds(ends)
+}
+
+// parting returns where a reader's history, which has these ends, left the shard's: in the latest epoch that both
+// descend from, at the earlier of the two ends. It is zero if no such epoch is known.
+func (v *View) parting(theirs []chain.End) chain.End {
+	for _, end := range slices.Backward(theirs) {
+		if ours, had := v.endOf(end.Epoch); had {
+			return chain.End{Epoch: end.Epoch, Stamp: min(ours, end.Stamp)}
+		}
+	}
+	return chain.End{}
+}
+
 // EndOf returns the stamp through which the shard has an earlier epoch's messages, or 0 if it does not descend from that.
 func (s *Shard) EndOf(epoch uint32) chain.Stamp {
 	s.changing.Lock()

@@ -112,18 +112,35 @@ func TestAnIDThatManyForcesHaveKeptIsNotReset(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/K8.md.
-func TestAReaderThatTheShardCannotPlaceGetsNothingAgain(t *testing.T) {
+func TestAReaderFromAnEpochThatTheShardSkippedKeepsWhatItsEndsVouchFor(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	s.saveInTerm()
 	s.saveInTerm()
 	s.force(2)
 	s.saveInTerm()
-	// The reader's epoch began from the same backup.
-	if got := s.locate(t, &wire.Query{After: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: stampOf(3).UnixMilli()}}); got != "reset to 2" {
-		t.Skipf("expected to fail (K8): got %s", got)
+	leftAt := func(index uint64) string {
+		return chain.FormatEnds([]chain.End{{Epoch: 0, Stamp: stampOf(index+1) - 1}})
 	}
-	t.Error("the reset is exact, so this is no longer a known issue")
+	for name, c := range map[string]struct{ ends, want string }{
+		"began from the same backup":    {leftAt(2), "reset to 2"},
+		"began from an older backup":    {leftAt(1), "reset to 1"},
+		"began from a newer backup":     {leftAt(9), "reset to 2"},
+		"says nothing of its beginning": {"", "reset to 0"},
+		"has ends that are garbled":     {leftAt(2)[1:], "reset to 0"},
+		"has only later epochs' ends":   {chain.FormatEnds([]chain.End{{Epoch: 2, Stamp: stampOf(9)}}), "reset to 0"},
+	} {
+		for kind, query := range map[string]*wire.Query{
+			"a cursor":             {After: &wire.Cursor{Seq: 3, Epoch: 1, TimeMs: stampOf(3).UnixMilli(), Ends: c.ends}},
+			"an ID":                after(chain.NewID(stampOf(3), 7, 1, 3)),
+			"another channel's ID": after(chain.NewID(stampOf(3), 7, 1, 1)),
+			"another home's ID":    after(chain.NewID(stampOf(3), 6, 0, 4)),
+		} {
+			query.AfterIdEnds = c.ends
+			if got := s.locate(t, query); got != c.want {
+				t.Errorf("%s, in an epoch that %s: got %s, want %s", kind, name, got, c.want)
+			}
+		}
+	}
 }
 
 func TestAReaderAfterALostIDGetsWhatOnlyTheSurvivorHad(t *testing.T) {

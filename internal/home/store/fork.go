@@ -36,22 +36,41 @@ func (f *finder) fork(cursor *wire.Cursor) uint64 {
 	})
 	// Within an epoch, only a gap at the cursor's time shows that the clocks did not go back too.
 	timeTells := cursor.Epoch < f.epoch || cursor.TimeMs != 0 && f.gaps.Touch(chain.StampsIn(cursor.TimeMs))
-	// An epoch that this shard never had may have left an earlier one anywhere.
-	_, had := f.view.endOf(cursor.Epoch)
-	if !had && f.idAt(shared).Epoch() != cursor.Epoch || shared == cursor.Seq || !timeTells {
+	// An epoch that this shard never had may have left an earlier one anywhere, and only the cursor can say where.
+	if _, had := f.view.endOf(cursor.Epoch); !had && f.idAt(shared).Epoch() != cursor.Epoch {
+		shared = min(shared, f.inherited(cursor.Ends, cursor.Epoch))
+	}
+	if shared == cursor.Seq || !timeTells {
 		// Nothing says where the cursor's chain forked.
 		return 0
 	}
 	return shared
 }
 
+// inherited counts the messages that a reader's epoch took over from those which this shard has had.
+func (f *finder) inherited(endsText string, epoch uint32) uint64 {
+	// Ends that make no sense vouch for nothing.
+	ends, _ := chain.ParseEnds(endsText)
+	parting := f.view.parting(slices.DeleteFunc(ends, func(end chain.End) bool { return end.Epoch >= epoch }))
+	return f.count(func(id chain.ID) bool { return id.Epoch() <= parting.Epoch && id.Stamp() <= parting.Stamp })
+}
+
+// mayHaveLost reports whether an ID is another home's, and of a time that a rollback may have taken from this one.
+func (f *finder) mayHaveLost(id chain.ID) bool {
+	return id.Seq() > 0 && id.Shard() != f.view.shard.number && (f.gaps.Cover(id.Stamp(), id.Stamp()) || id.Stamp() > f.now)
+}
+
 // lost reports whether a reader after an ID, which has some messages before it, may hold one that this
 // shard has lost, and where the chain then forked. The ID may be another channel's, or stand for a time.
-func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
+func (f *finder) lost(id chain.ID, ends string, before uint64) (fork uint64, lost bool) {
 	if id.Seq() == 0 || f.isLost(id.Seq()) && f.idAt(id.Seq()) == id {
 		return 0, false
 	}
-	if end, cut := f.cutBefore(id); cut {
+	if end, skipped, cut := f.cutBefore(id); cut {
+		if skipped {
+			// The reader may have had the epoch that this shard skipped, which can have left this chain anywhere.
+			before = min(before, f.inherited(ends, f.epoch))
+		}
 		return min(before, f.count(func(kept chain.ID) bool { return kept.Stamp() <= end })), true
 	}
 	// Any election makes a gap, in which another home's ID may lie.
@@ -63,7 +82,7 @@ func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
 	if _, had := f.view.endOf(id.Epoch()); !had && !f.onChain(untimed) {
 		// A fork after the ID's time shows that no force undid it.
 		if fork = f.fork(untimed); fork <= before {
-			return fork, true
+			return max(fork, min(before, f.inherited(ends, id.Epoch()))), true
 		}
 	}
 	if f.gaps.Cover(id.Stamp(), id.Stamp()) {
@@ -74,11 +93,12 @@ func (f *finder) lost(id chain.ID, before uint64) (fork uint64, lost bool) {
 	return 0, id.Stamp() > f.now
 }
 
-// cutBefore reports whether a force has cut off the time at which an ID was saved, and where.
-func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, cut bool) {
+// cutBefore reports whether a force has cut off the time at which an ID was saved, and where. skipped is whether
+// the shard then passed over an epoch.
+func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, skipped, cut bool) {
 	if id.Shard() == f.view.shard.number {
 		end, had := f.view.endOf(id.Epoch())
-		return end, had && id.Stamp() > end
+		return end, false, had && id.Stamp() > end
 	}
 	ends := f.view.Progress.Ends
 	for n, force := range ends {
@@ -90,12 +110,8 @@ func (f *finder) cutBefore(id chain.ID) (end chain.Stamp, cut bool) {
 			if n+1 < len(ends) {
 				next = ends[n+1].Epoch
 			}
-			if next > force.Epoch+force.Unbegun+1 {
-				// The reader may have had an epoch between them, which can have left this chain anywhere.
-				return 0, true
-			}
-			return end, true
+			return end, next > force.Epoch+force.Unbegun+1, true
 		}
 	}
-	return 0, false
+	return 0, false, false
 }

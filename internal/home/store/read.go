@@ -82,7 +82,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		return nil, err
 	}
 	defer iterator.Close()
-	spans := make([]*wire.Span, len(queries))
+	spans, ends := make([]*wire.Span, len(queries)), v.endsText()
 	for i, query := range queries {
 		c, err := v.shard.channel(v.moment, query.Channel)
 		if err != nil {
@@ -94,6 +94,7 @@ func (v *View) Spans(queries []*wire.Query) ([]*wire.Span, error) {
 		}
 		spans[i].Epoch, spans[i].CompleteUntilMs, spans[i].Unstamped = v.Epoch, f.now.UnixMilli(), gaps.Open()
 		spans[i].Revision = v.shard.revisions.of(query.Channel)
+		spans[i].Ends, spans[i].After, spans[i].ResetTo = ends, chain.WithEnds(spans[i].After, ends), chain.WithEnds(spans[i].ResetTo, ends)
 	}
 	return spans, nil
 }
@@ -142,11 +143,11 @@ func (f *finder) span(query *wire.Query, lastGone chain.ID) *wire.Span {
 	if len(query.AfterId) > 0 {
 		id := chain.IDFromBytes(query.AfterId)
 		before := f.upTo(id, true)
-		if fork, lost := f.lost(id, before); lost && query.After == nil {
+		if fork, lost := f.lost(id, query.AfterIdEnds, before); lost && query.After == nil {
 			// The reader drops what follows the fork, so the range must bring that again.
 			span.ResetTo, before = chain.CursorAt(f.idAt(fork)), fork
 		}
-		after = max(after, before)
+		after, span.AfterIdInGap = max(after, before), query.After == nil && span.ResetTo == nil && f.mayHaveLost(id)
 	}
 	endsAmongRemoved := false
 	if len(query.BeforeId) > 0 {

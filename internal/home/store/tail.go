@@ -22,8 +22,6 @@ const (
 	// walkLife is how long a walk waits for its tail's next request.
 	walkLife   = 30 * time.Second
 	slowSurvey = time.Second
-	// maxPlaceEnds is small, since every event of a tail's stream carries every shard's place.
-	maxPlaceEnds = 4
 )
 
 // tails is what a shard keeps in memory for those who tail it. None of it is needed for a right answer.
@@ -204,7 +202,7 @@ func (v tailView) answer(w *walk, size int, old bool) (*wire.Tailed, error) {
 
 func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
 	place := &wire.TailPlace{Stamp: uint64(stamp), Epoch: v.Epoch, Begun: true}
-	for _, end := range v.Progress.Ends[max(len(v.Progress.Ends)-maxPlaceEnds, 0):] {
+	for _, end := range v.Progress.Ends[max(len(v.Progress.Ends)-chain.MaxEnds, 0):] {
 		place.Ends = append(place.Ends, &wire.TailPlace{Stamp: end.Stamp, Epoch: end.Epoch})
 	}
 	return place
@@ -212,12 +210,11 @@ func (v *View) place(stamp chain.Stamp) *wire.TailPlace {
 
 // keptOf returns how far the shard has a tail's messages, by the latest epoch that both descend from.
 func (v *View) keptOf(place *wire.TailPlace) chain.Stamp {
-	for _, theirs := range slices.Backward(append(slices.Clip(place.Ends), place)) {
-		if ours, had := v.endOf(theirs.GetEpoch()); had {
-			return min(ours, chain.Stamp(theirs.GetStamp()), chain.Stamp(place.Stamp))
-		}
+	var theirs []chain.End
+	for _, end := range append(slices.Clip(place.Ends), place) {
+		theirs = append(theirs, chain.End{Epoch: end.GetEpoch(), Stamp: chain.Stamp(end.GetStamp())})
 	}
-	return 0
+	return min(v.parting(theirs).Stamp, chain.Stamp(place.Stamp))
 }
 
 // sharedWith returns how far the shard is known to have what a tail has seen. That is less than the tail's

@@ -77,22 +77,6 @@ test("neither a lost message nor a gap, as `before`, lets in what was saved afte
     }
   }));
 
-test("once a rollback has lost the ID that a history call is after, the call's other homes are checked too", () =>
-  Model.play({}, async (model) => {
-    const client = await model.client("user");
-    const other = numbered("room", 9).find((name) => model.map.home(name) !== model.map.home("club")) as string;
-    const channels = ["club", other];
-    for (const text of ["kept", "lost"]) {
-      for (const channel of [other, "club"]) await sleep(10).then(() => model.post(channel, text));
-    }
-    const after = (await client.history("club")).messages.at(-1)?.id;
-    expect((await client.history(channels, { after })).map(({ reset }) => reset)).toEqual([undefined, undefined]);
-    for (const channel of channels) model.rollBack(channel, 1);
-    for (const channel of channels) await sleep(10).then(() => model.post(channel, "new"));
-    const pages = await client.history(channels, { after });
-    for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([1, "new"]);
-  }));
-
 test("a stored cursor with no time and no hash is reset by a rollback before its next use", () =>
   Model.play({}, async (model) => {
     const storage = new MemoryStorage();

@@ -2,6 +2,8 @@ import { cp, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { afterEach, beforeEach, expect, test } from "vitest";
 import { type Client, type Cursor, MemoryStorage, type Message } from "../src/index.js";
+import { parseId, shardAt } from "../src/protocol/id.js";
+import { view } from "../src/util/bytes.js";
 import { Network, type Node } from "./support/network.js";
 import { numbered, say, textOf } from "./support/talk.js";
 
@@ -122,4 +124,21 @@ test("whoever has seen messages that a rollback of three hosts lost is reset", a
   await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => numbered("new", count)));
   await postEverywhere(() => ["later"]);
   await expect.poll(held).toEqual(wanted(["reset to 3"], (count) => [...numbered("new", count), "later"]));
+});
+
+test("a history call after another home's ID is reset once a rollback of every host has lost that ID", async () => {
+  const client = await network.client("ada");
+  const names = numbered("room", 16);
+  const homes = await Promise.all(
+    names.map(async (name) => shardAt(view(parseId((await say(client, name, ["kept"]))[0]?.id ?? "")), 0)),
+  );
+  const [other, own] = [0, 1].map((home) => names[homes.indexOf(home)]) as [string, string];
+  await copyHosts(network.bridges, "to snapshots");
+  await say(client, other, ["lost"]);
+  const after = (await say(client, own, ["lost"]))[0]?.id;
+  expect((await client.history([own, other], { after })).map(({ reset }) => reset)).toEqual([undefined, undefined]);
+  await copyHosts(network.bridges, "back");
+  for (const channel of [own, other]) await say(client, channel, ["new"]);
+  const pages = [...(await client.history([own, other], { after })), await client.history(other, { after })];
+  for (const { reset, messages } of pages) expect([reset?.seq, ...messages.map(textOf)]).toEqual([1, "new"]);
 });

@@ -1,10 +1,10 @@
 import { base64url } from "jose";
 import { damagedError, ifSound, isDamage } from "../errors.js";
 import { HASH_BYTES, type Message, Records } from "../protocol/chain.js";
-import type { Place } from "../protocol/cursor.js";
+import { type Place, withEnds } from "../protocol/cursor.js";
 import { parseId, seqAt } from "../protocol/id.js";
 import { type Change, type Entry, getSpare, type KeyRange, sortable, under } from "../storage/storage.js";
-import { bigEndian, concat, equal, fromUtf8, view } from "../util/bytes.js";
+import { bigEndian, concat, equal, fromUtf8, utf8, view } from "../util/bytes.js";
 import { Purger } from "./purger.js";
 import { type Step, Unstored } from "./unstored.js";
 import type { Series, Writer } from "./writer.js";
@@ -33,16 +33,21 @@ const ANCHORS = "anchor/";
 const anchorKey = (channel: string) => ANCHORS + base64url.encode(channel);
 const placeKey = (channel: string) => PLACES + base64url.encode(channel);
 const timeKey = (channel: string) => `time/${base64url.encode(channel)}`;
+const endsKey = (channel: string) => `ends/${base64url.encode(channel)}`;
 const runsPrefix = (channel: string) => `run/${base64url.encode(channel)}/`;
 const afterIn = (key: string) => Number(key.slice(key.lastIndexOf("/") + 1));
 const damagedCursor = (channel: string) => damagedError(`the cursor of ${JSON.stringify(channel)}`);
 
-function putPlace(channel: string, { seq, epoch, time = 0, hash }: Place): Change[] {
-  const cursor = concat(bigEndian(seq, 8), bigEndian(epoch, 4));
+const timedCursor = ({ seq, epoch, time = 0 }: Place) =>
+  concat(bigEndian(seq, 8), bigEndian(epoch, 4), bigEndian(time, TIME_BYTES));
+
+function putPlace(channel: string, place: Place): Change[] {
+  const timed = timedCursor(place);
   return [
-    { put: placeKey(channel), value: concat(cursor, hash ?? []) },
-    // It names its cursor, since a build that knows no times moves only the other entry.
-    { put: timeKey(channel), value: concat(cursor, bigEndian(time, TIME_BYTES)) },
+    { put: placeKey(channel), value: concat(timed.subarray(0, CURSOR_BYTES), place.hash ?? []) },
+    // These name their cursor, since a build that does not know them moves only the first entry.
+    { put: timeKey(channel), value: timed },
+    ...(place.ends ? [{ put: endsKey(channel), value: concat(timed, utf8(place.ends)) }] : []),
   ];
 }
 
@@ -74,7 +79,16 @@ export class Archive {
     if (stored.length !== CURSOR_BYTES + (hash ? HASH_BYTES : 0)) throw damagedCursor(channel);
     const seq = Number(view(stored).getBigUint64(0));
     const time = seq > 0 ? await this.timeOf(channel, seq, stored.subarray(0, CURSOR_BYTES)) : undefined;
-    return { seq, epoch: view(stored).getUint32(8), time: time || undefined, hash };
+    const place = { seq, epoch: view(stored).getUint32(8), time: time || undefined, hash };
+    return place.epoch > 0 ? withEnds(place, await this.endsOf(channel, place)) : place;
+  }
+
+  /** The entry counts only for the cursor that it names. Without it a reset may go further back, and nothing is missed. */
+  private async endsOf(channel: string, place: Place): Promise<string | undefined> {
+    const [stored, cursor] = [await getSpare(this.writer.storage, endsKey(channel)), timedCursor(place)];
+    return stored && equal(stored.subarray(0, cursor.length), cursor)
+      ? fromUtf8(stored.subarray(cursor.length))
+      : undefined;
   }
 
   /** The time's entry is optional in format 1. A cursor that is left with none goes on by its seq, epoch and hash. */
@@ -134,7 +148,7 @@ export class Archive {
 
   /** Removes the cursor and the messages. */
   async forget(channel: string): Promise<void> {
-    const keys = [placeKey(channel), timeKey(channel), anchorKey(channel)];
+    const keys = [placeKey(channel), timeKey(channel), endsKey(channel), anchorKey(channel)];
     const changes = [{ clear: under(runsPrefix(channel)) }, ...keys.map((remove) => ({ remove }))];
     await this.inTurn(channel, () => this.writer.write([...changes, ...this.purger.owe()], true));
     this.unstored.clear(channel);
@@ -268,7 +282,11 @@ export class Archive {
       count += messages.length;
       if (count >= limit) break;
     }
-    return runs.reverse().flat();
+    const messages = runs.reverse().flat();
+    const place = messages.at(-1)?.epoch ? await this.place(channel).catch(() => undefined) : undefined;
+    // A reset may have come meanwhile.
+    const ends = place?.epoch === messages.at(-1)?.epoch ? place?.ends : undefined;
+    return messages.map((message) => withEnds(message, ends));
   }
 
   /** The names in which a device has posted, by each channel's newest messages. */

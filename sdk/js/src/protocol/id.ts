@@ -11,13 +11,6 @@ export const shardAt = (data: DataView, id: number) => data.getUint16(id + 8) >>
 export const epochAt = (data: DataView, id: number) => data.getUint16(id + 9) & 0xfff;
 export const seqAt = (data: DataView, id: number) => data.getUint8(id + 11) * 2 ** 32 + data.getUint32(id + 12);
 
-/** The same time and number, as another home would have written them. */
-export function rehome(id: Uint8Array, shard: number, epoch: number): Bytes {
-  const moved = new Uint8Array(id);
-  moved.set([shard >> 4, (shard << 4) | (epoch >> 8), epoch], 8);
-  return moved;
-}
-
 /** The ULID form. */
 export function formatId(id: Uint8Array): string {
   const letters: number[] = [];

@@ -2,8 +2,7 @@ import type { Anchor } from "../device/archive.js";
 import { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import type { Run } from "../protocol/chain.js";
-import type { Place } from "../protocol/cursor.js";
-import { type Cursor, cursorFrame, toCursor } from "../protocol/cursor.js";
+import { type Cursor, copyCursor, cursorFrame, type Place, toCursor, withEnds } from "../protocol/cursor.js";
 import { firstIdOf, seqAt } from "../protocol/id.js";
 import { equal, view } from "../util/bytes.js";
 import type { Query } from "./reads.js";
@@ -47,6 +46,8 @@ export class Follower {
   private confirmed = false;
   /** One has done so in this epoch. */
   private onChain = false;
+  /** Those of that read. */
+  private ends?: string;
   /** The last query asked only for the newest of what follows the place. */
   private skipping = false;
   private held: Run[] = [];
@@ -114,7 +115,7 @@ export class Follower {
     this.head = this.heard = 0;
     this.dropHeld();
     this.catchUp = undefined;
-    this.place &&= { seq: this.place.seq, epoch: this.place.epoch, time: this.place.time };
+    this.place &&= copyCursor(this.place);
   }
 
   takeSpan(span: Span): void {
@@ -136,6 +137,7 @@ export class Follower {
     this.head = Math.max(this.heard, through);
     this.suspected = false;
     this.onChain = true;
+    this.ends = span.ends;
     // A span that ends at the anchor only finds the place. The catch-up is the next read's.
     if (fresh && this.anchor && span.headId.length > 0 && seqAt(view(span.headId), 0) > through) return;
     if (!this.confirmed || span.resetTo || through < (this.catchUp?.through ?? 0))
@@ -163,7 +165,7 @@ export class Follower {
   /** Takes the held runs that now continue the place. */
   release(): void {
     for (let run = this.held[0]; this.trusted && run && run.after <= this.seq; run = this.held[0]) {
-      if (this.sink.congested) break;
+      if (this.sink.congested || this.lacksEndsFor(run)) break;
       this.held.shift();
       this.heldBytes -= run.bytes.length;
       if (run.through > this.seq) this.advance(run);
@@ -174,6 +176,11 @@ export class Follower {
     }
   }
 
+  /** Only a read tells what a later epoch than the place's descends from. */
+  private lacksEndsFor(run: Run): boolean {
+    return !this.onChain && run.through > this.seq && run.cursorAt(run.through)?.epoch !== this.place?.epoch;
+  }
+
   private dropHeld(): void {
     this.held = [];
     this.heldBytes = 0;
@@ -182,16 +189,17 @@ export class Follower {
   private advance(run: Run): boolean {
     if (this.place?.hash && !equal(this.place.hash, run.hashAt(this.seq))) return false;
     const [after, last] = [this.seq, run.cursorAt(run.through)];
-    this.place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
+    const place = { seq: run.through, epoch: last?.epoch ?? 0, time: last?.time, hash: run.hashAt(run.through) };
+    this.place = withEnds(place, this.onChain ? this.ends : this.place?.ends);
     this.sink.messages(run, after, this.place);
     return true;
   }
 
   private skip(to: Place): void {
-    const { seq, epoch, time } = this.place ?? toCursor();
+    const from = copyCursor(this.place ?? toCursor());
     this.place = to;
     this.catchUp = undefined;
-    this.sink.skipped({ seq, epoch, time }, to);
+    this.sink.skipped(from, to);
   }
 
   private jump(why: "reset" | "expired", place: Place): void {

@@ -1,9 +1,8 @@
 import type { ShardlineError } from "../errors.js";
 import type { Span } from "../gen/wire_pb.js";
 import type { Message, Run } from "../protocol/chain.js";
-import { type Cursor, cursorFrame, toCursor } from "../protocol/cursor.js";
-import { epochAt, formatId, rehome, seqAt, shardAt } from "../protocol/id.js";
-import type { NetworkMap } from "../protocol/netmap.js";
+import { type Cursor, cursorFrame, toCursor, withEnds } from "../protocol/cursor.js";
+import { formatId, seqAt } from "../protocol/id.js";
 import { equal, view } from "../util/bytes.js";
 import type { Query } from "./reads.js";
 
@@ -36,7 +35,7 @@ export class Gathering {
   /** Set once a span has been cut by a limit that counted skipped records: what it gave, and the query for the rest. */
   private earlier?: { span: Span; messages: Message[]; rest: Query };
 
-  constructor(private asked: Query) {}
+  constructor(private readonly asked: Query) {}
 
   get channel(): string {
     return this.asked.channel;
@@ -59,7 +58,11 @@ export class Gathering {
   query(): Query {
     const { last } = this;
     if (!last || !this.span) return this.earlier?.rest ?? this.asked;
-    return { channel: this.channel, after: cursorFrame(last), beforeSeq: this.span.through + 1n };
+    return {
+      channel: this.channel,
+      after: cursorFrame(withEnds(last, this.span.ends)),
+      beforeSeq: this.span.through + 1n,
+    };
   }
 
   takeSpan(span: Span): void {
@@ -76,29 +79,13 @@ export class Gathering {
     this.startOver();
   }
 
-  /** Whether its home has lost the ID that it is after, one of its own, with no force. */
-  showsRollback(map: NetworkMap): boolean {
-    const id = this.asked.afterId && view(this.asked.afterId);
-    return (
-      !!id && !!this.span?.resetTo && shardAt(id, 0) === map.home(this.channel) && epochAt(id, 0) === this.span.epoch
-    );
-  }
-
-  /** A home takes another's ID for a mere time. This has it asked about the ID as one of its own. */
-  adoptId(map: NetworkMap): void {
-    const [{ afterId }, home] = [this.asked, map.home(this.channel)];
-    if (!afterId || shardAt(view(afterId), 0) === home) return;
-    this.asked = { ...this.asked, afterId: rehome(afterId, home, map.epochOf(this.channel)) };
-    this.startOver();
-  }
-
   add(run: Run): void {
     const { span, seq } = this;
     if (!span || this.complete) return;
     const fits = run.after <= seq && seq <= run.through;
     if (!fits || (this.hash && !equal(this.hash, run.hashAt(seq)))) throw new Error("a page is off the chain");
     for (const message of run.messagesSince(seq)) {
-      if (message.seq <= span.through) this.messages.push(message);
+      if (message.seq <= span.through) this.messages.push(withEnds(message, span.ends));
     }
     this.hash = run.hashAt(run.through);
     this.first ??= run.cursorAt(seq + 1);

@@ -7,7 +7,6 @@ import { checkCount, checkKind, checkName, MAX_CHANNELS } from "../limits.js";
 import type { Run } from "../protocol/chain.js";
 import { type Bound, type Cursor, checkCursor, cursorFrame } from "../protocol/cursor.js";
 import { firstIdAt, parseId } from "../protocol/id.js";
-import type { NetworkMap } from "../protocol/netmap.js";
 import { fromProblem } from "../protocol/problem.js";
 import { Backoff } from "../util/backoff.js";
 import { Deferred } from "../util/deferred.js";
@@ -86,7 +85,7 @@ class Request implements Reader {
   spansDue = Infinity;
   /** Those of the present read. */
   private asked: Gathering[] = [];
-  private way?: { link: Link; map?: NetworkMap };
+  private link?: Link;
   private review: Review = (problem) => problem;
   /** Since when some channels have had their whole answer, and the rest none, beyond what an election explains. */
   private partialAt?: number;
@@ -116,13 +115,13 @@ class Request implements Reader {
 
   /** On a slow link one page can outlast the patience, and the answer, or a place for the read, may wait for another's. */
   noteFlow(primary?: Link): void {
-    const queuedOn = this.state === "reading" ? this.way?.link : this.reads.hasRoom(true) ? undefined : primary;
+    const queuedOn = this.state === "reading" ? this.link : this.reads.hasRoom(true) ? undefined : primary;
     if (!queuedOn || this.unsettled.every(({ problem }) => problem)) return;
     this.flowedAt = Math.max(this.flowedAt, queuedOn.flowedAt);
   }
 
-  start(link: Link, map?: NetworkMap): void {
-    this.way = { link, map };
+  start(link: Link): void {
+    this.link = link;
     this.state = "reading";
     this.review = this.appeal.attempt();
     this.asked = this.unsettled;
@@ -139,11 +138,6 @@ class Request implements Reader {
       if (span.problem) continue;
       gathering.takeSpan(span);
       this.partialAt = undefined;
-    }
-    // The other homes may have shared that one's hosts.
-    const map = this.way?.map;
-    if (map && this.asked.some((gathering) => gathering.showsRollback(map))) {
-      for (const gathering of this.gatherings) gathering.adoptId(map);
     }
   }
 
@@ -208,7 +202,7 @@ export class History {
     return request.answer.promise;
   }
 
-  tick(now: number, { primary, standby, error, map }: Pick<Uplink, "primary" | "standby" | "error" | "map">): void {
+  tick(now: number, { primary, standby, error }: Pick<Uplink, "primary" | "standby" | "error">): void {
     for (const request of this.requests) {
       request.noteFlow(primary);
       if (request.state !== "done" && now > request.deadline) {
@@ -222,7 +216,7 @@ export class History {
       const link = request.tryStandby && standby?.welcomed ? standby : primary;
       if (link && request.state === "waiting" && now >= request.backoff.notBefore && this.reads.hasRoom(true)) {
         request.spansDue = link === standby ? now + STANDBY_PATIENCE_MS + 3 * link.rttMs : Infinity;
-        request.start(link, map);
+        request.start(link);
       }
     }
     this.requests = this.requests.filter(({ state }) => state !== "done");

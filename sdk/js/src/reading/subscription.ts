@@ -4,7 +4,7 @@ import type { Series } from "../device/writer.js";
 import { asError, type ShardlineError } from "../errors.js";
 import type { Message, Run } from "../protocol/chain.js";
 import type { Bound, Cursor, Place } from "../protocol/cursor.js";
-import { copyCursor } from "../protocol/cursor.js";
+import { copyCursor, withEnds } from "../protocol/cursor.js";
 import { Deferred } from "../util/deferred.js";
 import type { Sink, Start } from "./follower.js";
 
@@ -122,7 +122,7 @@ export class Delivery implements Sink {
   messages(run: Run, after: number, place: Place): void {
     if (this.backlogBytes === 0) this.movedAt = performance.now();
     this.backlogBytes += run.bytes.length;
-    const messages = run.messagesSince(after);
+    const messages = run.messagesSince(after).map((message) => withEnds(message, place.ends));
     const { deleted } = run;
     // First, so that a handler that is told of a deletion finds no payload in the storage.
     if (deleted.length > 0) this.interpose(() => this.archive.erase(this.channel, deleted, this.writes));

@@ -4,7 +4,7 @@ import { type Cursor, cursorFrame, toCursor } from "../../src/protocol/cursor.js
 import { formatId, seqAt, shardAt, timeAt } from "../../src/protocol/id.js";
 import { bigEndian, concat, utf8, view } from "../../src/util/bytes.js";
 
-interface Saved extends Required<Cursor> {
+interface Saved extends Required<Omit<Cursor, "ends">> {
   key: string;
   id: Uint8Array;
   record: Uint8Array;

@@ -1,0 +1,76 @@
+package bridge
+
+// A home takes another's ID for a mere time, since any election makes a gap in which that may lie. But once the ID's
+// own home shows a rollback, the others may have shared its hosts. They are then asked about the ID as one of their own.
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/bridge/history"
+	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
+
+// rolledBackIDs says, of the IDs that lie in another home's gap, whether their own has lost them with no force.
+func (h homes) rolledBackIDs(ctx context.Context, queries []*wire.Query, spans []history.Located) map[chain.ID]bool {
+	m, lost := h.bridge.netmap.Load(), map[chain.ID]bool{}
+	note := func(queries []*wire.Query, spans []history.Located) {
+		for i, query := range queries {
+			if id := chain.IDFromBytes(query.AfterId); id.Seq() > 0 && query.After == nil && m.Home(query.Channel) == id.Shard() {
+				lost[id] = spans[i].ResetTo != nil && spans[i].Epoch == id.Epoch()
+			}
+		}
+	}
+	note(queries, spans)
+	var probes []*wire.Query
+	names := probeNames{m: m, byHome: map[uint32]string{}}
+	for i, query := range queries {
+		id := chain.IDFromBytes(query.AfterId)
+		if _, asked := lost[id]; spans[i].AfterIdInGap && !asked && int(id.Shard()) < len(m.Shards) {
+			lost[id], probes = false, append(probes, &wire.Query{Channel: names.in(id.Shard()), AfterId: query.AfterId})
+		}
+	}
+	if len(probes) > 0 {
+		note(probes, h.locate(ctx, probes))
+	}
+	return lost
+}
+
+// askAsOwn replaces the spans that have such an ID in a gap.
+func (h homes) askAsOwn(ctx context.Context, queries []*wire.Query, spans []history.Located, lost map[chain.ID]bool) {
+	m := h.bridge.netmap.Load()
+	var again []*wire.Query
+	var indices []int
+	for i, query := range queries {
+		if id := chain.IDFromBytes(query.AfterId); spans[i].AfterIdInGap && lost[id] {
+			own, rehomed := proto.CloneOf(query), chain.NewID(id.Stamp(), m.Home(query.Channel), spans[i].Epoch, id.Seq())
+			own.AfterId = rehomed[:]
+			again, indices = append(again, own), append(indices, i)
+		}
+	}
+	if len(again) == 0 {
+		return
+	}
+	for n, span := range h.locate(ctx, again) {
+		spans[indices[n]] = span
+	}
+}
+
+// probeNames finds a channel's name for each home. Any will do, since a home judges an ID by its time.
+type probeNames struct {
+	m      *netmap.Map
+	byHome map[uint32]string
+	tried  int
+}
+
+func (p *probeNames) in(home uint32) string {
+	for ; p.byHome[home] == ""; p.tried++ {
+		name := "probe-" + strconv.Itoa(p.tried)
+		p.byHome[p.m.Home(name)] = name
+	}
+	return p.byHome[home]
+}
