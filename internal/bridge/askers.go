@@ -38,7 +38,7 @@ func (a *asker) Send(message wire.Message) {
 	}
 }
 
-// serveAsker needs the digests of the other bridge's bans, which one of release 0.3.0 does not give.
+// serveAsker needs the digests of the other bridge's bans.
 func (b *Bridge) serveAsker(l *link.Link, has *wire.BanQuery) {
 	ctx, cancel := context.WithCancel(b.hub.Context())
 	defer cancel()

@@ -227,8 +227,7 @@ func (d *download) attempt(ctx context.Context, standby bool) error {
 func areFew(spans []*wire.Span) bool {
 	var messages uint64
 	for _, span := range spans {
-		// A home of release 0.3.0 begins the pages after a lost ID at its time, and its reset may go further back.
-		if span.Problem != nil || span.ResetTo != nil {
+		if span.Problem != nil {
 			return false
 		}
 		messages += span.Through - min(span.After.GetSeq(), span.Through)

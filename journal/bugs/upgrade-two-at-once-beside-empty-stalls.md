@@ -11,4 +11,4 @@ So a seat that has been in doubt since its start takes that for the answer. It s
 
 **Cost.** None. A third seat of 0.3.0 that has some log is still waited for, since its heads are evidence. One that also needs a refill then [has to be upgraded too](leaders-double-upgrade-beside-lagging.md).
 
-**Test.** `TestTwoSeatsThatAreUpgradedBesideAnOldEmptyOneAnswer`, which failed before. It has a stand-in for the old release.
+**Test.** `TestTwoSeatsThatAreUpgradedBesideAnEmptyOrLaggingOneAnswer`. The fix and its stand-in for the old release went with protocol 3, under which no such bridge can take part.

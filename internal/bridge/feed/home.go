@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -101,7 +100,7 @@ func (r *Reader) Fresh(now time.Duration, from string, fresh *wire.Fresh) (rtt t
 	case from == h.source && min(echo, checked) >= h.since:
 		h.detoured = false
 		r.settleAhead(now, h)
-		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(cmp.Or(fresh.MessageLoad, fresh.Load))}
+		h.load = surge.Prices{ByPacket: float64(fresh.Load), ByMessage: float64(fresh.MessageLoad)}
 		if echo >= h.probedAt {
 			h.unechoed = wire.Never
 		} else if echo >= h.unechoed {

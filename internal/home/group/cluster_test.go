@@ -59,8 +59,6 @@ type node struct {
 	cut     atomic.Bool
 	rebuilt atomic.Int64
 	fatal   chan error
-	// old makes the node answer comparisons as release 0.3.0 does.
-	old atomic.Bool
 	// witnessFile is on the real disk. Without one, nothing is witnessed across a restart.
 	witnessFile string
 
@@ -183,9 +181,7 @@ func (n *node) serve() {
 			}
 			defer l.Close()
 			if frame, err := l.Read(); err == nil {
-				if h := n.host.Load(); h != nil && n.old.Load() {
-					acceptAsOldRelease(h, l)
-				} else if h != nil {
+				if h := n.host.Load(); h != nil {
 					h.Accept(l, frame.GetHello())
 				}
 			}

@@ -91,7 +91,6 @@ func TestARepeatedDeletionGetsTheFirstAckByEitherIDAndUnderARandomKey(t *testing
 	}
 }
 
-// A 0.3.0 client gave each deletion a random key. See journal/bugs/senders-repeated-deletion-names-message.md.
 func TestARepeatedDeletionGetsTheFirstAckWhateverItsKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -45,7 +45,7 @@ export class Model implements Stage {
   bannedThrough = 0;
   /** The date through which bridges say that they are. */
   bannedThroughMs = 0;
-  /** Bridges of release 0.3.0 do not say what a silent home had committed. */
+  /** A bridge that has never heard from a silent home cannot say what that had committed. */
   tellsCommitted = true;
   /** How fast new links bring what a client is sent, and take what it sends. */
   bytesPerMs = Infinity;
