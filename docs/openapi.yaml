@@ -316,6 +316,7 @@ components:
         text: { type: string, description: "The payload, if it is UTF-8." }
         base64: { type: string, format: byte, description: "The payload, if it is not." }
         deleted: { type: boolean, enum: [true], description: "The message has been deleted, and has no payload." }
+        lost: { type: boolean, enum: [true], description: "Set with deleted if damage has destroyed the message. Its user and key are empty." }
         deletes: { $ref: "#/components/schemas/ID", description: This record is the deletion of that message. }
     End:
       type: object

@@ -182,8 +182,8 @@ func describeLoss(m *netmap.Map, survey operate.Survey, shard uint32, next netma
 	say(fmt.Sprintf("shard %d would start epoch %d from the disk of %s.", shard, next.Epoch, next.Survivor))
 	say("  Every saved message that is not on that disk is lost for good, and subscribers that had one get a reset.")
 	if next.Empty {
-		say("  If that disk holds nothing of the shard, it begins with no messages.")
-		say("  If it has damaged messages that no other seat has, their channels lose those and all before them.")
+		say("  If that disk holds nothing of the shard, it begins with what can be recovered from a damaged-N there, or else with no messages.")
+		say("  If it has damaged messages that no other seat has, those are marked as lost.")
 	}
 	if keep := m.Limits.RetentionSeconds; keep > 0 {
 		say(fmt.Sprintf("  By this machine's clock, messages from before %s have expired. They are deleted if the bridges' clocks agree.",
@@ -213,7 +213,7 @@ func describeMarks(survey operate.Survey, shard uint32, survivor string) string 
 	case !beyond:
 		return fmt.Sprintf("No bridge that answers knows of anything that the shard has saved beyond the log of %s.", survivor)
 	case end.Index == 0 || latest.Epoch != end.Epoch:
-		return fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost.", latest, latest.Epoch)
+		return fmt.Sprintf("The shard had saved up to %v in epoch %d. All of that epoch is lost, unless a damaged-N has some.", latest, latest.Epoch)
 	default:
 		shared := end.Index
 		if latest.Term > end.Term {

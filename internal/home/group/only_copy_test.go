@@ -5,7 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/shardline/shardline/internal/home/replica"
 )
 
 // wantLostAround checks that a channel lacks only the block with a seq, and takes the lost records' IDs for its own.
@@ -49,8 +52,38 @@ func TestABadBlockInAnOnlyCopysLogCostsNoAppliedMessage(t *testing.T) {
 	c.start(c.nodes...)
 	c.awaitWaiting(c.survivor, "a seat's data was damaged")
 	c.force(c.survivor, true)
+	// The command that forces would give up on that.
+	c.await("the epoch to begin", func() bool {
+		status := c.survivor.host.Load().Status()[0]
+		if status.Epoch == 2 && strings.HasPrefix(status.Waiting, replica.WaitingForOperator) {
+			t.Fatalf("during the recovery the seat waits for %s", status.Waiting)
+		}
+		return status.Cleared
+	})
 	c.wantAll(c.nodes...)
 	if id := c.save("bees", "5", textOf("bees", 5)); id != c.ids["bees"][4] {
 		t.Errorf("a repeat got seq %d", id.Seq())
 	}
+}
+
+func TestATableThatNobodyMendsIsCutOutAndMendedLater(t *testing.T) {
+	t.Parallel()
+	c := startStalled(t)
+	// These make a second table around the first, and so a compaction of both.
+	c.start(c.nodes...)
+	for _, channel := range []string{"ants", "cats"} {
+		c.ids[channel] = append(c.ids[channel], c.save(channel, "13", nil))
+	}
+	c.wantAll(c.nodes...)
+	c.stop(c.nodes...)
+	c.spoil(c.ids["bees"][4], true)
+	c.start(c.survivor)
+	disk := c.survivor.host.Load().seat(0).store
+	c.await("a compaction to fail", disk.HoldsUpCompactions)
+	c.await("the table to be cut out", func() bool { return !disk.HoldsUpCompactions() })
+	must(os.Stat(c.survivor.dir + "/damaged-1"))
+	c.start(c.nodes[1:]...)
+	c.wantAll(c.nodes...)
+	c.served.Store(true)
+	c.await("the table's copy to go", func() bool { return !c.survivor.host.Load().folder.HoldsDamaged() })
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/home/store"
 )
 
+const recovering = "the recovery of its copy from damaged data"
+
 // followRecovery belongs to the loop. A survivor turns to its damaged data only when no seat has anything better, and only by
 // the operator's word, since some of it may be lost.
 func (s *seat) followRecovery() {
@@ -18,10 +20,19 @@ func (s *seat) followRecovery() {
 	s.jobs.put(stateJob{spare: c.recoverCopy})
 }
 
+// waitingFor belongs to the loop. It does not call for an operator while a recovery may yet succeed.
+func (s *seat) waitingFor(reason string) string {
+	if c := s.check.Load(); reason == replica.WaitingForRecovery && c != nil && c.recovers && !c.recoveryFailed.Load() {
+		return recovering
+	}
+	return reason
+}
+
 func (c *check) recoverCopy() {
 	for pause := mendRest; ; pause = min(2*pause, mostPurgeRest) {
 		c.logger.Warn("recovering the shard from damaged data")
 		losses, err := c.disk.Recover(c.ctx, c.host.netmap.Load())
+		c.recoveryFailed.Store(err != nil)
 		switch {
 		case err == nil:
 			c.logger.Warn("recovered the shard from damaged data", "lost_log_entries", losses.Entries)

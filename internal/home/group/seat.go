@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/base/uptime"
@@ -112,7 +111,7 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
 		Seat: index, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)},
+		Logger: newRaftLogger(s.logger),
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
 	s.core.SetSpare(spare)
@@ -282,7 +281,7 @@ func (s *seat) show() {
 	s.committed.Store(s.core.Progress().Stamp)
 	core := s.core.Status()
 	status := Status{
-		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: core.Waiting,
+		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: s.waitingFor(core.Waiting),
 		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: core.Leader == s.index,
 	}
 	status.OutOfTouch, status.Newcomer = !s.keepContact() && core.Cleared, core.Newcomer

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
@@ -28,6 +29,7 @@ type check struct {
 	cancel context.CancelFunc
 	// queued and recovers belong to the loop.
 	queued, recovers bool
+	recoveryFailed   atomic.Bool
 }
 
 // followForce belongs to the loop. It holds the core back from the moment that it knows of a force.

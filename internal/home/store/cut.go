@@ -22,10 +22,7 @@ import (
 // gap is the value of a record that has been cut out.
 var gap = []byte{0}
 
-var (
-	errCutOut    = fmt.Errorf("%w: it has been cut out", ErrRotten)
-	errRefilling = errors.New("a refill is under way")
-)
+var errCutOut = fmt.Errorf("%w: it has been cut out", ErrRotten)
 
 // HoldsUpCompactions reports whether one has met a damaged table that is still there.
 func (s *Store) HoldsUpCompactions() bool { return s.events.heldUp.Load() }
@@ -36,7 +33,7 @@ func (s *Store) CutOut(ctx context.Context, m *netmap.Map, rot Rot) (string, err
 	shard := s.shard(rot.Shard)
 	rot, err := s.widen(ctx, rot)
 	tables, listErr := s.damagedIn(rot)
-	if err = cmp.Or(err, listErr, shard.wantNothingStaged()); err != nil || len(tables) == 0 {
+	if err = cmp.Or(err, listErr); err != nil || len(tables) == 0 {
 		return "", err
 	}
 	aside, err := s.linkAside(m, rot.Shard, func(dir string) error { return s.link(tables, dir) })
@@ -64,16 +61,6 @@ func (s *Store) damagedIn(rot Rot) ([]pebble.SSTableInfo, error) {
 	}), err
 }
 
-// wantNothingStaged fails during a refill, whose records a cut would not keep.
-func (s *Shard) wantNothingStaged() error {
-	return s.eachChannel(s.store.db, func(_ string, c channel) error {
-		if !c.staged.ID.IsZero() {
-			return errRefilling
-		}
-		return nil
-	})
-}
-
 func (s *Shard) cut(ctx context.Context, rot Rot) error {
 	s.store.mending.Lock()
 	defer s.store.mending.Unlock()
@@ -83,7 +70,7 @@ func (s *Shard) cut(ctx context.Context, rot Rot) error {
 	}
 	return s.replace(ctx, rot, func(_ uint32, _ Rot, take func(*savepb.Pairs) error) ([]*savepb.Mark, error) {
 		holes, err := s.holes(ctx, []Rot{rot})
-		if err = cmp.Or(err, s.wantNothingStaged()); err == nil {
+		if err == nil {
 			err = s.sendOwn(ctx, rot, holes, take)
 		}
 		if err == nil {

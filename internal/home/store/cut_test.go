@@ -94,3 +94,17 @@ func TestATableThatCanBeReadAgainAfterItsCutLosesNothing(t *testing.T) {
 		t.Errorf("it has cost %v", lost)
 	}
 }
+
+func TestACutKeepsWhatARefillHasStaged(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	bad := p.table(kindRecord, "ants", "club", "zoo")
+	staged := p.helper.save("club", "later", []byte("text"))
+	ok(p.Stage(0, "club", must(p.helper.Page("club", 1, 2))))
+	p.restart(60, nil, bad)
+	p.store.scrubNow(filepath.Base(bad))
+	must(p.store.CutOut(t.Context(), network, must(p.store.Rots())[0]))
+	if record, _, err := p.record("club", staged); record == nil {
+		t.Errorf("the staged record is gone: %v", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -57,7 +58,7 @@ func (s *Shard) Rots() ([]Rot, error) {
 // HasRecords reports whether the range is one of records, and not of send keys or tombstones.
 func (r Rot) HasRecords() bool { return r.Lower[0] == kindRecord }
 
-// legsIn lists the records that count in a range of keys.
+// legsIn lists the records that count or are staged in a range of keys.
 func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 	now, err := s.freeze()
 	if err != nil {
@@ -65,6 +66,9 @@ func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 	}
 	defer now.close()
 	all, err := (&Refill{shard: s, tips: map[string]uint64{}}).plan(now)
+	staged, stagedErr := s.stagedLegs(now)
+	all, err = append(all, staged...), cmp.Or(err, stagedErr)
+	slices.SortStableFunc(all, compareLegs)
 	for _, l := range all {
 		from := func(bound []byte) uint64 {
 			return l.first + uint64(sort.Search(int(l.through+1-l.first), func(i int) bool {
@@ -79,6 +83,27 @@ func (s *Shard) legsIn(rot Rot) (legs []leg, err error) {
 			legs = append(legs, leg{l.name, l.period, max(first, c.gone.ID.Seq()+1), end - 1})
 		}
 	}
+	return legs, err
+}
+
+func (s *Shard) stagedLegs(now moment) (legs []leg, err error) {
+	err = s.eachChannel(now, func(name string, c channel) error {
+		if c.staged.ID.IsZero() {
+			return nil
+		}
+		var stretches []stretch
+		err := s.store.scan(now, s.stretchKey(name, periodOf(c.head.ID.Stamp())), s.stretchKey(name, everyPeriod), func(key, value []byte) (bool, error) {
+			stretches = append(stretches, stretch{period(binary.BigEndian.Uint32(key[len(key)-periodBytes:])), binary.BigEndian.Uint64(value)})
+			return true, nil
+		})
+		end := c.staged.ID.Seq()
+		for _, st := range slices.Backward(stretches) {
+			if first := max(st.first, c.head.ID.Seq()+1); first <= end {
+				legs, end = append(legs, leg{name, st.period, first, end}), first-1
+			}
+		}
+		return err
+	})
 	return legs, err
 }
 

@@ -70,10 +70,13 @@ func (r *Refill) plan(from moment) (legs []leg, err error) {
 		}
 		return err
 	})
-	slices.SortFunc(legs, func(a, b leg) int {
-		return cmp.Or(cmp.Compare(a.period, b.period), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
-	})
+	slices.SortFunc(legs, compareLegs)
 	return legs, err
+}
+
+// compareLegs gives the order of their keys.
+func compareLegs(a, b leg) int {
+	return cmp.Or(cmp.Compare(a.period, b.period), len(a.name)-len(b.name), cmp.Compare(a.name, b.name))
 }
 
 // next reads the next page of a leg, which is empty at its end.
