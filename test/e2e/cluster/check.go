@@ -30,7 +30,7 @@ func (l *Ledger) Check(through ...*Node) (slowest time.Duration) {
 	for _, channel := range slices.Sorted(maps.Keys(posts)) {
 		for i, peer := range through {
 			history, _ := History(l.t, peer, url.Values{"channel": {channel}})
-			if err := CheckHistory(history, posts[channel]); err != nil {
+			if err := CheckHistory(history, posts[channel], l.skipped[channel]...); err != nil {
 				l.t.Fatalf("history of %s through %s: %v", channel, peer.Name, err)
 			}
 			if i > 0 && !reflect.DeepEqual(history, histories[channel]) {
@@ -50,12 +50,16 @@ func (l *Ledger) Check(through ...*Node) (slowest time.Duration) {
 
 // CheckHistory checks a channel's whole history against its posts, by key: every acknowledged post
 // is there as acknowledged, no refused one is, and nothing is there twice or out of order.
-func CheckHistory(history []httpapi.Message, posts map[string]*Post) error {
-	found := map[string]bool{}
+func CheckHistory(history []httpapi.Message, posts map[string]*Post, skipped ...uint64) error {
+	found, seq := map[string]bool{}, uint64(0)
 	for i, message := range history {
+		seq++
+		for slices.Contains(skipped, seq) {
+			seq++
+		}
 		post := posts[message.Key]
 		switch {
-		case message.Seq != uint64(i+1):
+		case message.Seq != seq:
 			return fmt.Errorf("message %d has seq %d", i+1, message.Seq)
 		case i > 0 && message.ID.String() <= history[i-1].ID.String():
 			return fmt.Errorf("the ID of #%d does not sort after the one before", message.Seq)

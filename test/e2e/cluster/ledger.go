@@ -38,10 +38,14 @@ type Ledger struct {
 	mu      sync.Mutex
 	posts   []*Post
 	readers []*Reader
+	skipped map[string][]uint64
 }
 
 // NewLedger returns an empty record.
-func NewLedger(t testing.TB) *Ledger { return &Ledger{t: t} }
+func NewLedger(t testing.TB) *Ledger { return &Ledger{t: t, skipped: map[string][]uint64{}} }
+
+// Skip names the seqs of a channel whose records are of a kind that no client shows.
+func (l *Ledger) Skip(channel string, seqs ...uint64) { l.skipped[channel] = seqs }
 
 // Posts returns the posts so far, in the order they began. Read them only when none is in flight.
 func (l *Ledger) Posts() []*Post {

@@ -146,6 +146,11 @@ export class Network implements Stage {
     this.spawn(this.node(name), program, flags);
   }
 
+  /** Starts a dead bridge as another build of the program. */
+  launchAs(name: string, path: string): void {
+    this.spawn(this.node(name), path, []);
+  }
+
   /** Starts every bridge again as one that `fail` works on, with this round trip on every link. */
   async allowCuts(roundTripMs = 0): Promise<void> {
     this.roundTrip = roundTripMs * 1e6;

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/cli/httpapi"
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// upgrade is a network whose bridges can run the next release. Its peers never do.
+type upgrade struct {
+	*cluster.Cluster
+	t          *testing.T
+	tool, next string
+}
+
+func (u upgrade) restart(bridge *cluster.Node, program string) {
+	bridge.Terminate()
+	bridge.Argv[0] = program
+	bridge.Launch()
+}
+
+func (u upgrade) sendLaterKind(through *cluster.Node, key string) cluster.Result {
+	return cluster.TryProgram(u.t, "", u.tool, "send", u.Dir, through.Name, "talk", key)
+}
+
+func (u upgrade) saveLaterKind() (seq uint64) {
+	key := rand.Text()
+	cluster.Eventually(u.t, func() error {
+		result := u.sendLaterKind(u.Bridges[0], key)
+		if _, err := fmt.Sscan(result.Stdout, &seq); err != nil {
+			return fmt.Errorf("it was not saved: %s", result.Stderr)
+		}
+		return nil
+	})
+	return seq
+}
+
+func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
+	t.Parallel()
+	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
+	if built := cluster.TryProgram(t, "", u.tool, "build", u.next); built.Err != nil {
+		t.Fatal(built.Stderr)
+	}
+	u.Cluster = cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 4})
+	ledger := cluster.NewLedger(t)
+	subscribeAll(ledger, u.Peers[1:], "talk")
+	traveller := ledger.Subscribe(u.Peers[0], "talk")
+	stop := ledger.Load(u.Peers[:2], []string{"talk"}, pace)
+	for _, bridge := range u.Bridges {
+		for _, through := range u.Bridges {
+			cluster.Eventually(t, func() error { return containing(u.sendLaterKind(through, "early").Stderr, "upgrade all the bridges") })
+		}
+		u.restart(bridge, u.next)
+		bridge.AwaitReady()
+		u.AwaitHealthy()
+	}
+	var skipped []uint64
+	for i := range 12 {
+		skipped = append(skipped, u.saveLaterKind(), u.saveLaterKind())
+		traveller.Leave()
+		ledger.AwaitPosts(3)
+		traveller.Resume(u.Peers[i%len(u.Peers)])
+	}
+
+	u.restart(u.Bridges[2], cluster.Binary(t))
+	cluster.Eventually(t, func() error {
+		return containing(cluster.Try(t, "", "status", "--dir", u.Dir).Stdout, "upgrade this bridge")
+	})
+	skipped = append(skipped, u.saveLaterKind())
+	u.restart(u.Bridges[2], u.next)
+	u.AwaitHealthy()
+	stop()
+	skipped = append(skipped, u.saveLaterKind())
+	ledger.Skip("talk", skipped...)
+	ledger.Check(u.Peers...)
+	wantSkippedByEveryRead(t, u.Cluster, slices.Max(skipped))
+}
+
+func wantSkippedByEveryRead(t *testing.T, c *cluster.Cluster, head uint64) {
+	t.Helper()
+	all, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}})
+	sameID := func(a, b httpapi.Message) bool { return a.ID == b.ID }
+	for _, limit := range []int{1, len(all) - 1} {
+		oldest, end := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}, "limit": {fmt.Sprint(limit)}})
+		newest, _ := cluster.History(t, c.Peers[0], url.Values{"channel": {"talk"}, "limit": {fmt.Sprint(limit)}, "order": {"desc"}})
+		slices.Reverse(newest)
+		if !end.More || !slices.EqualFunc(oldest, all[:limit], sameID) || !slices.EqualFunc(newest, all[len(all)-limit:], sameID) {
+			t.Errorf("a limit of %d gave %d from the start and %d from the end", limit, len(oldest), len(newest))
+		}
+	}
+	wantText(t, c.Operate("export"), fmt.Sprintf(`{"end":true,"messages":%d}`, len(all)))
+	if text := c.Operate("export", "--user", "later"); strings.Count(text, "\n") != 1 {
+		t.Errorf("a tail has given %s", text)
+	}
+	subscription := cluster.Must(c.Open(c.Options("ada")).Subscribe(patient(t), map[string]shardline.Position{"talk": shardline.Start()}))
+	defer subscription.Close()
+	for event, err := range subscription.Events(patient(t)) {
+		if must(err); event.Kind == shardline.EventCaughtUp {
+			if event.Cursor.Seq != head {
+				t.Errorf("a subscription has caught up at seq %d of %d", event.Cursor.Seq, head)
+			}
+			return
+		}
+	}
+}
