@@ -55,11 +55,20 @@ func (s Survey) losesMore(accepted Survey, shard uint32, survivor string) bool {
 	})
 }
 
+// latestEpoch returns the highest epoch of a shard that any bridge has a copy or a mark of.
+func (s Survey) latestEpoch(shard uint32) (epoch uint32) {
+	for _, mark := range s.marksOf(shard) {
+		epoch = max(epoch, mark.Epoch)
+	}
+	for _, report := range s {
+		held, _ := s.copyAt(report.Name, shard)
+		epoch = max(epoch, held.Epoch)
+	}
+	return epoch
+}
+
 // neverBegan reports whether a forced epoch's survivor still has its copy from before, and no bridge knows better.
 func (s Survey) neverBegan(number uint32, shard netmap.Shard) bool {
-	end, latest, _ := s.Lost(number, shard.Survivor)
-	return !shard.Begun() && end.Index > 0 && latest.Epoch < shard.Epoch && !slices.ContainsFunc(s, func(r Report) bool {
-		held, _ := s.copyAt(r.Name, number)
-		return held.Epoch >= shard.Epoch
-	})
+	held, _ := s.copyAt(shard.Survivor, number)
+	return !shard.Begun() && held.Index > 0 && s.latestEpoch(number) < shard.Epoch
 }

@@ -40,6 +40,8 @@ func (s Survey) ForceFromBest(shards []uint32, survivors []string) Edit {
 		}
 		for _, number := range shards {
 			shard := &m.Shards[number]
+			// The folder and the hosts may all have lost the map of a force that a restored copy has seen.
+			shard.Epoch = max(shard.Epoch, s.latestEpoch(number)+1)
 			if s.neverBegan(number, before[number]) {
 				shard.Unbegun = before[number].Unbegun + 1
 			}
