@@ -43,7 +43,8 @@ The survivor cannot tell by itself whether the other two committed its last entr
 | Drop all that the survivor never acknowledged | It mends both on any network. But a later leader may have acknowledged them, and this is their last copy. |
 | Give them all new times | It moves acknowledged messages by as much as a backup's age, and a reader by time gets each twice. |
 | Drop those from where the latest mark's term began | It fails after a second election, since that term began further on. The test with two elections saved the failed send. |
-| Keep the last marks of 16 terms, drop by those, and give new times only to what is still in doubt | Chosen. |
+| Store each term's last mark 5 s after the term has ended | The audit's `rival-keys` killed all bridges 2.4 s after such an end, and 8 failed sends were saved. |
+| Keep a mark of each of 16 terms, stored 1 s after the term begins, drop by those, and give new times only to what is still in doubt | Chosen. |
 
 An entry is not in doubt if the witness or a mark covers it, if all three seats had synced it, or if it came from the leader of its own term. In practice that leaves a former leader's last entries, which it never acknowledged,
 and those of a follower that restarted before it heard of their commit. If one was committed after all, its readers have had it. They get it again, with the same `seq` and key, as readers by ID always have.

@@ -21,7 +21,7 @@ type Inspection struct {
 	User  *UserStatus `json:"user,omitempty"`
 	// Refusal says why the order that came with the question is not in effect.
 	Refusal string `json:"refusal,omitempty"`
-	// PastTerms has the last marks of the finished terms, for each shard whose epoch is about to end.
+	// PastTerms has a mark of each of the latest terms, for each shard whose epoch is about to end.
 	PastTerms map[uint32][]marks.Mark `json:"past_terms,omitempty"`
 	// Rivals are signed maps.
 	Rivals []string `json:"rivals,omitempty"`

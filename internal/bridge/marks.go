@@ -31,8 +31,8 @@ func (b *Bridge) noteMark(from string, fresh *wire.Fresh) {
 	}
 	mark := marks.Mark{Epoch: fresh.Epoch, Term: fresh.Term, Index: fresh.Index, TermStart: fresh.TermStart}
 	before := b.marks.Note(shard, mark)
-	if before.Index > 0 && before.Epoch == mark.Epoch && before.Term < mark.Term {
-		b.pastTerms.add(shard, before)
+	if mark.Compare(before) > 0 && !sameTerm(mark, before) {
+		b.pastTerms.add(shard, before, mark)
 	}
 	if before.Contradicts(mark) {
 		b.hub.Go(func() { b.rollbacks.byMarks(m, shard, before) })

@@ -17,11 +17,12 @@ const (
 	termsNote = "terms.1"
 	keptTerms = 16
 	// termsDelay keeps the note's writes away from the elections that cause them.
-	termsDelay = 5 * time.Second
+	termsDelay = time.Second
 )
 
-// pastTerms has the last mark of each shard's latest finished terms. A force's survivor may be many elections
-// behind, and only the start of the very next term shows which of its entries were never committed.
+// pastTerms has a mark of each of a shard's latest terms, which is the last one once the term is over.
+// A force's survivor may be many elections behind, and only the start of the very next term shows
+// which of its entries were never committed.
 type pastTerms struct {
 	network identity.Key
 	changed chan struct{}
@@ -51,18 +52,20 @@ func (p *pastTerms) line(shard uint32, m marks.Mark) string {
 	return fmt.Sprintf("%s %08x\n", fields, crc32.ChecksumIEEE([]byte(p.network.String()+fields)))
 }
 
-func (p *pastTerms) add(shard uint32, last marks.Mark) {
+func (p *pastTerms) add(shard uint32, more ...marks.Mark) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	all := append(slices.Clone(p.byShard[shard]), last)
-	slices.SortFunc(all, marks.Mark.Compare)
-	all = slices.Compact(all)
-	p.byShard[shard] = all[max(len(all)-keptTerms, 0):]
+	all := slices.DeleteFunc(slices.Concat(p.byShard[shard], more), func(m marks.Mark) bool { return m.Index == 0 })
+	slices.SortFunc(all, func(a, b marks.Mark) int { return b.Compare(a) })
+	all = slices.CompactFunc(all, sameTerm)
+	p.byShard[shard] = all[:min(len(all), keptTerms)]
 	select {
 	case p.changed <- struct{}{}:
 	default:
 	}
 }
+
+func sameTerm(a, b marks.Mark) bool { return a.Epoch == b.Epoch && a.Term == b.Term }
 
 func (p *pastTerms) all() map[uint32][]marks.Mark {
 	p.mu.Lock()

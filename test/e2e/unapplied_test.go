@@ -110,7 +110,7 @@ func TestAForceSavesNoSendThatFailedForItsKeyTwoElectionsAgo(t *testing.T) {
 	follower.Resume()
 	cluster.Eventually(t, func() error {
 		past, _ := os.ReadFile(filepath.Join(outsider.Dir, "terms.1"))
-		return containing("\n"+string(past), fmt.Sprintf("\n0 0 %d ", term))
+		return containing("\n"+string(past), fmt.Sprintf("\n0 0 %d ", max(markedTerm(), term+1)))
 	})
 	wantText(t, forceFromTheOldLeader(c, leader, others), "entries are lost")
 	if texts, _ := textsSince(t, c.Peers[0], time.Unix(0, 0)); !slices.Equal(texts, []string{"first"}) {

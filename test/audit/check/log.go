@@ -109,9 +109,10 @@ func (ch *channel) revived(m *saved) bool {
 }
 
 // savedByForce reports whether a post that was never acknowledged lay in the log of a disk, before an outage
-// in which its epoch was begun from that disk.
+// in which its epoch was begun from that disk. If the force could not tell whether it was committed, it has a time within that outage.
 func (ch *channel) savedByForce(m *saved, outage *record.Window) bool {
-	return m.Time < outage.From && outage.From <= ch.logOf(m).begun && !m.post.Acked()
+	postponed := m.Time <= outage.To && !slices.ContainsFunc(m.post.Attempts, func(a record.Attempt) bool { return a.Began >= outage.From })
+	return (m.Time < outage.From || postponed) && outage.From <= ch.logOf(m).begun && !m.post.Acked()
 }
 
 // at returns the message with a seq, or nil.
