@@ -168,12 +168,12 @@ func TestARelayServesOnlyAgainstATicket(t *testing.T) {
 	me, soon := identity.Of(key), time.Now().Add(time.Minute).UnixMilli()
 	bridge := access.Notary{Network: c.Map().Network, Key: cluster.Must(keyfile.Read(filepath.Join(c.Dir, "config", "bridge-0.pem")))}
 	issue := func(by access.Notary, channel string, holder identity.Key, expiresMs int64) *wire.Ticket {
-		ticket := by.Ticket(channel, 0, access.Bearer(holder, access.UserHash("ada")), expiresMs)
-		ticket.User = access.UserHash("ada")
+		ticket := by.Ticket(channel, 0, access.Bearer(holder, access.TicketUser("ada", c.Map().Issuers[0])), expiresMs)
+		ticket.User = access.TicketUser("ada", c.Map().Issuers[0])
 		return ticket
 	}
 	renamed := issue(bridge, "secret", me, soon)
-	renamed.User = access.UserHash("bob")
+	renamed.User = access.TicketUser("bob", c.Map().Issuers[0])
 	for what, ticket := range map[string]*wire.Ticket{
 		"no ticket":                  nil,
 		"its own ticket":             issue(access.Notary{Network: bridge.Network, Key: key}, "secret", me, soon),

@@ -32,22 +32,22 @@ func TestOneUsersDevicesDoNotPassForACrowd(t *testing.T) {
 	}
 }
 
-// joinSidebar has one of a user's devices join so many channels, numbered from first.
-func joinSidebar(r *rig, link wire.LinkID, user string, first, channels int) {
+// joinSidebar has one of a user's devices join all the channels that it may, numbered from first.
+func joinSidebar(r *rig, link wire.LinkID, user string, first int) {
 	everywhere := grant("club", 1000)
 	everywhere.Read, everywhere.Subject = access.Everything(), user
 	rights, _ := access.Rights{}.With(everywhere, 0)
 	r.Admit(r.now, link, Arrival{Key: identity.Key{byte(link)}, Rights: rights}, true)
-	for i := range channels {
+	for i := range wire.MaxChannels {
 		r.join(link, fmt.Sprint("c", first+i))
 	}
 }
 
 func TestEveryChannelOfTheLargestSidebarCounts(t *testing.T) {
 	r := newRig(netmap.DefaultLimits())
-	joinSidebar(r, 1, "ada", 0, wire.MaxChannels)
-	joinSidebar(r, 2, "ada", 0, wire.MaxChannels)
-	joinSidebar(r, 3, "bob", 0, wire.MaxChannels)
+	joinSidebar(r, 1, "ada", 0)
+	joinSidebar(r, 2, "ada", 0)
+	joinSidebar(r, 3, "bob", 0)
 	r.LinkDown(1)
 	for i := range wire.MaxChannels {
 		if got := r.Audience(fmt.Sprint("c", i)); got != 2 {
@@ -61,7 +61,7 @@ func TestOneUsersDevicesCountForAboutOneSidebar(t *testing.T) {
 	for name, step := range map[string]int{"the same channels": 0, "different channels": wire.MaxChannels} {
 		r, total := newRig(netmap.DefaultLimits()), 0
 		for device := range devices {
-			joinSidebar(r, wire.LinkID(1+device), "mallory", device*step, wire.MaxChannels)
+			joinSidebar(r, wire.LinkID(1+device), "mallory", device*step)
 		}
 		for i := range devices * wire.MaxChannels {
 			total += r.Audience(fmt.Sprint("c", i))

@@ -45,7 +45,9 @@ func (r *rig) Suspect(time.Duration)                   {}
 func newRig() *rig {
 	r, other := &rig{}, identity.Key{1}
 	r.Node = New(Config{Effects: r, Uplink: r, Rand: rand.New(rand.NewPCG(1, 0))})
-	r.SetMap(0, &netmap.Map{Shards: make([]netmap.Shard, 1), DialRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
+	r.SetMap(0, &netmap.Map{
+		Shards: make([]netmap.Shard, 1), Issuers: []identity.Key{{}}, DialRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")},
+	})
 	r.SetBridge(0, firstBridge, 0)
 	r.Join([]string{"club"})
 	r.FromBridge(0, wire.Wrap(chain.At(0, chain.Hash{}).Frame("club", nil)))

@@ -104,19 +104,14 @@ func UserHash(user string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// A ticket's user has a mark (12 bits), the start of the key of its grant's issuer (20), and the end of
-// the UserHash (32). To release 0.3.0 it is an opaque hash, and that release's own is a plain UserHash.
-const issuerMark = 0xa5c
-
-// TicketUser names a user in a ticket that rests on a grant of the issuer's.
+// TicketUser names a user in a ticket that rests on a grant of the issuer's. It is the start of that key, and the end of the UserHash.
 func TicketUser(user string, issuer identity.Key) uint64 {
-	return issuerMark<<52 | uint64(issuer.Signer()>>12)<<32 | uint64(uint32(UserHash(user)))
+	return uint64(issuer.Signer())<<32 | uint64(uint32(UserHash(user)))
 }
 
 // IssuerDropped reports whether a ticket's user rests on an issuer that a map lacks.
 func IssuerDropped(m *netmap.Map, ticketUser uint64) bool {
-	return ticketUser>>52 == issuerMark &&
-		!slices.ContainsFunc(m.Issuers, func(issuer identity.Key) bool { return uint64(issuer.Signer()>>12) == ticketUser>>32&(1<<20-1) })
+	return !slices.ContainsFunc(m.Issuers, func(issuer identity.Key) bool { return issuer.Signer() == uint32(ticketUser>>32) })
 }
 
 // Bearer is whom a channel's ticket is made out to: a device that acts as a user.
