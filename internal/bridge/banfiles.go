@@ -75,9 +75,8 @@ func (b *Bridge) allBans() []*wire.Ban {
 	return b.roster.Bans.Lacking(new(bans.Set).Buckets())
 }
 
-// tendBanFiles marks the files of a bridge that has come into step, and then trims them now and then.
-func (b *Bridge) tendBanFiles() {
-	b.eachBanFile(func(file banfile.File) error { return file.Complete(b.allBans) })
+// trimBanFiles does so now and then, until the bridge closes.
+func (b *Bridge) trimBanFiles() {
 	for {
 		select {
 		case <-time.After(trimGap):

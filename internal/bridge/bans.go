@@ -49,7 +49,7 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 		b.storeBansIn(file, lacking[i])
 	}
 	var busy sync.Map
-	tend := sync.OnceFunc(func() { b.hub.Go(b.tendBanFiles) })
+	trim := sync.OnceFunc(func() { b.hub.Go(b.trimBanFiles) })
 	for turn := 0; b.hub.Context().Err() == nil; turn++ {
 		if !b.bans.inStep.Load() {
 			b.reviewRecovery()
@@ -64,7 +64,7 @@ func (b *Bridge) keepBans(lacking [][]*wire.Ban) {
 			}
 		}
 		if b.bans.inStep.Load() {
-			tend()
+			trim()
 			b.noteClocks()
 		}
 		select {
@@ -87,9 +87,13 @@ func (b *Bridge) reviewRecovery() {
 	}
 	seatings := b.seatings()
 	b.hub.LockBehind()
-	defer b.hub.Unlock()
 	inStep := b.bans.recovery.Review(b.netmap.Load(), seatings, cleared)
-	b.bans.inStep.Store(inStep && b.caughtUp.Load())
+	b.hub.Unlock()
+	if inStep && b.caughtUp.Load() {
+		// The mark comes first, so that a bridge which has admitted peers never passes for a new one.
+		b.eachBanFile(func(file banfile.File) error { return file.Complete(b.allBans) })
+		b.bans.inStep.Store(true)
+	}
 }
 
 // noteClocks makes an issuer's lead outlast this process.

@@ -110,7 +110,7 @@ func (r *Renewal) callIsOver(now time.Duration) bool {
 func (r *Renewal) check(now time.Duration) {
 	var channels []string
 	for _, channel := range r.unchecked {
-		if r.Holds(channel) && r.peer.MayRead(now, channel) {
+		if r.Holds(channel) && r.worthTrying(now, channel) {
 			r.held.Delete(channel)
 			r.checked[channel], channels = true, append(channels, channel)
 		}
@@ -118,6 +118,14 @@ func (r *Renewal) check(now time.Duration) {
 	if r.unchecked = nil; len(channels) > 0 {
 		r.peer.Join(channels)
 	}
+}
+
+// worthTrying reports whether a grant that is not known to be void names a channel.
+func (r *Renewal) worthTrying(now time.Duration, channel string) bool {
+	if r.RevokedIn(channel) {
+		return r.peer.MayReadByHand(now, channel)
+	}
+	return r.peer.MayRead(now, channel)
 }
 
 func (r *Renewal) retriedWithin(now time.Duration, channel string, span time.Duration) bool {
@@ -173,8 +181,7 @@ func (r *Renewal) MissedLastCall(now time.Duration) bool {
 // settle tries a channel once more if a grant names it, since the denial may be older than that grant.
 func (r *Renewal) settle(now time.Duration) {
 	for d := range r.held.All {
-		revoked := r.RevokedIn(d.channel) && !r.peer.MayReadByHand(now, d.channel)
-		if revoked || r.retriedWithin(now, d.channel, appealTime) || !r.peer.MayRead(now, d.channel) {
+		if r.retriedWithin(now, d.channel, appealTime) || !r.worthTrying(now, d.channel) {
 			r.end(d)
 		} else {
 			r.tries[d.channel] = try{now, r.expiresMs}
