@@ -12,8 +12,8 @@ At first its shard's other seats were enough, which missed a revocation that the
 
 **Cost.** After hosts were lost, a shard that starts may wait for more bridges before it admits anyone.
 
-**New shards.** Its fellows are enough in a shard that may be new, or a network that has no majority with bans would admit nobody while one bridge is missing. That once meant every shard that `network check` had not seen. A bridge now says whether it read its bans from its own disk, and two holders that did show that their shard is not new.
+**New shards.** Its fellows are enough in a shard that may be new, or a network that has no majority with bans would admit nobody while one bridge is missing. That once meant every shard that `network check` had not seen. A bridge now says whether it read its bans from its own disk, and a shard passes for new only if another holder did not. My first form asked for two holders that did, and failed whenever the second was slow to answer.
 
-**The limit.** The exception stays in a forced shard until `network check`. A newcomer beside two old fellows looks the same there as a holder that has lost its disk, and the dead bridges may be the majority. Only a revocation that had reported failure can be missed.
+**The limit.** Until `network check`, the exception stays in a forced shard, and in one where two holders have lost their disks. A newcomer beside two old fellows looks the same there as a holder that has lost its disk, and the dead bridges may be the majority. Only a revocation that had reported failure can be missed.
 
 **Tests.** `TestABridgeThatLostItsBansIsNotOneOfMost`, `TestAFailedRevocationOutlastsALostDiskAmongFellowsThatMissedIt` and `TestAFailedRevocationOutlastsALostDiskInAShardThatIsNotKnownToHaveBegun`, each of which showed the fault before its fix.

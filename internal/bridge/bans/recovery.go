@@ -71,7 +71,8 @@ func (r *Recovery) Review(m *netmap.Map, own access.Seatings, cleared []uint32) 
 	return inStep
 }
 
-// mayBeNew is false for a shard that has never been forced, if two of its holders have been in step before.
-func (r *Recovery) mayBeNew(shard netmap.Shard, holders *wire.Seating) bool {
-	return !shard.Begun() && (shard.Epoch > 0 || !r.recalled.Quorum(holders))
+// mayBeNew wants a force, or the word of another holder that it began without bans too.
+func (r *Recovery) mayBeNew(shard netmap.Shard, seating *wire.Seating) bool {
+	alsoBlank := slices.ContainsFunc(seating.Holders, func(other string) bool { return other != r.self && r.fetched[other] && !r.recalled[other] })
+	return !shard.Begun() && (shard.Epoch > 0 || alsoBlank)
 }
