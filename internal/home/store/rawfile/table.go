@@ -79,7 +79,9 @@ func indexOf(data []byte, options sstable.ReaderOptions) (blocks [][]byte, range
 	}
 	for _, handle := range layout.Data {
 		whole := data[handle.Offset:][:handle.Length+block.TrailerLen]
-		if sumAt := handle.Length + 1; hasSum(whole[sumAt:], crc32.Checksum(whole[:sumAt], castagnoli)) {
+		// Another program may have written a table, and compressed it.
+		plain, sumAt := whole[handle.Length] == 0 && beginsWithDataBlock(whole), handle.Length+1
+		if plain && hasSum(whole[sumAt:], crc32.Checksum(whole[:sumAt], castagnoli)) {
 			blocks = append(blocks, whole[:handle.Length])
 		}
 	}
