@@ -114,10 +114,11 @@ func (b *Bridge) Status(channel string) Status {
 	status.CatchUps, status.Counters.PagesFetched = b.history.Load()
 	now := b.hub.Lock()
 	defer b.hub.Unlock()
-	status.Ready = b.feeds.KnowsTime() && b.bans.inStep.Load() && len(seats) == len(m.ShardsOf(b.name)) && b.failed.Err() == nil
+	status.Ready = b.feeds.KnowsTime() && b.bans.inStep.Load() && b.failed.Err() == nil
 	for _, seat := range seats {
 		members, _ := b.roster.Members(now, seat.Shard)
-		status.Shards, status.Ready = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)}), status.Ready && seat.Cleared && !seat.OutOfTouch
+		status.Shards = append(status.Shards, ShardStatus{seat, members, b.roster.Fullness(now, seat.Shard)})
+		status.Ready = status.Ready && (seat.Leaving || seat.Cleared && !seat.OutOfTouch)
 	}
 	stale := b.feeds.Stale(now)
 	for shard := range uint32(len(m.Shards)) {

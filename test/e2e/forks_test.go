@@ -174,11 +174,12 @@ func TestBridgesThatAreSplitBetweenTwoReplacementsAreReconciled(t *testing.T) {
 	dead, one, other := c.Bridges[0], c.AddBridge("one"), c.AddBridge("other")
 	subscribeAll(ledger, c.Peers, "talk")
 	dead.Kill()
+	awaitVacated(t, c, dead)
 	ledger.Post(c.Peers[0], "talk")
 	ours, theirs := signAlone(copyOfFolder(t, c), operate.Replace(dead.Name, one.Name)), signAlone(copyOfFolder(t, c), operate.Replace(dead.Name, other.Name), operate.Add(nil))
 	restartWith(c, map[*cluster.Node]*netmap.Map{c.Bridges[1]: ours, one: ours, c.Bridges[2]: theirs, other: theirs})
 	awaitAnswers(t, c.Bridges[1:]...)
-	awaitFault(t, c, "network reconcile", "shard 0 has no leader")
+	awaitFault(t, c, "network reconcile")
 
 	wantFailure(t, networkIn(t, c.Dir, "reconcile", "--keep", one.Name), "repeat this with --yes")
 	c.Operate("network", "reconcile", "--keep", one.Name, "--yes")

@@ -43,16 +43,17 @@ func TestADeadBridgeIsReplacedUnderLoad(t *testing.T) {
 	t.Log("slowest delivery:", ledger.Check(c.Peers...))
 }
 
-func TestReplacingADeadBridgeEndsTheStallOfASecondRestart(t *testing.T) {
+func TestADeadBridgeIsReplacedAfterASecondHasRestarted(t *testing.T) {
 	t.Parallel()
 	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 2})
 	dead, restarted := c.Bridges[0], c.Bridges[1]
 	dead.Kill()
 	// These are saved on the two that are left, and nowhere else.
 	ledger.AwaitPosts(20)
+	awaitVacated(t, c, dead)
 	restarted.Kill()
-	restarted.Launch()
-	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
+	restarted.Start()
+	// Scripts written for earlier releases add --yes.
 	c.Operate("network", "replace", dead.Name, c.AddBridge("spare").Name, "--yes")
 	ledger.AwaitPosts(20)
 	stop()

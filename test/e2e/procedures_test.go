@@ -3,7 +3,6 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -180,7 +179,7 @@ func TestTheCheckFailsWhileTwoFollowersCannotReachEachOther(t *testing.T) {
 	})
 }
 
-func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *testing.T) {
+func TestAMoveToABridgeBehindAWallStallsNothingWhenAnotherDies(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	former, dead, walled, spare := c.Bridges[0], c.Bridges[1], c.AddBridge("walled"), c.AddBridge("spare")
@@ -195,20 +194,12 @@ func TestASeatThatNeverReachedItsNewHolderIsGivenBackThoughAnotherHasDied(t *tes
 	c.Operate("network", "publish")
 	ledger.Post(c.Peers[0], "talk")
 	dead.Kill()
+	ledger.Post(c.Peers[0], "talk")
+	wantFailure(t, networkIn(t, c.Dir, "remove", former.Name), former.Name+" still holds a seat of shard 0")
 	c.Bridges = append([]*cluster.Node{former}, c.Bridges[2:]...)
-	c.Cut(walled, cluster.Cut{Bridges: 3})
-
-	// The last seat takes a moment to give up the lead.
-	wayBack := fmt.Sprint("network move 0 walled ", former.Name)
-	cluster.Eventually(t, func() error {
-		result := cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--dir", c.Dir)
-		wantFailure(t, result, "nothing was changed")
-		return containing(result.Stderr, wayBack)
-	})
 	wantText(t, c.Operate("network", "move", "0", walled.Name, former.Name), "now start or replace "+dead.Name)
-	cluster.Eventually(t, func() error {
-		return cluster.Try(t, "", "network", "replace", dead.Name, spare.Name, "--yes", "--dir", c.Dir).Err
-	})
+	c.Cut(walled, cluster.Cut{Bridges: 3})
+	c.Operate("network", "replace", dead.Name, spare.Name)
 	c.AwaitHealthy()
 	if post := ledger.Post(c.Peers[0], "talk"); post.Ack.ID.Epoch() != 0 {
 		t.Errorf("the shard went on in epoch %d", post.Ack.ID.Epoch())

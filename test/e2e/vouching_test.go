@@ -36,12 +36,13 @@ func TestAReplacementDoesNotVouchForADiskThatNothingVouchesFor(t *testing.T) {
 	t.Parallel()
 	c := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1})
 	dead, restarted, spare := c.Bridges[0], c.Bridges[1], c.AddBridge("spare")
+	restarted.Pause()
 	dead.Kill()
 	restarted.Kill()
 	restarted.Launch()
 	cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
 	before := c.Map().Signed
-	wantFailure(t, networkIn(t, c.Dir, "replace", dead.Name, spare.Name), "nothing vouches for the disk of "+restarted.Name)
+	wantFailure(t, networkIn(t, c.Dir, "replace", dead.Name, spare.Name), "shard 0 waits for "+dead.Name)
 	if c.Map().Signed != before {
 		t.Error("the replacement was signed")
 	}
@@ -73,15 +74,16 @@ func TestTheCheckFailsFromProofOfARollbackUntilAForce(t *testing.T) {
 	r.AwaitHealthy()
 }
 
-// TestReplacingADeadBridgeEndsTheStallOfASecondRestart has the third way out.
+// The second bridge stops before the seat of the first can be vacated.
 func TestTheStallOfASecondRestartEndsWithTheDeadBridgeOrAForce(t *testing.T) {
 	t.Parallel()
 	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
 	dead, restarted, running := c.Bridges[0], c.Bridges[1], c.Bridges[2]
 	stall := func() {
-		dead.Kill()
+		dead.Pause()
 		ledger.Post(c.Peers[0], "talk")
 		restarted.Kill()
+		dead.Kill()
 		restarted.Launch()
 		cluster.Eventually(t, func() error { return containing(c.Operate("status"), "it waits for an answer") })
 	}

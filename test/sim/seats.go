@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/bridge/feed"
@@ -10,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
-	"github.com/shardline/shardline/internal/proto/netmap"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/wire"
 	"github.com/shardline/shardline/test/sim/seat"
 )
@@ -26,22 +25,23 @@ const (
 
 var errUnavailable = wire.Problemf(wire.Code_CODE_UNAVAILABLE, "the home cannot answer").WithRetry(replica.TickInterval)
 
-// home is a bridge's part in one shard's saving: the source of its feeds and, while the map seats the
-// bridge there, a seat's process. Envelopes between seats travel in order, and are lost in a cut.
+// home is a bridge's part in one shard's saving: the source of its feeds and, while the bridge has a
+// part there, a seat's process. Envelopes between seats travel in order, and are lost in a cut.
 type home struct {
 	*feed.Source
 	bridge  *bridge
 	shard   uint32
 	process *seat.Process
 	layout  replica.Layout
-	// dueAt is when the last envelope for each seat arrives.
-	dueAt [netmap.Seats]time.Duration
+	// dueAt is when the last envelope for each bridge arrives, and closed has those whose links closed after their last.
+	dueAt  map[identity.Key]time.Duration
+	closed map[identity.Key]bool
 }
 
 func (b *bridge) home(shard uint32) *home {
 	h := b.homes.Get(shard)
 	if h == nil {
-		h = &home{bridge: b, shard: shard}
+		h = &home{bridge: b, shard: shard, dueAt: map[identity.Key]time.Duration{}, closed: map[identity.Key]bool{}}
 		h.Source = feed.NewSource(h)
 		b.homes.Put(shard, h)
 	}
@@ -55,29 +55,27 @@ func (b *bridge) disk(shard uint32) *seat.Disk {
 	return b.disks.Get(shard)
 }
 
-// takeSeats starts, stops and informs the seats, as the bridge's map has them.
+// takeSeats starts and informs the seats.
 func (b *bridge) takeSeats() {
-	for shard, described := range b.netmap.Shards {
-		if index := slices.Index(described.Seats[:], b.name); index >= 0 || b.homes.Get(uint32(shard)) != nil {
-			b.home(uint32(shard)).follow(index)
+	for shard := range uint32(len(b.netmap.Shards)) {
+		if b.netmap.HasSeat(b.name, shard) || b.disks.Get(shard) != nil {
+			b.home(shard).follow()
 		}
 	}
 }
 
-func (h *home) follow(index int) {
+func (h *home) follow() {
 	b := h.bridge
-	if h.process != nil && h.process.Seat != index {
-		h.stop()
-	}
-	if h.layout = replica.LayoutOf(b.netmap, h.shard); index < 0 {
+	h.layout = replica.LayoutOf(b.netmap, h.shard)
+	if h.process == nil && !b.disk(h.shard).Seats(b.key, h.layout) {
 		return
 	}
 	if h.process == nil {
-		h.process = seat.New(h, h.shard, b.disk(h.shard), replica.Config{Seat: index, KeepBytes: keepBytes, Rand: b.newRandom()}, h.layout)
+		h.process = seat.New(h, h.shard, b.disk(h.shard), replica.Config{Self: b.key, KeepBytes: keepBytes, Rand: b.newRandom()}, h.layout)
 		h.process.StartTicking(time.Duration(b.region.random.Int64N(int64(replica.TickInterval))))
 	}
 	h.SetLimits(b.netmap.Limits)
-	h.process.Desk.SetMap(b.netmap.Shards[h.shard].Seats, b.netmap.Limits)
+	h.process.SetLimits(b.netmap.Limits)
 	h.process.Turn(func() { h.process.Core.SetLayout(h.layout) })
 }
 
@@ -86,28 +84,32 @@ func (h *home) stop() {
 	if h.process == nil {
 		return
 	}
-	for index := range h.layout.Keys {
-		h.tell(index, func(other *seat.Process, from int) { other.Core.Disconnected(from) })
+	for _, holder := range h.process.Core.Seating().Holders {
+		h.tell(holder, func(other *home) {
+			other.closed[h.bridge.key] = true
+			other.process.Core.Disconnected(h.bridge.key)
+		})
 	}
 	h.process = nil
 	h.bridge.disk(h.shard).Crash(h.bridge.region.random.IntN)
 }
 
 // tell has another seat take an event, once that has crossed the network.
-func (h *home) tell(index int, take func(other *seat.Process, from int)) {
+func (h *home) tell(key identity.Key, take func(other *home)) {
 	b, w := h.bridge, h.bridge.world
-	to := w.keyed[h.layout.Keys[index]]
-	if to == b || w.blocked(&b.host, &to.host) || w.groups[h.shard].apart(b, to) {
+	to := w.keyed[key]
+	if to == nil || to == b || w.blocked(&b.host, &to.host) || w.groups[h.shard].apart(b, to) {
 		return
 	}
 	b.charge(writeWork)
-	h.dueAt[index] = max(h.dueAt[index], b.region.now+b.oneWay(&to.host))
-	b.region.post(event{at: h.dueAt[index], host: &to.host, task: func() {
+	h.dueAt[key] = max(h.dueAt[key], b.region.now+b.oneWay(&to.host))
+	b.region.post(event{at: h.dueAt[key], host: &to.host, task: func() {
 		to.charge(wakeWork)
 		to.after(max(to.machine.packets.busyUntil-to.region.now, 0), func() {
 			other := to.home(h.shard)
-			if from := slices.Index(other.layout.Keys[:], b.key); from >= 0 && other.process != nil {
-				other.process.Turn(func() { take(other.process, from) })
+			delete(other.closed, b.key)
+			if other.process != nil {
+				other.process.Turn(func() { take(other) })
 			}
 		})
 	}})
@@ -123,7 +125,7 @@ func (h *home) status() replica.Status {
 // leader returns the name of the leader, if this seat knows one.
 func (h *home) leader() string {
 	if index := h.status().Leader; index != replica.Nobody {
-		return h.bridge.netmap.Shards[h.shard].Seats[index]
+		return h.NameOf(h.status().Holders[index])
 	}
 	return ""
 }
@@ -150,6 +152,9 @@ func (h *home) Soon(delay time.Duration, event func()) {
 		if p == h.process {
 			p.Turn(event)
 		}
+		if p == h.process && p.Core.Finished() {
+			h.stop()
+		}
 	})
 }
 
@@ -159,13 +164,17 @@ func (h *home) TimeFor(job seat.Job) time.Duration {
 
 func (h *home) Audience(channel string) (int, bool) { return h.Source.Audience(channel), true }
 
+func (h *home) NameOf(key identity.Key) string { return h.bridge.world.keyed[key].name }
+
+func (h *home) Refuses(key identity.Key) bool { return h.closed[key] }
+
 func (h *home) Transmit(m replica.Message) {
 	// Seats in other regions must share no memory that Raft changes.
 	envelope := must(m.Envelope.MarshalVT())
-	h.tell(m.To, func(other *seat.Process, from int) {
+	h.tell(m.To, func(other *home) {
 		var received savepb.Envelope
 		must(0, received.UnmarshalVTUnsafe(envelope))
-		other.Core.Receive(from, &received)
+		other.process.Core.Receive(h.bridge.key, &received)
 	})
 }
 
@@ -174,7 +183,7 @@ func (h *home) Offer(offer replica.Transfer) {
 	p, roundTrip := h.process, h.bridge.world.RoundTrip
 	h.Soon(3*roundTrip, func() {
 		if im, running := p.Snapshot(offer); running {
-			h.tell(offer.To, func(other *seat.Process, from int) { other.Install(from, offer.Envelope, im) })
+			h.tell(offer.To, func(other *home) { other.process.Install(h.bridge.key, offer.Envelope, im) })
 		}
 		h.Soon(2*roundTrip+2*fsyncTime, func() { p.EndTransfer(offer) })
 	})

@@ -32,13 +32,11 @@ func afterChange(ctx context.Context, network *operate.Network, failure error) e
 	return settleMoves(ctx, network)
 }
 
-// withSeats is withNetwork for a command that may move seats.
+// withSeats is withNetwork for a command that may move seats. Scripts may still pass it --yes.
 func withSeats(cmd *cobra.Command, run func(network *operate.Network, args []string) error) *cobra.Command {
-	yes := cmd.Flags().Bool("yes", false, "vouch that a bridge which has restarted beside a dead one has not gone back to a snapshot or copy")
-	return withNetwork(cmd, func(network *operate.Network, args []string) error {
-		network.TrustDisks = *yes
-		return run(network, args)
-	})
+	cmd.Flags().Bool("yes", false, "")
+	_ = cmd.Flags().MarkDeprecated("yes", "since no move can lose a message")
+	return withNetwork(cmd, run)
 }
 
 // settleMoves lets the bridges that have lost seats delete their copies.

@@ -111,7 +111,7 @@ func showNetwork(t cli.Table, m *netmap.Map, survey operate.Survey) {
 				peers += seat.Members
 			}
 		}
-		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(sound, " of ", netmap.Seats), peers, describeMark(survey, i, shard.Epoch), strings.Join(shard.Seats[:], " "))
+		t.Row(i, shard.Epoch, cmp.Or(survey.Leader(m, uint32(i)), "none"), fmt.Sprint(sound, " of ", netmap.Seats), peers, describeMark(survey, i, shard.Epoch), describeSeats(shard, survey.Holders(m, uint32(i))))
 	}
 }
 
@@ -127,6 +127,19 @@ func describeMark(survey operate.Survey, shard int, epoch uint32) string {
 		return "none"
 	}
 	return fmt.Sprintf("%d (term %d)", latest.Index, latest.Term)
+}
+
+// describeSeats lists the holders, and then the bridges that the map wants and that have no seat yet.
+func describeSeats(shard netmap.Shard, holders [netmap.Seats]string) string {
+	var words []string
+	for _, name := range holders {
+		words = append(words, cmp.Or(name, "(vacant)"))
+	}
+	awaited := slices.DeleteFunc(shard.Seats[:], func(name string) bool { return slices.Contains(holders[:], name) })
+	if len(awaited) == 0 {
+		return strings.Join(words, " ")
+	}
+	return strings.Join(words, " ") + ", to be seated: " + strings.Join(awaited, " ")
 }
 
 func showChannel(t cli.Table, m *netmap.Map, survey operate.Survey, channel string) {

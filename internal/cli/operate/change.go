@@ -117,7 +117,7 @@ func (n *Network) checkChange(ctx context.Context, survey Survey, draft *netmap.
 	if _, err := (&Network{Dir: n.Dir, Map: draft}).issuer(); err != nil {
 		return fmt.Errorf("nothing was changed, since this folder could no longer inspect the bridges: %w", err)
 	}
-	if err := checkMoves(n.Map, survey, moves, n.TrustDisks); err != nil {
+	if err := cmp.Or(checkMoves(n.Map, survey, moves), checkRetirements(n.Map, draft, survey)); err != nil {
 		return err
 	}
 	if !survey.majority(n.Map) && !onlyListsHosts(*n.Map, *draft) {

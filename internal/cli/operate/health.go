@@ -73,7 +73,7 @@ func (s Survey) unbegun(m *netmap.Map, name string, shard uint32) bool {
 // Leader returns the bridge that leads a shard by its own account, or "".
 func (s Survey) Leader(m *netmap.Map, shard uint32) (leader string) {
 	var term uint64
-	for _, name := range m.Shards[shard].Seats {
+	for _, name := range s.Holders(m, shard) {
 		if seat := s.Of(name).Seat(shard); seat != nil && seat.Leader == name && seat.Term >= term {
 			leader, term = name, seat.Term
 		}
@@ -128,6 +128,9 @@ func (s Survey) Faults(m *netmap.Map) (faults []string) {
 		faults = append(faults, s.bridgeFaults(m, listed.Name)...)
 	}
 	for shard := range uint32(len(m.Shards)) {
+		if stall := s.stall(m, shard); stall != "" {
+			faults = append(faults, stall)
+		}
 		if s.Leader(m, shard) == "" {
 			faults = append(faults, fmt.Sprintf("shard %d has no leader", shard))
 			continue

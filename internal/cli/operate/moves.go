@@ -38,9 +38,9 @@ func (move Move) staying(m *netmap.Map) []string {
 	return slices.DeleteFunc(slices.Clone(m.Shards[move.Shard].Seats[:]), func(name string) bool { return name == move.From || name == move.To })
 }
 
-// checkMoves needs both of the seats that stay, since the newcomer recovers from them and they are
-// the quorum until it has.
-func checkMoves(m *netmap.Map, survey Survey, moves []Move, trustDisks bool) error {
+// checkMoves refuses a move that the shard's leader could not carry out now. No move can lose a message, but one that
+// waits leaves the shard's peers with one bridge fewer that has it.
+func checkMoves(m *netmap.Map, survey Survey, moves []Move) error {
 	var reasons []error
 	note := func(reason string) {
 		if reason != "" && !slices.ContainsFunc(reasons, func(err error) bool { return err.Error() == reason }) {
@@ -51,13 +51,14 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move, trustDisks bool) err
 		if i > 0 && moves[i-1].Shard == move.Shard {
 			note(fmt.Sprintf("two seats of shard %d would move at once", move.Shard))
 		}
-		if note(survey.Absent(m, move.To)); survey.givesBack(m, move) {
+		note(survey.Absent(m, move.To))
+		if survey.takesBack(m, move) {
 			continue
 		}
 		note(survey.shortOfDisk(move.To))
 		staying := move.staying(m)
 		for i, name := range staying {
-			note(survey.unfitToStay(m, name, move, trustDisks))
+			note(survey.unfitToStay(m, name, move))
 			note(survey.unlinked(name, staying[1-i]))
 			note(cmp.Or(survey.unlinked(name, move.To), survey.unlinked(move.To, name)))
 		}
@@ -68,43 +69,35 @@ func checkMoves(m *netmap.Map, survey Survey, moves []Move, trustDisks bool) err
 	return nil
 }
 
-// unfitToStay asks less of a seat where the move takes less from the shard, since it may be the cure.
-func (s Survey) unfitToStay(m *netmap.Map, name string, move Move, trustDisks bool) string {
-	reason, seat := s.Uncleared(m, name, move.Shard), s.Of(name).Seat(move.Shard)
-	switch {
-	case reason == "" && s.Unsound(m, move.From, move.Shard) == "":
+// unfitToStay overlooks a short disk where the seat that moves is unsound itself, since the move may be the cure.
+func (s Survey) unfitToStay(m *netmap.Map, name string, move Move) string {
+	if s.Unsound(m, move.From, move.Shard) == "" {
 		return s.Unsound(m, name, move.Shard)
-	case reason == "" && s.runs(m, move.Shard):
-		return s.Unready(m, name, move.Shard)
-	case reason == "" || s.Absent(m, name) != "" || seat == nil:
-		return reason
-	case seat.Newcomer:
-		for _, former := range m.Bridges {
-			if s.givesBack(m, Move{Shard: move.Shard, From: name, To: former.Name}) {
-				return fmt.Sprintf("%s has yet to recover shard %d: first give its seat back, with `shardline network move %[2]d %[1]s %[3]s`",
-					name, move.Shard, former.Name)
-			}
-		}
-		return fmt.Sprintf("%s has yet to recover shard %d: wait, or start the seat's last holder and give it back, or force the shard", name, move.Shard)
-	case s.Of(move.From).Status != nil || seat.Waiting != replica.WaitingForAnswers:
-		return reason
-	case trustDisks:
-		// It only waits for the dead bridge's answer, and gets the new holder's.
-		return ""
 	}
-	// The two may have been the only ones with a message, and an old disk looks sound to itself.
-	return fmt.Sprintf("nothing vouches for the disk of %s, which has restarted without an answer from %s: start %[2]s if you can. "+
-		"If not, add --yes if that disk cannot have gone back to a snapshot or copy, or else force the shard", name, move.From)
+	reason := s.Unready(m, name, move.Shard)
+	if stall := s.stall(m, move.Shard); reason != "" && stall != "" {
+		return reason + "\n" + stall
+	}
+	return reason
 }
 
-// givesBack reports whether a move returns a seat of a stalled shard, from a bridge that never
-// recovered it to one that still has its data. That takes nothing from the shard, however the
-// other two seats are.
-func (s Survey) givesBack(m *netmap.Map, move Move) bool {
-	shard, to := m.Shards[move.Shard], s.Of(move.To).Status
-	unsettled := shard.Since[slices.Index(shard.Seats[:], move.From)] > shard.Seen
-	return unsettled && s.Uncleared(m, move.From, move.Shard) != "" && s.Leader(m, move.Shard) == "" &&
-		to != nil && slices.Contains(to.Kept, move.Shard)
+// takesBack reports whether a move only withdraws one that has not been carried out. That takes nothing from the shard,
+// however its seats are.
+func (s Survey) takesBack(m *netmap.Map, move Move) bool {
+	holders := s.Holders(m, move.Shard)
+	return slices.Contains(holders[:], move.To) && !slices.Contains(holders[:], move.From)
+}
+
+// checkRetirements keeps a bridge in the map until a move away from it has been carried out.
+func checkRetirements(m, draft *netmap.Map, survey Survey) error {
+	for shard := range uint32(len(m.Shards)) {
+		for _, name := range survey.Holders(m, shard) {
+			if m.Named(name) != nil && draft.Named(name) == nil && !m.HasSeat(name, shard) {
+				return fmt.Errorf("nothing was changed: %s still holds a seat of shard %d, which is moving: see `shardline status`", name, shard)
+			}
+		}
+	}
+	return nil
 }
 
 // awaitMoves takes the survey from before the moves.
@@ -112,7 +105,7 @@ func (n *Network) awaitMoves(ctx context.Context, before Survey, moves []Move, s
 	for _, move := range moves {
 		staying := move.staying(n.Map)
 		if i := slices.IndexFunc(staying, func(name string) bool { return before.Of(name).Status == nil }); i >= 0 {
-			say(fmt.Sprintf("shard %d: %s has its seat back; now start or replace %s", move.Shard, move.To, staying[i]))
+			say(fmt.Sprintf("shard %d: %s keeps its seat; now start or replace %s", move.Shard, move.To, staying[i]))
 			continue
 		}
 		if err := n.awaitMove(ctx, move, say); err != nil {
@@ -175,5 +168,5 @@ func (n *Network) awaitMove(ctx context.Context, move Move, say func(string)) er
 // refills reports whether a seat's new holder is catching up, which may take hours.
 func (s Survey) refills(m *netmap.Map, move Move) bool {
 	seat := s.Of(move.To).Seat(move.Shard)
-	return seat != nil && (seat.Waiting == replica.WaitingForLog || seat.OutOfTouch) && s.shortOfDisk(move.To) == "" && s.runs(m, move.Shard)
+	return seat != nil && (seat.Copying || seat.Waiting == replica.WaitingForLog || seat.OutOfTouch) && s.shortOfDisk(move.To) == "" && s.runs(m, move.Shard)
 }

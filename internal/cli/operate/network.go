@@ -33,8 +33,6 @@ const (
 type Network struct {
 	Dir string
 	Map *netmap.Map
-	// TrustDisks is the operator's word that no seat which waits for a dead bridge has gone back to an old copy.
-	TrustDisks bool
 }
 
 // Create makes a network's keys and signs the draft as its first map.

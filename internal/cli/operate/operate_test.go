@@ -121,18 +121,18 @@ func TestASeatMovesOnlyWhileTheOtherTwoAreCleared(t *testing.T) {
 			s[0].Status, s[1].Status.Shards[0].OutOfTouch, s[2].Status.Shards[0].Leader = nil, true, "b2"
 		},
 		"b3 has no link to b1": func(s Survey) { s[3].Status.Unlinked = []string{"b1"} },
-		"nothing vouches for the disk of b1": func(s Survey) {
+		"shard 0 waits for b0": func(s Survey) {
 			s[0].Status, s[1].Status.Shards[0].Cleared, s[1].Status.Shards[0].Waiting = nil, false, replica.WaitingForAnswers
 		},
 		"b3 does not answer": func(s Survey) { s[3].Status = nil },
 	} {
 		survey := healthy()
 		spoil(survey)
-		if err := checkMoves(&m, survey, move, false); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
+		if err := checkMoves(&m, survey, move); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}
-	if err := checkMoves(&m, healthy(), append(move, Move{From: "b1", To: "b4"}), false); err == nil {
+	if err := checkMoves(&m, healthy(), append(move, Move{From: "b1", To: "b4"})); err == nil {
 		t.Error("two seats of one shard may move at once")
 	}
 }

@@ -78,7 +78,7 @@ func (n *Network) checkPending(survey Survey, next *netmap.Map) (moves []Move, e
 		return nil, nil
 	}
 	moves = pendingMoves(held, next)
-	if err := checkMoves(held, survey, moves, n.TrustDisks); err != nil {
+	if err := checkMoves(held, survey, moves); err != nil {
 		return nil, fmt.Errorf("%w\nthat move is in this folder's map, and `shardline network reconcile` drops it", err)
 	}
 	return moves, nil

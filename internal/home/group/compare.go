@@ -95,7 +95,8 @@ func (s *seat) compare() (failures error) {
 }
 
 func (s *seat) judge(epoch uint32, results []comparison) error {
-	whole := len(results) == netmap.Seats-1
+	// Beside a vacant seat no doubt ends, since the bridge that is away may be the one with more.
+	whole := len(results) >= netmap.Seats-1
 	outdone, exceeds, doubt := whole, whole, ""
 	for _, c := range results {
 		outdone, exceeds = outdone && c.Outdone(), exceeds && c.Exceeds != ""
@@ -142,15 +143,6 @@ func (s *seat) showDoubt(reason string) error {
 	return err
 }
 
-func (s *seat) others() (others []*netmap.Bridge) {
-	for index, other := range s.host.netmap.Load().Seated(s.shard) {
-		if index != s.index {
-			others = append(others, other)
-		}
-	}
-	return others
-}
-
 // askForMarks gets them as of a stamp or earlier. Without one, only a seat that is cleared and current answers.
 func (s *seat) askForMarks(other *netmap.Bridge, epoch uint32, at uint64) (answer *savepb.Manifest, err error) {
 	err = s.consult(other, func(t transfer) error {
@@ -162,12 +154,13 @@ func (s *seat) askForMarks(other *netmap.Bridge, epoch uint32, at uint64) (answe
 }
 
 func (s *seat) othersAreSound(epoch uint32) bool {
-	for _, other := range s.others() {
+	others := s.others()
+	for _, other := range others {
 		if _, err := s.askForMarks(other, epoch, 0); err != nil {
 			return false
 		}
 	}
-	return true
+	return len(others) >= netmap.Seats-1
 }
 
 func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply.Difference, error) {

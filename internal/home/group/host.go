@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
@@ -38,6 +36,8 @@ type Host struct {
 	netmap atomic.Pointer[netmap.Map]
 	// seats is replaced, never changed, and only by the supervisor.
 	seats atomic.Pointer[map[uint32]*seat]
+	// called has the shards in which a roll call has asked for a seat that does not run.
+	called sync.Map
 	// storeMu keeps the supervisor from closing the store under a backup.
 	storeMu    sync.RWMutex
 	store      *store.Store
@@ -64,7 +64,7 @@ type Host struct {
 	closeErr error
 }
 
-// Open starts the seats that the map gives this bridge. Damaged data is set aside, and the seats
+// Open starts the bridge's seats. Damaged data is set aside, and the seats
 // then refill from the others.
 func Open(config Config) (*Host, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
@@ -228,35 +228,6 @@ func (h *Host) shutDown() error {
 	return errors.Join(h.closeStore(), h.folder.Close())
 }
 
-// arrangeSeats makes the running seats those of the map.
-func (h *Host) arrangeSeats() error {
-	h.seating.Lock()
-	defer h.seating.Unlock()
-	m, seats := h.netmap.Load(), maps.Clone(*h.seats.Load())
-	defer h.links.follow()
-	defer h.seats.Store(&seats)
-	for shard := range uint32(len(m.Shards)) {
-		keys := replica.LayoutOf(m, shard).Keys
-		index, s := slices.Index(keys[:], h.self), seats[shard]
-		if s != nil && s.index == index && !s.outdated.Load() {
-			s.do(func() { s.setMap(m) })
-			continue
-		}
-		if s != nil {
-			s.stop()
-			delete(seats, shard)
-		}
-		if index >= 0 {
-			started, err := startSeat(h, m, shard, index)
-			if err != nil {
-				return err
-			}
-			seats[shard] = started
-		}
-	}
-	return h.findLeftovers(m)
-}
-
 func (h *Host) seat(shard uint32) *seat { return (*h.seats.Load())[shard] }
 
 // eachSeat runs an event in every seat's loop.
@@ -266,18 +237,23 @@ func (h *Host) eachSeat(event func(*seat)) {
 	}
 }
 
-// Status describes each seat that the map gives this bridge.
+// Status describes each seat that the map gives this bridge, and each that it has yet to give up.
 func (h *Host) Status() []Status {
 	m := h.netmap.Load()
+	bridge := m.WithKey(h.self)
+	if bridge == nil {
+		return nil
+	}
 	var all []Status
-	if bridge := m.WithKey(h.self); bridge != nil {
-		for _, shard := range m.ShardsOf(bridge.Name) {
-			status := Status{Shard: shard, Epoch: m.Shards[shard].Epoch, Waiting: "the seat to start"}
-			if s := h.seat(shard); s != nil {
-				if shown := s.status(); shown.Epoch == status.Epoch {
-					status = shown
-				}
+	for number, shard := range m.Shards {
+		status := Status{Shard: uint32(number), Epoch: shard.Epoch, Waiting: "the seat to start", Holders: shard.Seats}
+		if s := h.seat(status.Shard); s != nil {
+			if shown := s.status(); shown.Epoch == status.Epoch {
+				status = shown
 			}
+		}
+		status.Leaving = !m.HasSeat(bridge.Name, status.Shard)
+		if !status.Leaving || slices.Contains(status.Holders[:], bridge.Name) {
 			all = append(all, status)
 		}
 	}

@@ -16,12 +16,12 @@ import (
 // it may be the only copy of what a force has lost.
 
 // findLeftovers lists the shards that lack only the second proof.
-func (h *Host) findLeftovers(m *netmap.Map) error {
+func (h *Host) findLeftovers(m *netmap.Map, running map[uint32]*seat) error {
 	h.arranged, h.leftovers = m, nil
 	var kept []uint32
 	defer h.kept.Store(&kept)
 	for shard := range uint32(len(m.Shards)) {
-		if keys := replica.LayoutOf(m, shard).Keys; slices.Contains(keys[:], h.self) {
+		if running[shard] != nil {
 			continue
 		}
 		switch epoch, held, err := h.store.Holds(shard); {
@@ -87,7 +87,7 @@ func (h *Host) dropRottenLeftover() error {
 			return nil
 		}
 		h.config.Logger.Warn("set a former seat's damaged data aside, so the seat cannot be given back with it", "shard", rot.Shard, "moved_to", aside)
-		return errors.Join(h.store.Discard(rot.Shard), h.findLeftovers(h.arranged))
+		return errors.Join(h.store.Discard(rot.Shard), h.findLeftovers(h.arranged, *h.seats.Load()))
 	}
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
-	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -45,11 +45,13 @@ type partner struct {
 	cancel  context.CancelFunc
 	redial  chan struct{}
 	out, in atomic.Pointer[link.Link]
+	// refused is set if its host turned the last dial away.
+	refused atomic.Bool
 }
 
 func newLinks(h *Host) *links { return &links{host: h, partners: map[identity.Key]*partner{}} }
 
-// follow makes the partners those of the current map.
+// follow makes the partners those of the current map and of the running seats.
 func (ls *links) follow() {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
@@ -58,6 +60,13 @@ func (ls *links) follow() {
 		for _, shard := range m.ShardsOf(self.Name) {
 			for _, bridge := range m.Seated(shard) {
 				wanted[bridge.Key] = bridge
+			}
+		}
+		for _, s := range *ls.host.seats.Load() {
+			for _, key := range s.contacts(m) {
+				if bridge := m.WithKey(key); bridge != nil {
+					wanted[key] = bridge
+				}
 			}
 		}
 		delete(wanted, self.Key)
@@ -106,6 +115,12 @@ func (ls *links) from(key identity.Key) *link.Link {
 	return nil
 }
 
+// refuses reports whether a bridge's host is there and the bridge is not.
+func (ls *links) refuses(key identity.Key) bool {
+	p := ls.partner(key)
+	return p != nil && p.refused.Load() && p.in.Load() == nil
+}
+
 func (ls *links) dial(ctx context.Context, address string, key identity.Key) (*link.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
@@ -124,6 +139,7 @@ func (ls *links) keepDialling(p *partner) {
 	for pause := minRedial; p.ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		began := time.Now()
 		l, err := ls.dial(p.ctx, p.address, p.key)
+		p.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
 		if err == nil {
 			if err = ls.keepAlive(p, l); time.Since(began) > maxRedial {
 				pause = minRedial
@@ -221,9 +237,7 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	defer l.Close()
 	p := h.links.partner(l.Remote)
 	if p == nil {
-		if packet, err := readPacket(l, deadTime); err == nil {
-			h.serveMerges(l, packet)
-		}
+		h.acceptStranger(l)
 		return
 	}
 	defer context.AfterFunc(p.ctx, l.Close)()
@@ -257,8 +271,26 @@ func (h *Host) Accept(l *link.Link, _ *wire.Hello) {
 	}
 	if p.in.CompareAndSwap(l, nil) {
 		for _, s := range *h.seats.Load() {
-			s.from(p.key, s.core.Disconnected)
+			s.do(func() { s.core.Disconnected(p.key) })
 		}
+	}
+}
+
+// acceptStranger serves a bridge that is no partner. It ends the link once that has changed, so that the next one
+// brings its opening, and after a while in any case.
+func (h *Host) acceptStranger(l *link.Link) {
+	defer context.AfterFunc(h.ctx, l.Close)()
+	packet, err := readPacket(l, deadTime)
+	if err == nil && packet.GetEnvelope() == nil {
+		h.serveMerges(l, packet)
+		return
+	}
+	answered := map[uint32]bool{}
+	for until := time.Now().Add(deadTime); err == nil && h.links.partner(l.Remote) == nil && time.Now().Before(until); {
+		if !answered[packet.Shard] {
+			answered[packet.Shard] = h.answerStranger(l, packet)
+		}
+		packet, err = readPacket(l, deadTime)
 	}
 }
 
@@ -271,7 +303,7 @@ func (h *Host) watchInbound(l *link.Link) (read func() (*savepb.Packet, error)) 
 			dueAt = now.Add(pingGrace)
 			l.Send(&wire.Beat{})
 			for _, s := range *h.seats.Load() {
-				s.from(l.Remote, s.core.HeldUp)
+				s.do(func() { s.core.HeldUp(l.Remote) })
 			}
 		}
 	}
@@ -288,15 +320,8 @@ func (h *Host) watchInbound(l *link.Link) (read func() (*savepb.Packet, error)) 
 
 func (h *Host) deliver(key identity.Key, packet *savepb.Packet) {
 	if s, envelope := h.seat(packet.Shard), packet.GetEnvelope(); s != nil && envelope != nil {
-		s.from(key, func(from int) { s.core.Receive(from, envelope) })
+		s.do(func() { s.core.Receive(key, envelope) })
+	} else if envelope.GetCall() != nil {
+		h.summon(packet.Shard)
 	}
-}
-
-// from runs an event in the loop, if the key then holds another of the shard's seats.
-func (s *seat) from(key identity.Key, event func(from int)) {
-	s.do(func() {
-		if from := s.seatOf(key); from != replica.Nobody {
-			event(from)
-		}
-	})
 }

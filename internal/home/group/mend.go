@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -102,7 +103,7 @@ func (s *seat) mend(rot store.Rot) (failures error) {
 		s.host.metrics.mended.Inc()
 		s.logger.Warn("replaced a damaged table whose damage no read needs")
 		return nil
-	case s.stuck.Load() > 0 && behind == netmap.Seats-1:
+	case s.stuck.Load() > 0 && behind >= netmap.Seats-1:
 		// Only a seat that is cleared and current answers, so there are two sound ones to refill from.
 		return fmt.Errorf("%w, and no other seat can supply it: %w", store.ErrDamaged, failures)
 	case errors.Is(err, store.ErrRotten) && rot.HasRecords():
@@ -138,7 +139,7 @@ func (t transfer) request(mend *savepb.Mend, take func(*savepb.Pairs) error) (*s
 func (s *seat) helpMend(l *link.Link, mend *savepb.Mend) {
 	defer context.AfterFunc(s.ctx, l.Close)()
 	t := transfer{s, l}
-	if !t.ask(func(int) bool { return true }) {
+	if !t.ask(func(identity.Key) bool { return true }) {
 		return
 	}
 	if mend.HeadsAt != 0 {

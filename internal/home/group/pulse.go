@@ -17,7 +17,7 @@ func (s *seat) armPulses() {
 	if s.disarmPulses != nil {
 		s.disarmPulses()
 	}
-	pulses, keys := s.core.Pulses(), s.layout.Keys
+	pulses := s.core.Pulses()
 	if s.disarmPulses = nil; len(pulses) == 0 {
 		return
 	}
@@ -26,7 +26,7 @@ func (s *seat) armPulses() {
 		for ; busy.Err() == nil; time.Sleep(replica.TickInterval) {
 			for _, m := range pulses {
 				// The link that this bridge dialled may be held up by the loop's own write.
-				if l := s.host.links.from(keys[m.To]); l != nil {
+				if l := s.host.links.from(m.To); l != nil {
 					l.Send(s.frame(m.Envelope))
 				}
 			}

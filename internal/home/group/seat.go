@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/home/store"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -27,7 +25,6 @@ import (
 type seat struct {
 	host   *Host
 	shard  uint32
-	index  int
 	logger *slog.Logger
 	store  *store.Store
 	disk   *store.Shard
@@ -44,6 +41,7 @@ type seat struct {
 	desk      *admit.Desk
 	netmap    *netmap.Map
 	layout    replica.Layout
+	names     [netmap.Seats]string
 	waiters   []waiter
 	unflushed []*link.Link
 	contact   contact
@@ -57,6 +55,9 @@ type seat struct {
 	stopSparing context.CancelFunc
 	spareOrders spareOrders
 
+	seating atomic.Pointer[replica.Seating]
+	// finished is as in Replica.Finished.
+	finished  atomic.Bool
 	retention atomic.Int64
 	// committed is the stamp of the applied progress.
 	committed atomic.Uint64
@@ -92,7 +93,7 @@ type seat struct {
 	shown Status
 }
 
-func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
+func startSeat(h *Host, m *netmap.Map, shard uint32) (*seat, error) {
 	spare, orders, err := h.settleSpare(shard, m.Shards[shard].Epoch)
 	if err != nil {
 		return nil, err
@@ -103,14 +104,14 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 	}
 	saved.Witnessed = h.witness.Of(shard)
 	s := &seat{
-		host: h, shard: shard, index: index, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
+		host: h, shard: shard, logger: h.config.Logger.With("shard", shard), store: h.store, disk: disk, spareOrders: orders,
 		events: newQueue[func()](), requests: newQueue[admit.Request](), answers: newQueue[func()](), setGrew: make(chan struct{}, 1),
 		asked: make(chan struct{}, 1), writes: newQueue[*replica.Write](), jobs: newQueue[stateJob](), unseen: semaphore.NewWeighted(unseenBytes),
 		sending: map[uint64]context.CancelFunc{},
 	}
 	s.ctx, s.cancel = context.WithCancel(h.ctx)
 	s.core = replica.New(replica.Config{
-		Seat: index, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Self: h.self, KeepBytes: replica.MostKeepBytes, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: newRaftLogger(s.logger),
 	}, replica.LayoutOf(m, shard), saved)
 	s.core.SetSpace(h.folder.Space())
@@ -123,7 +124,9 @@ func startSeat(h *Host, m *netmap.Map, shard uint32, index int) (*seat, error) {
 		s.cancel()
 		return nil, err
 	}
+	s.seating.Store(new(replica.Seating))
 	s.setMap(m)
+	s.followSeating()
 	s.show()
 	s.running.Go(s.loop)
 	s.running.Go(s.answer)
@@ -182,17 +185,9 @@ func (s *seat) setMap(m *netmap.Map) {
 	s.netmap, s.layout = m, replica.LayoutOf(m, s.shard)
 	s.core.SetLayout(s.layout)
 	s.followForce()
-	s.desk.SetMap(m.Shards[s.shard].Seats, m.Limits)
+	s.nameHolders(s.seating.Load().Record)
 	s.desk.SetOwnLimits(m.OwnLimits)
 	s.retention.Store(int64(s.layout.Retention))
-}
-
-// seatOf returns the index of another bridge's seat, or replica.Nobody.
-func (s *seat) seatOf(key identity.Key) int {
-	if key == s.host.self {
-		return replica.Nobody
-	}
-	return slices.Index(s.layout.Keys[:], key)
 }
 
 func (s *seat) loop() {
@@ -213,7 +208,9 @@ func (s *seat) loop() {
 		}
 		if ticked {
 			s.core.SetLag(s.host.config.Lag())
+			s.reportRefusals()
 			s.core.Tick()
+			s.noteFinished()
 			s.shareLog()
 			s.repeatWishes()
 			s.armPulses()
@@ -253,12 +250,17 @@ func (s *seat) awaitWork(ticks <-chan time.Time) bool {
 
 // perform starts the disk and the links together, so that the leader syncs while its followers do.
 func (s *seat) perform(out replica.Output) {
+	changed := s.followSeating()
+	if changed {
+		// A bridge that has lost its seat is told so first.
+		defer s.host.links.follow()
+	}
 	for _, job := range out.Applies {
 		s.jobs.put(stateJob{apply: job})
 	}
 	s.writes.put(out.Writes...)
 	for _, m := range out.Messages {
-		l := s.host.links.to(s.layout.Keys[m.To])
+		l := s.host.links.to(m.To)
 		if l != nil && l.Queue(s.frame(m.Envelope)) {
 			s.unflushed = append(s.unflushed, l)
 		}
@@ -282,11 +284,12 @@ func (s *seat) show() {
 	core := s.core.Status()
 	status := Status{
 		Shard: s.shard, Epoch: core.Epoch, Cleared: core.Cleared, Term: core.Term, Waiting: s.waitingFor(core.Waiting),
-		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: core.Leader == s.index,
+		Applied: s.core.Progress().Index, DiskLow: core.Space != savepb.Space_SPACE_AMPLE, leads: s.core.Leads(),
 	}
-	status.OutOfTouch, status.Newcomer = !s.keepContact() && core.Cleared, core.Newcomer
+	status.OutOfTouch = !s.keepContact() && core.Cleared
+	s.showHolders(&status)
 	if core.Leader != replica.Nobody {
-		status.Leader = s.netmap.Shards[s.shard].Seats[core.Leader]
+		status.Leader = s.names[core.Leader]
 	}
 	s.mu.Lock()
 	before := s.shown

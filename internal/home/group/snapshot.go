@@ -118,13 +118,17 @@ func (t transfer) readTurn(take func(*savepb.Packet) error) (*savepb.Manifest, e
 // followTransfers belongs to the loop.
 func (s *seat) followTransfers(out replica.Output) {
 	for _, t := range out.Transfers {
+		to, epoch := s.netmap.WithKey(t.To), s.layout.Epoch
+		if to == nil {
+			s.core.TransferEnded(t.ID)
+			continue
+		}
 		_, running := s.enter()
 		if !running {
 			return
 		}
 		ctx, cancel := context.WithCancel(s.ctx)
 		s.sending[t.ID] = cancel
-		to, epoch := s.netmap.Seated(s.shard)[t.To], s.layout.Epoch
 		go func() {
 			defer s.users.Done()
 			defer cancel()
@@ -199,7 +203,7 @@ func (t transfer) finish(epoch uint32, offer replica.Transfer, refill *store.Ref
 	} else if t.doubt.Load() != "" {
 		return errors.New("this seat's data is in doubt")
 	}
-	if !t.ask(func(int) bool { return t.core.MayFinish(offer) }) {
+	if !t.ask(func(identity.Key) bool { return t.core.MayFinish(offer) }) {
 		return errors.New("the leader or the seats have changed")
 	}
 	marks, err := refill.Finish(view)
@@ -209,14 +213,15 @@ func (t transfer) finish(epoch uint32, offer replica.Transfer, refill *store.Ref
 	return t.endTurn(marks, view.Progress)
 }
 
-func (t transfer) ask(question func(from int) bool) bool { return t.askAbout(t.link.Remote, question) }
+func (t transfer) ask(question func(from identity.Key) bool) bool {
+	return t.askAbout(t.link.Remote, question)
+}
 
-// askAbout runs a question about another seat in the loop, and waits for the answer.
-func (s *seat) askAbout(key identity.Key, question func(from int) bool) bool {
+// askAbout runs a question about another bridge in the loop, and waits for the answer. One that has no part in the shard gets false.
+func (s *seat) askAbout(key identity.Key, question func(from identity.Key) bool) bool {
 	answer := make(chan bool, 1)
 	return s.do(func() {
-		from := s.seatOf(key)
-		answer <- from != replica.Nobody && question(from)
+		answer <- slices.Contains(s.contacts(s.netmap), key) && question(key)
 	}) && <-answer
 }
 
@@ -228,7 +233,7 @@ func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
 	defer context.AfterFunc(s.ctx, l.Close)()
 	t := transfer{s, l}
 	var epoch uint32
-	wanted := func(from int) bool {
+	wanted := func(from identity.Key) bool {
 		epoch = s.layout.Epoch
 		return s.core.WantsSnapshot(from, offer)
 	}
@@ -238,6 +243,7 @@ func (s *seat) receiveSnapshot(l *link.Link, offer *savepb.Envelope) {
 	if older := s.incoming.Swap(l); older != nil {
 		older.Close()
 	}
+	defer s.incoming.CompareAndSwap(l, nil)
 	s.receiving.Lock()
 	defer s.receiving.Unlock()
 	err := errUnwanted
@@ -262,7 +268,7 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		return err
 	}
 	// A leader offers a full disk a snapshot only if the shard's reads wait for that.
-	needed := t.ask(func(int) bool { return t.core.Status().Space == savepb.Space_SPACE_EXHAUSTED })
+	needed := t.ask(func(identity.Key) bool { return t.core.Status().Space == savepb.Space_SPACE_EXHAUSTED })
 	unsynced := 0
 	manifest, err := t.readTurn(func(packet *savepb.Packet) error {
 		if folder := t.host.folder; folder.Space() == savepb.Space_SPACE_EXHAUSTED && (!needed || !folder.HasReserve()) {
@@ -287,7 +293,9 @@ func (t transfer) accept(epoch uint32, offer *savepb.Envelope) error {
 		return err
 	}
 	installed := make(chan struct{})
-	if !t.ask(func(from int) bool { return t.core.InstallSnapshot(from, offer, manifest, func() { close(installed) }) }) {
+	if !t.ask(func(from identity.Key) bool {
+		return t.core.InstallSnapshot(from, offer, manifest, func() { close(installed) })
+	}) {
 		return errUnwanted
 	}
 	select {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // spareOrders pass from a seat that stops to the one that starts in its place.
@@ -71,8 +73,8 @@ func (s *seat) takeSpareBack(reason string) {
 // database. The survivor asks again, and by then the spare is back: for its question, or with the map of its force.
 // The epoch is the asker's, or 0 if it does not say.
 func (t transfer) speakForCopy(epoch uint32) error {
-	if t.ask(func(from int) bool {
-		if t.core.OnlyInSpare() && from == t.layout.Survivor && (epoch == 0 || epoch == t.layout.Epoch) {
+	if t.ask(func(from identity.Key) bool {
+		if t.core.OnlyInSpare() && slices.Index(t.layout.Keys[:], from) == t.layout.Survivor && (epoch == 0 || epoch == t.layout.Epoch) {
 			t.takeSpareBack("the survivor needs it")
 		}
 		return !t.core.OnlyInSpare()

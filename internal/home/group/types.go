@@ -93,8 +93,15 @@ type Status struct {
 	Waiting string `json:"waiting,omitempty"`
 	// OutOfTouch is set on a cleared seat that has not kept up with a quorum in the last few seconds.
 	OutOfTouch bool `json:"out_of_touch,omitempty"`
-	// Newcomer is set while the seat calls the roll, until it knows that its own data counts.
-	Newcomer bool `json:"newcomer,omitempty"`
+	// Holders are the bridges in the shard's seats, with "" for a vacant one, as of the entry at HoldersSince.
+	Holders      [netmap.Seats]string `json:"holders"`
+	HoldersSince uint64               `json:"holders_since"`
+	// Vacating names a holder that this seat has logged a Vacate of, and no longer works with.
+	Vacating string `json:"vacating,omitempty"`
+	// Copying is set while a snapshot is arriving.
+	Copying bool `json:"copying,omitempty"`
+	// Leaving is set if the map gives this seat to another bridge.
+	Leaving bool `json:"leaving,omitempty"`
 	// DiskLow is set while free disk is below its first mark.
 	DiskLow bool `json:"disk_low,omitempty"`
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -41,4 +42,14 @@ func (c *consensus) probes(to int) (probes bool) {
 		probes = probes || seat == to && progress.State == tracker.StateProbe
 	})
 	return probes
+}
+
+// forgetProgress has a leader know nothing of a seat's log. Raft starts afresh only with a voter that is added.
+func (c *consensus) forgetProgress(seat int) {
+	if !c.leads() {
+		return
+	}
+	for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
+		c.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(raftID(seat))})
+	}
 }

@@ -59,7 +59,7 @@ func (cs *copies) betterSeat() int {
 	own := CopyOf(cs.disk.hard, cs.disk.tail)
 	seat, best := Nobody, own
 	for _, other := range cs.peers.others() {
-		if theirs := decodeCopy(cs.roll.answers[other].Copy); theirs.Outranks(own) && theirs.Later(best) {
+		if theirs := decodeCopy(cs.roll.answers[other].GetCopy()); theirs.Outranks(own) && theirs.Later(best) {
 			seat, best = other, theirs
 		}
 	}
@@ -75,6 +75,9 @@ func (cs *copies) refillsFirst() int {
 	}
 	for _, other := range cs.peers.others() {
 		answer := cs.roll.answers[other]
+		if answer == nil {
+			continue
+		}
 		theirs := decodeCopy(answer.Copy)
 		lesser := own.Later(theirs) || !theirs.Later(own) && other < cs.peers.self
 		if own.Epoch < cs.members.layout.Epoch && own.Index > 0 && answer.LastIndex == 0 && lesser {
@@ -87,7 +90,7 @@ func (cs *copies) refillsFirst() int {
 // SpareIsDue reports whether a force will have this seat discard a copy of which it has no spare. With one, it need not
 // wait for the other seat's refill.
 func (r *Replica) SpareIsDue() bool {
-	return r.members.layout.Survivor != r.peers.self && r.disk.hard.Epoch < r.members.layout.Epoch && r.disk.tail.Index > 0 && r.copies.spare.Index == 0
+	return r.members.seated() && !r.members.survivor() && r.disk.hard.Epoch < r.members.layout.Epoch && r.disk.tail.Index > 0 && r.copies.spare.Index == 0
 }
 
 // SetSpare says what copy lies beside the seat's data, or that none does.
@@ -119,7 +122,7 @@ func (cs *copies) withSpare(answer *savepb.Answer) *savepb.Answer {
 
 // DueEpoch returns the epoch that this seat is the survivor of and has yet to enter, or 0.
 func (r *Replica) DueEpoch() uint32 {
-	if r.members.layout.Survivor != r.peers.self || r.disk.hard.Epoch >= r.members.layout.Epoch {
+	if !r.members.survivor() || r.disk.hard.Epoch >= r.members.layout.Epoch {
 		return 0
 	}
 	return r.members.layout.Epoch
@@ -141,7 +144,8 @@ func (r *Replica) ForgetDamage() { r.copies.setAside = false }
 
 // TakeBack gives the Hard of a spare what its seat must not forget of the epoch that it leaves.
 func TakeBack(spare, now *savepb.Hard) {
-	spare.Version, spare.Seats, spare.Leftover = now.Version, now.Seats, spare.Leftover || now.Leftover
+	spare.SeatRecord, spare.Seats, spare.Owner = now.SeatRecord, now.Seats, now.Owner
+	spare.Version, spare.Leftover = now.Version, spare.Leftover || now.Leftover
 	// If the survivor's disk goes back, it begins that epoch again, and must not use a term twice.
 	spare.LaterTerm = max(now.Term, now.LaterTerm)
 }

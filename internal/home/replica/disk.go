@@ -148,6 +148,9 @@ func (r *Replica) trimLog() {
 	}
 	limit := r.disk.progress.Index
 	if r.Leads() && r.disk.log.bytes < r.disk.mostBytes {
+		if r.pace.ticks < r.reseat.seatedBy {
+			limit = min(limit, r.reseat.copied)
+		}
 		r.raft.eachFollower(func(seat int, progress tracker.Progress) {
 			if r.peers.inTouch(seat) {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))

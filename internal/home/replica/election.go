@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 const (
@@ -43,20 +44,21 @@ const (
 // election has the timers that Raft would otherwise draw from a global generator. Only a leader
 // ticks Raft. Both followers stand at once, and the rule in mayStep picks between them.
 type election struct {
-	config *Config
-	clock  *clock
-	pace   *pace
-	disk   *disk
-	peers  *peers
-	raft   *consensus
-	health *health
-	late   *lateWatch
-	reads  *reads
-	roll   *rollCall
-	sender *sender
-	strain *strain
-	out    *Output
-	drain  func()
+	members *membership
+	config  *Config
+	clock   *clock
+	pace    *pace
+	disk    *disk
+	peers   *peers
+	raft    *consensus
+	health  *health
+	late    *lateWatch
+	reads   *reads
+	roll    *rollCall
+	sender  *sender
+	strain  *strain
+	out     *Output
+	drain   func()
 
 	// leaderAt is the last tick at which a leader was heard, or this seat led.
 	leaderAt int
@@ -71,10 +73,17 @@ type election struct {
 }
 
 // CameEmpty reports whether another seat had no log at the last roll call between the two.
-func (r *Replica) CameEmpty(seat int) bool { return r.peers.of[seat].cameEmpty }
+func (r *Replica) CameEmpty(holder identity.Key) bool {
+	seat := r.members.record.SeatOf(holder)
+	return seat != Nobody && r.peers.of[seat].cameEmpty
+}
 
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
-func (r *Replica) Disconnected(seat int) { r.vote.endLease(seat, LinkClosed) }
+func (r *Replica) Disconnected(holder identity.Key) {
+	if seat := r.members.record.SeatOf(holder); seat != Nobody {
+		r.vote.endLease(seat, LinkClosed)
+	}
+}
 
 func (e *election) endLease(seat int, reason Reason) {
 	if e.raft.leader() == seat {
@@ -158,7 +167,9 @@ func (e *election) handOver() {
 			return
 		}
 		relieves := heir == Nobody && p.last.Recovered && e.disk.takes(stuckTicks)
-		if p.last.Fitness > best || relieves || seat == 0 && whole && p.steady >= steadyTicks {
+		// Other bridges send only to those that the map wants, so any of them is a better leader than one that is leaving.
+		stays := heir == Nobody && p.last.Cleared && e.members.leaving(e.members.self) && e.members.wanted(e.members.holders()[seat])
+		if p.last.Fitness > best || relieves || stays || seat == e.members.firstSeat() && whole && p.steady >= steadyTicks {
 			heir, best = seat, p.last.Fitness
 		}
 	})

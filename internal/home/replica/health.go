@@ -8,11 +8,12 @@ import (
 
 // health is how fit this seat is to lead.
 type health struct {
-	clock *clock
-	pace  *pace
-	disk  *disk
-	peers *peers
-	roll  *rollCall
+	members *membership
+	clock   *clock
+	pace    *pace
+	disk    *disk
+	peers   *peers
+	roll    *rollCall
 
 	space savepb.Space
 	// doubt is as in Doubt.
@@ -35,7 +36,7 @@ func (r *Replica) Doubt(waiting string) { r.health.doubt = waiting }
 
 func (h *health) fitness() savepb.Fitness {
 	switch {
-	case !h.roll.cleared || h.doubt != "" || h.draining || h.space == savepb.Space_SPACE_EXHAUSTED:
+	case !h.roll.cleared || h.doubt != "" || h.draining || h.members.leaving(h.members.self) || h.space == savepb.Space_SPACE_EXHAUSTED:
 		return savepb.Fitness_FITNESS_UNFIT
 	case h.clock.elapsed < h.slowUntil || h.space != savepb.Space_SPACE_AMPLE:
 		return savepb.Fitness_FITNESS_RELUCTANT
@@ -55,6 +56,8 @@ func (h *health) whyHandOver() Reason {
 	switch {
 	case h.draining:
 		return Draining
+	case h.members.leaving(h.members.self):
+		return Leaving
 	case h.doubt != "":
 		return InDoubt
 	case h.space != savepb.Space_SPACE_AMPLE:

@@ -40,13 +40,14 @@ type lateness struct {
 
 // lateWatch finds a late leader, and keeps the lead away from it.
 type lateWatch struct {
-	clock  *clock
-	pace   *pace
-	peers  *peers
-	raft   *consensus
-	health *health
-	sender *sender
-	vote   *election
+	members *membership
+	clock   *clock
+	pace    *pace
+	peers   *peers
+	raft    *consensus
+	health  *health
+	sender  *sender
+	vote    *election
 
 	// fitAt is the last tick at which this seat could have led.
 	fitAt int
@@ -78,17 +79,18 @@ func (w *lateWatch) shun(seat int) {
 
 // watchFirstSeat shuns one that keeps losing the lead that it is handed back. Behind a narrow link it can go as silent before it is late.
 func (w *lateWatch) watchFirstSeat() {
-	l, leader := &w.peers.of[0].lateness, w.raft.leader()
-	if w.peers.self == 0 || leader == Nobody {
+	first, leader := w.members.firstSeat(), w.raft.leader()
+	if first == Nobody || first == w.peers.self || leader == Nobody {
 		return
 	}
-	if l.led && leader != 0 {
-		if w.clock.elapsed < l.probationUntil && !w.shuns(0) {
-			w.shun(0)
+	l := &w.peers.of[first].lateness
+	if l.led && leader != first {
+		if w.clock.elapsed < l.probationUntil && !w.shuns(first) {
+			w.shun(first)
 		}
 		l.probationUntil = max(w.clock.elapsed, l.shunnedAt+l.shunnedFor) + leastShun
 	}
-	l.led = leader == 0
+	l.led = leader == first
 }
 
 func (w *lateWatch) ignores(seat int, term uint64) bool {

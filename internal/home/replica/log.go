@@ -18,6 +18,13 @@ func (p Position) compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+func later(a, b Position) Position {
+	if b.compare(a) > 0 {
+		return b
+	}
+	return a
+}
+
 // log mirrors the synced entries in memory. It can stay short, since a snapshot sends only what
 // the other seat lacks.
 type log struct {

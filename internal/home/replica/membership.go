@@ -2,108 +2,136 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
-// membership is who holds the seats.
+// membership is who holds the seats, by the shard's own record, and whom the map wants in them. See journal/seats.md.
 type membership struct {
-	disk  *disk
-	peers *peers
+	disk *disk
 
+	self       identity.Key
 	layout     Layout
+	record     Record
 	assignment uint64
-	// dormant is set while the disk knows of a later assignment than the map does, and while the seat is halted.
+	// pending are the records that the log holds beyond that one, which may or may not be committed.
+	pending []Record
+	// dormant is set while the disk knows of a later epoch than the map does, and while the seat is halted.
 	dormant bool
+	// upgraded is set until the first map has been held against a disk of format 5 or earlier.
+	upgraded bool
+}
+
+// load takes what the disk says. Data that another bridge has run on counts as a restored backup.
+func (ms *membership) load(self identity.Key, saved Saved) {
+	hard := saved.Hard
+	ms.self, ms.record = self, StoredRecord(hard)
+	ms.noteEntries(saved.Entries)
+	if bytes.Equal(hard.Owner, self[:]) {
+		return
+	}
+	if !slices.ContainsFunc(hard.Seats, func(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Holder, self[:]) }) {
+		hard.ClearedAt, hard.Founding = 0, false
+	}
+	ms.upgraded = len(hard.Seats) > 0
+	hard.Owner, hard.Seats = self[:], nil
+	if !ms.record.provisional() {
+		hard.SeatRecord = ms.record.Encode()
+	}
 }
 
 // holders returns the bridge in each seat.
-func (ms *membership) holders() [netmap.Seats]identity.Key { return ms.layout.Keys }
+func (ms *membership) holders() [netmap.Seats]identity.Key { return ms.record.Holders }
 
-// SetLayout follows a newer map, in which this bridge has kept its seat.
-func (r *Replica) SetLayout(layout Layout) {
-	keys := slices.Concat(layout.Keys[0][:], layout.Keys[1][:], layout.Keys[2][:])
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(keys, layout.Epoch))
-	before, fresh := r.members.layout, r.roll.boot == 0 || r.members.layout.Epoch != layout.Epoch
-	r.members.layout, r.members.assignment = layout, binary.BigEndian.Uint64(sum[:])
-	sameHolders := slices.EqualFunc(r.disk.hard.Seats, layout.Keys[:], func(tenure *savepb.Tenure, key identity.Key) bool {
-		return bytes.Equal(tenure.Holder, key[:])
-	})
-	r.members.dormant = layout.Halted != "" || r.disk.hard.Epoch > layout.Epoch || r.disk.hard.Version > layout.Version && !sameHolders
-	if r.members.dormant {
-		r.roll.suspend(cmp.Or(layout.Halted, "a newer map: the data folder has seen one"))
+func (ms *membership) seated() bool { return ms.record.SeatOf(ms.self) != Nobody }
+
+// wanted reports whether the map wants a bridge in a seat.
+func (ms *membership) wanted(bridge identity.Key) bool {
+	return slices.Contains(ms.layout.Keys[:], bridge)
+}
+
+// leaving reports whether a holder is to give its seat up. A map that has gone back asks for nothing.
+func (ms *membership) leaving(holder identity.Key) bool {
+	return !ms.wanted(holder) && ms.layout.Version >= ms.disk.hard.Version
+}
+
+// survivor reports whether the epoch begins from this bridge's copy.
+func (ms *membership) survivor() bool {
+	return ms.layout.Survivor != Nobody && ms.layout.Keys[ms.layout.Survivor] == ms.self
+}
+
+// firstSeat returns the seat of the bridge that the map lists first, which should lead, or Nobody.
+func (ms *membership) firstSeat() int { return ms.record.SeatOf(ms.layout.Keys[0]) }
+
+// name is for the operator.
+func (ms *membership) name(seat int) string {
+	if listed := slices.Index(ms.layout.Keys[:], ms.record.Holders[seat]); listed >= 0 {
+		return ms.layout.Names[listed]
+	}
+	return "the bridge that is leaving"
+}
+
+// noteEntries follows the log, which the entries replace from the first one's index on.
+func (ms *membership) noteEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
 		return
 	}
-	r.members.noteHolders()
-	givenBack := before.Version < layout.Since[r.peers.self]
-	if fresh || givenBack || r.raft.node == nil && before.Keys != layout.Keys {
-		r.roll.begin()
-		return
-	}
-	for _, seat := range r.peers.others() {
-		if before.Keys[seat] == layout.Keys[seat] {
-			continue
+	ms.pending = slices.DeleteFunc(ms.pending, func(record Record) bool { return record.Entry.Index >= entries[0].GetIndex() })
+	for _, entry := range entries {
+		if record, ok := recordIn(entry); ok && record.Newer(ms.record) {
+			ms.pending = append(ms.pending, record)
 		}
-		r.peers.of[seat] = peer{nonce: r.config.nonce()}
-		// A leader counts on what the old holder acknowledged, and the new one has none of it.
-		if r.Leads() {
-			r.vote.resign(Reseated)
-		}
-		r.vote.endLease(seat, Reseated)
 	}
 }
 
-// noteHolders records who has left which seat. Answers wait for this write, so whoever has taken
-// part in a seat is on record with both of the others.
-func (ms *membership) noteHolders() {
-	if ms.disk.hard.Version >= ms.layout.Version {
+// vacating reports whether the log has a Vacate of a seat that is still held.
+func (ms *membership) vacating(seat int) bool {
+	return slices.ContainsFunc(ms.pending, func(record Record) bool { return record.Vacancy() == seat })
+}
+
+// invited returns the keys of the bridges that a Fill in the log would seat.
+func (ms *membership) invited() (keys [][]byte) {
+	for _, record := range ms.pending {
+		if seat := slices.Index(record.Filled[:], record.Entry.Index); seat >= 0 {
+			keys = append(keys, record.Holders[seat][:])
+		}
+	}
+	return keys
+}
+
+// setRecord stores the record ahead of every entry and answer that follows it.
+func (ms *membership) setRecord(record Record) {
+	if record != ms.record && !record.provisional() {
+		ms.disk.hard.SeatRecord = record.Encode()
+		ms.disk.write(&Write{Hard: ms.disk.hard, Sync: true})
+	}
+	ms.record, ms.assignment = record, record.assignment()
+	ms.pending = slices.DeleteFunc(ms.pending, func(logged Record) bool { return !logged.Newer(record) })
+}
+
+// noteMap stores the version of a map that wants this bridge, and whether it shows the data to be from before another
+// bridge's turn in the seat.
+func (ms *membership) noteMap(cleared bool) {
+	hard, layout := ms.disk.hard, ms.layout
+	listed := slices.Index(layout.Keys[:], ms.self)
+	if (hard.Version >= layout.Version || listed < 0 && hard.Version > 0) && !ms.upgraded {
 		return
 	}
-	self := ms.layout.Keys[ms.peers.self]
-	wasSeated := slices.ContainsFunc(ms.disk.hard.Seats, func(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Holder, self[:]) })
-	// Whoever opens it, a copy from before the last holder got the seat lacks what that one saved.
-	missedHolder := ms.disk.hard.Version > 0 && ms.disk.hard.Version < ms.layout.Before[ms.peers.self]
-	if missedHolder || wasSeated && ms.disk.hard.Version < ms.layout.Since[ms.peers.self] {
-		ms.disk.hard.Leftover = true
+	if listed >= 0 && hard.Version > 0 && !cleared {
+		// Whoever opens it, a copy from before the last holder got the seat lacks what that one saved.
+		missedHolder := hard.Version < layout.Before[listed]
+		givenBack := hard.Version < layout.Since[listed] && (hard.ClearedAt > 0 || ms.seated())
+		hard.Leftover = hard.Leftover || missedHolder || givenBack
 	}
-	for seat, key := range ms.layout.Keys {
-		if seat == len(ms.disk.hard.Seats) {
-			ms.disk.hard.Seats = append(ms.disk.hard.Seats, &savepb.Tenure{Holder: key[:]})
-		}
-		if tenure := ms.disk.hard.Seats[seat]; !bytes.Equal(tenure.Holder, key[:]) {
-			tenure.Holder, tenure.Displaced = key[:], ms.disk.hard.Version
-			if seat == ms.peers.self {
-				ms.disk.hard.ClearedAt, ms.disk.hard.Founding = 0, false
-			}
-		}
+	if ms.upgraded && hard.Leftover {
+		// A map gave it the seat back, not a Fill, so nothing shows that the others have what the last holder saved.
+		hard.ClearedAt = 0
 	}
-	ms.disk.hard.Version = ms.layout.Version
-	ms.disk.write(&Write{Hard: ms.disk.hard, Sync: true})
-}
-
-// noteActive marks a seat's holder as taking part in Raft, and reports whether that is news. A
-// holder that never does leaves its predecessor's disk as good as it was.
-func (ms *membership) noteActive(seat int) bool {
-	tenure := ms.disk.hard.Seats[seat]
-	if isActive(tenure) {
-		return false
-	}
-	tenure.Active, tenure.ActiveSince, tenure.Superseded = tenure.Holder, ms.disk.hard.Version, tenure.ActiveSince
-	return true
-}
-
-func isActive(tenure *savepb.Tenure) bool { return bytes.Equal(tenure.Active, tenure.Holder) }
-
-// lastRival returns a map version under which someone other than the holder took part in the seat.
-func lastRival(tenure *savepb.Tenure) uint64 {
-	if isActive(tenure) {
-		return tenure.Superseded
-	}
-	return tenure.ActiveSince
+	hard.Version, ms.upgraded = max(hard.Version, layout.Version), false
+	ms.disk.write(&Write{Hard: hard, Sync: true})
 }

@@ -19,7 +19,7 @@ type Order struct {
 
 // WantsOrder reports whether this seat is a survivor that may have to begin its epoch.
 func (r *Replica) WantsOrder() bool {
-	return r.roll.calling && r.members.layout.Epoch > 0 && r.members.layout.Survivor == r.peers.self
+	return r.roll.calling && r.members.layout.Epoch > 0 && r.members.survivor()
 }
 
 // SetOrder says which order is in effect. It comes before each round of events in which the seat wants one.

@@ -17,6 +17,8 @@ type peer struct {
 
 	heardAt int
 	last    *savepb.Envelope
+	// refused counts the ticks since then at which it was Refused.
+	refused int
 	// steady counts the ticks for which it has been in touch and willing to lead.
 	steady                     int
 	offerAt                    int
@@ -29,6 +31,7 @@ type peer struct {
 type peers struct {
 	pace *pace
 
+	// self is this bridge's seat, or its last while it holds none.
 	self int
 	of   [netmap.Seats]peer
 }

@@ -12,7 +12,7 @@ func (r *Replica) Pulses() []Message { return r.sender.pulses() }
 
 func (s *sender) pulses() (pulses []Message) {
 	for _, seat := range s.peers.others() {
-		if s.peers.of[seat].boot != 0 && s.raft.leads() {
+		if s.peers.of[seat].boot != 0 && s.raft.leads() && !s.members.vacating(seat) {
 			pulses = append(pulses, s.pulse(seat))
 		}
 	}
@@ -20,7 +20,7 @@ func (s *sender) pulses() (pulses []Message) {
 }
 
 func (s *sender) pulse(seat int) Message {
-	return s.address(seat, s.peers.of[seat].boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: s.raft.node.BasicStatus().GetTerm()}})
+	return s.address(s.members.holders()[seat], s.peers.of[seat].boot, &savepb.Envelope{Kind: &savepb.Envelope_Pulse{Pulse: s.raft.node.BasicStatus().GetTerm()}})
 }
 
 func (e *election) takePulse(from int, term uint64) {
@@ -39,7 +39,7 @@ func (e *election) takePulse(from int, term uint64) {
 // tellOfSlowVote keeps both this seat and its candidate from giving up an election that only waits for the disk.
 func (e *election) tellOfSlowVote() {
 	e.prolongElection()
-	if candidate := seatOf(e.raft.node.BasicStatus().GetVote()); candidate != Nobody && candidate != e.peers.self {
+	if candidate := seatOf(e.raft.node.BasicStatus().GetVote()); candidate != Nobody && e.peers.of[candidate].boot != 0 {
 		e.out.Messages = append(e.out.Messages, e.sender.pulse(candidate))
 	}
 }

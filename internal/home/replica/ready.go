@@ -11,6 +11,10 @@ import (
 func (r *Replica) drain() {
 	for r.raft.node != nil && r.raft.node.HasReady() {
 		ready := r.raft.node.Ready()
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			r.members.pending = nil
+		}
+		r.members.noteEntries(ready.Entries)
 		r.reads.note(ready.ReadStates)
 		r.vote.watchLeader()
 		if ready.SoftState != nil {

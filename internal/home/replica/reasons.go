@@ -18,11 +18,12 @@ const (
 	Resigned   Reason = "it resigned"
 	LaterTerm  Reason = "a later term has begun"
 	RollCall   Reason = "this seat calls the roll again"
-	Reseated   Reason = "the map gives a seat to another bridge"
+	Reseated   Reason = "the seats have changed"
 
 	NoQuorum     Reason = "it hears neither follower"
 	FollowerLost Reason = "a follower restarted without entries that it had acknowledged"
 	Draining     Reason = "it is draining"
+	Leaving      Reason = "the map gives its seat to another bridge"
 	LowDisk      Reason = "its disk is nearly full"
 	SlowWrite    Reason = "its writes are slow"
 	SlowApply    Reason = "it is slow to apply its log"

@@ -24,7 +24,7 @@ const Nobody = -1
 
 // Config sets a Replica up.
 type Config struct {
-	Seat int
+	Self identity.Key
 	// KeepBytes is how much of the applied log is kept for seats that are behind.
 	KeepBytes int
 	Rand      *rand.Rand
@@ -56,9 +56,9 @@ type Output struct {
 	Losses []Loss
 }
 
-// Message is an envelope for another seat. It may be lost, delayed or reordered.
+// Message is an envelope for another bridge. It may be lost, delayed or reordered.
 type Message struct {
-	To       int
+	To       identity.Key
 	Envelope *savepb.Envelope
 }
 
@@ -81,9 +81,7 @@ type Status struct {
 	Cleared bool
 	// Waiting says what keeps the seat from being cleared.
 	Waiting string
-	// Newcomer is set during a roll call that a second newcomer could stall.
-	Newcomer bool
-	Space    savepb.Space
+	Space   savepb.Space
 	// Settled is set on a leader that has applied all that earlier leaders committed.
 	Settled bool
 	// Untimed is set on a leader that does not know the time well enough to date a message.
@@ -99,23 +97,24 @@ type Replica struct {
 	config Config
 	out    Output
 
-	clock    clock
-	pace     pace
-	peers    peers
-	raft     consensus
-	disk     disk
-	health   health
-	vote     election
-	late     lateWatch
-	strain   strain
-	reads    reads
-	backing  backing
-	roll     rollCall
-	members  membership
-	copies   copies
-	evidence evidence
-	sender   sender
-
+	clock     clock
+	pace      pace
+	peers     peers
+	raft      consensus
+	disk      disk
+	health    health
+	vote      election
+	late      lateWatch
+	strain    strain
+	reads     reads
+	backing   backing
+	roll      rollCall
+	members   membership
+	copies    copies
+	evidence  evidence
+	sender    sender
+	reseat    reseater
+	learner   learner
 	transfers transfers
 }
 
@@ -123,8 +122,9 @@ type Replica struct {
 func New(config Config, layout Layout, saved Saved) *Replica {
 	r := &Replica{config: config}
 	r.connectParts()
-	r.peers.self, r.copies.setAside = config.Seat, saved.SetAside
+	r.copies.setAside = saved.SetAside
 	r.disk.load(saved)
+	r.members.load(config.Self, saved)
 	r.disk.mostBytes = patience * config.KeepBytes
 	r.evidence.witnessed, r.evidence.everywhere = saved.Witnessed, saved.Hard.Everywhere
 	r.SetLayout(layout)
@@ -135,15 +135,15 @@ func (r *Replica) connectParts() {
 	r.peers = peers{pace: &r.pace}
 	r.raft = consensus{peers: &r.peers}
 	r.disk = disk{clock: &r.clock, pace: &r.pace, out: &r.out}
-	r.health = health{clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, roll: &r.roll}
+	r.health = health{members: &r.members, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, roll: &r.roll}
 	r.vote = election{
 		config: &r.config, clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers,
 		raft: &r.raft, health: &r.health, late: &r.late, reads: &r.reads, roll: &r.roll,
-		sender: &r.sender, strain: &r.strain, out: &r.out, drain: r.drain,
+		members: &r.members, sender: &r.sender, strain: &r.strain, out: &r.out, drain: r.drain,
 	}
 	r.late = lateWatch{
 		clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft, health: &r.health,
-		sender: &r.sender, vote: &r.vote,
+		members: &r.members, sender: &r.sender, vote: &r.vote,
 	}
 	r.strain = strain{clock: &r.clock, pace: &r.pace, peers: &r.peers, raft: &r.raft}
 	r.reads = reads{disk: &r.disk, raft: &r.raft, roll: &r.roll}
@@ -153,7 +153,13 @@ func (r *Replica) connectParts() {
 		raft: &r.raft, members: &r.members, copies: &r.copies, evidence: &r.evidence, reads: &r.reads,
 		sender: &r.sender, vote: &r.vote, drain: r.drain,
 	}
-	r.members = membership{disk: &r.disk, peers: &r.peers}
+	r.members = membership{disk: &r.disk}
+	r.reseat = reseater{
+		clock: &r.clock, pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft, members: &r.members,
+		health: &r.health, vote: &r.vote, sender: &r.sender, transfers: &r.transfers, drain: r.drain,
+		logTime: func() { r.WantTime(r.Now().UnixMilli()) },
+	}
+	r.learner = learner{pace: &r.pace, disk: &r.disk, members: &r.members, roll: &r.roll, sender: &r.sender}
 	r.copies = copies{disk: &r.disk, peers: &r.peers, members: &r.members, roll: &r.roll}
 	r.evidence = evidence{pace: &r.pace, disk: &r.disk, peers: &r.peers, raft: &r.raft, vote: &r.vote}
 	r.sender = sender{
@@ -161,7 +167,7 @@ func (r *Replica) connectParts() {
 		members: &r.members, evidence: &r.evidence, health: &r.health, roll: &r.roll, strain: &r.strain,
 		transfers: &r.transfers, out: &r.out,
 	}
-	r.transfers = transfers{peers: &r.peers, raft: &r.raft, members: &r.members, out: &r.out}
+	r.transfers = transfers{peers: &r.peers, raft: &r.raft, members: &r.members, reseat: &r.reseat, sender: &r.sender, out: &r.out}
 }
 
 // SetTime tells the time, before each round of events. Elapsed comes from a monotonic clock.
@@ -186,7 +192,13 @@ func (r *Replica) Tick() {
 		r.out.Messages = append(r.out.Messages, r.Pulses()...)
 		return
 	}
+	if r.members.dormant {
+		return
+	}
 	r.roll.tick()
+	r.learner.apply()
+	r.enquire()
+	r.reseat.act()
 	if r.raft.node != nil {
 		r.vote.tick()
 		r.tickRetention()
@@ -200,6 +212,8 @@ func (r *Replica) Take() Output {
 	r.drain()
 	r.reads.ask()
 	r.drain()
+	r.adoptCommitted()
+	r.drain()
 	r.transfers.cancelStale()
 	out := r.out
 	r.out = Output{}
@@ -210,7 +224,6 @@ func (r *Replica) Take() Output {
 func (r *Replica) Status() Status {
 	status := Status{Epoch: r.members.layout.Epoch, Term: r.disk.hard.Term, Leader: Nobody, Cleared: r.roll.cleared, Waiting: r.roll.waiting, Space: r.health.space}
 	status.Holders = r.members.holders()
-	status.Newcomer = r.roll.calling && r.roll.mayBeNewcomer()
 	if status.Cleared && r.health.doubt != "" {
 		status.Cleared, status.Waiting = false, r.health.doubt
 	} else if status.Cleared && r.disk.hard.Founding && r.copies.withheld != "" {

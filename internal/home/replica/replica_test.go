@@ -31,18 +31,17 @@ func TestGroupTimeSlowsWhenEveryClockStepsBack(t *testing.T) {
 	}
 }
 
-// No envelope from one seat can clear a Replica, or make it panic.
+// No envelope from one seat can clear a Replica of three, or make it panic.
 func FuzzReceive(f *testing.F) {
-	seats := []*savepb.Tenure{{}, {}, {}}
-	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Call{Call: &savepb.Call{Claim: true}}}))
-	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Answer{Answer: &savepb.Answer{Seats: seats}}}))
+	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Call{Call: &savepb.Call{}}}))
+	f.Add(savepb.Encode(&savepb.Envelope{Boot: 1, Kind: &savepb.Envelope_Answer{Answer: &savepb.Answer{Invited: [][]byte{{4}}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e savepb.Envelope
 		if e.UnmarshalVTUnsafe(data) != nil {
 			return
 		}
 		layout := Layout{Version: 1, Keys: [3]identity.Key{{1}, {2}, {3}}, Survivor: Nobody}
-		r := New(Config{Rand: rand.New(rand.NewPCG(1, 2))}, layout, Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)})
+		r := New(Config{Self: layout.Keys[0], Rand: rand.New(rand.NewPCG(1, 2))}, layout, Saved{Hard: new(savepb.Hard), Progress: new(savepb.Progress)})
 		e.Assignment, e.ToBoot = r.members.assignment, r.roll.boot
 		for range 3 {
 			for range r.Take().Writes {
@@ -51,10 +50,10 @@ func FuzzReceive(f *testing.F) {
 			if call := e.GetCall(); call != nil {
 				call.Echo = r.peers.of[1].nonce
 			}
-			r.Receive(1, &e)
+			r.Receive(layout.Keys[1], &e)
 			r.Tick()
 		}
-		if r.Status().Cleared {
+		if r.Status().Cleared && r.Seating().Vacancy() == Nobody {
 			t.Error("one seat's word cleared it")
 		}
 	})

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"cmp"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
@@ -18,6 +16,10 @@ const (
 
 	// WaitingForAnswers is Status.Waiting from a seat's start until both others have answered.
 	WaitingForAnswers = "an answer from both other seats"
+	// WaitingForPartner takes its place beside a vacant seat.
+	WaitingForPartner = "an answer from the other seat, since the third is vacant"
+	// WaitingForInvited is for the bridge in Seating.Invited.
+	WaitingForInvited = "an answer from the bridge that was about to be seated"
 	// WaitingForLog follows that.
 	WaitingForLog = "its log to catch up with the other seats'"
 	// WaitingForOperator begins Status.Waiting where only an operator can end the wait.
@@ -56,15 +58,13 @@ type rollCall struct {
 type attempt struct {
 	boot    uint64
 	calling bool
-	// claiming is set for the second round, which a seat's new holder needs.
-	claiming bool
-	echoes   [netmap.Seats]uint64
-	answers  [netmap.Seats]*savepb.Answer
-	waiting  string
+	echoes  [netmap.Seats]uint64
+	// answers has nil for a vacant seat.
+	answers [netmap.Seats]*savepb.Answer
+	guests  []guest
+	waiting string
 
-	// version is the older of the maps under which the two answered.
-	version uint64
-	floor   Position
+	floor Position
 	// laterTerm is set if the answers told of a term that this seat did not know.
 	laterTerm bool
 	reached   bool
@@ -91,6 +91,12 @@ func (rc *rollCall) begin() {
 	for seat := range rc.peers.of {
 		rc.peers.of[seat] = peer{nonce: rc.config.nonce()}
 	}
+	if !rc.members.seated() {
+		rc.waiting = WaitingForSeat
+		return
+	} else if rc.members.record.Vacancy() != Nobody {
+		rc.waiting = WaitingForPartner
+	}
 	rc.thenInThisBoot(func() {
 		rc.calling = true
 		rc.tick()
@@ -114,22 +120,27 @@ func (rc *rollCall) tick() {
 	for _, seat := range rc.peers.others() {
 		rc.call(seat)
 	}
+	rc.callGuests()
 }
 
 // HeldUp reports that a seat's link is bringing data, with more queued behind it. A new roll call would void all that.
-func (r *Replica) HeldUp(int) { r.roll.heldUpAt = r.pace.ticks }
+func (r *Replica) HeldUp(from identity.Key) {
+	if r.members.record.SeatOf(from) != Nobody {
+		r.roll.heldUpAt = r.pace.ticks
+	}
+}
 
 func (rc *rollCall) call(seat int) {
 	if rc.calling && rc.answers[seat] == nil {
 		own := rc.ownAnswer()
-		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat], Claim: rc.claiming}
-		rc.sender.send(seat, 0, &savepb.Envelope{Kind: &savepb.Envelope_Call{Call: call}})
+		call := &savepb.Call{LastTerm: own.LastTerm, LastIndex: own.LastIndex, Echo: rc.echoes[seat]}
+		rc.sender.send(seat, 0, &savepb.Envelope{SeatRecord: rc.members.record.Encode(), Kind: &savepb.Envelope_Call{Call: call}})
 	}
 }
 
 // ownAnswer is true of the disk once the writes so far are done.
 func (rc *rollCall) ownAnswer() *savepb.Answer {
-	answer := &savepb.Answer{Version: rc.disk.hard.Version, Seats: proto.CloneOf(rc.disk.hard).Seats, Damaged: rc.copies.setAside}
+	answer := &savepb.Answer{Invited: rc.members.invited(), Damaged: rc.copies.setAside}
 	witnessed := rc.evidence.witnessed.in(rc.members.layout.Epoch)
 	answer.WitnessedTerm, answer.Witnessed = witnessed.Term, witnessed.Index
 	if rc.disk.hard.Epoch != rc.members.layout.Epoch {
@@ -157,9 +168,6 @@ func (rc *rollCall) answerCall(from int, boot uint64, call *savepb.Call) {
 		}
 		rc.vote.endLease(from, Restarted)
 	}
-	if call.Claim && rc.members.noteActive(from) {
-		rc.disk.write(&Write{Hard: rc.disk.hard, Sync: true})
-	}
 	rc.drain()
 	answer, assignment := rc.ownAnswer(), rc.members.assignment
 	rc.thenInThisBoot(func() {
@@ -183,8 +191,7 @@ func (rc *rollCall) countsOnMore(caller int, call *savepb.Call) (lacks bool) {
 
 func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 	p := &rc.peers.of[from]
-	// A seat whose map is from before this one's tenure may yet take part with an earlier holder.
-	if !rc.calling || len(answer.Seats) != netmap.Seats || answer.Version < rc.members.layout.Since[rc.peers.self] {
+	if !rc.calling {
 		return
 	}
 	if p.boot != 0 && p.boot != boot {
@@ -194,32 +201,51 @@ func (rc *rollCall) takeAnswer(from int, boot uint64, answer *savepb.Answer) {
 		return
 	}
 	p.boot, rc.answers[from] = boot, answer
-	if others := rc.peers.others(); rc.answers[others[0]] == nil || rc.answers[others[1]] == nil {
+	rc.noteInvited(answer)
+	rc.conclude()
+}
+
+// forgetAnswers has everybody asked again.
+func (rc *rollCall) forgetAnswers() {
+	rc.answers = [netmap.Seats]*savepb.Answer{}
+	for i := range rc.guests {
+		rc.guests[i].answer = nil
+	}
+}
+
+// conclude ends the roll call once every other holder and every invited bridge has answered, if their answers allow it.
+func (rc *rollCall) conclude() {
+	for _, seat := range rc.peers.others() {
+		if rc.answers[seat] == nil && seat != rc.members.record.Vacancy() {
+			return
+		}
+	}
+	if rc.awaitedGuest() != (identity.Key{}) {
+		rc.waiting = WaitingForInvited
 		return
 	}
 	rc.answers[rc.peers.self] = rc.ownAnswer()
 	tally := rc.tally()
-	if obstacle := rc.obstacle(tally); obstacle != "" || !tally.onRecord {
-		rc.claiming, rc.answers = obstacle == "", [netmap.Seats]*savepb.Answer{}
-		rc.waiting = cmp.Or(obstacle, WaitingForAnswers)
+	obstacle := rc.obstacle(tally)
+	if obstacle == "" {
+		obstacle = rc.awaitedBeforeFounding(tally)
+	}
+	if obstacle != "" {
+		rc.forgetAnswers()
+		rc.waiting = obstacle
 		return
 	}
-	if awaited := rc.awaitedBeforeFounding(tally); awaited != "" {
-		rc.answers, rc.waiting = [netmap.Seats]*savepb.Answer{}, awaited
-		return
-	}
-	for seat, established := range tally.established {
-		if established {
-			rc.members.noteActive(seat)
-		}
+	if record := rc.members.record; record.provisional() {
+		record.MapVersion = rc.members.layout.Version
+		rc.members.setRecord(record)
 	}
 	rest := rc.foundingTail(tally)
-	rc.calling, rc.version, rc.floor = false, tally.version, tally.floor
+	rc.calling, rc.floor = false, tally.floor
 	rc.waiting = WaitingForLog
 	rc.laterTerm = tally.term > rc.disk.hard.Term
 	rc.disk.hard.Term, rc.disk.hard.Vote = tally.term, raftID(rc.peers.self)
 	rc.copyExpendable = !tally.blank && rc.copies.refillsFirst() == Nobody
-	rebuild := rc.enterEpoch(tally)
+	rebuild := rc.changeEpoch(tally)
 	if rebuild != nil && rebuild.Found {
 		rebuild.Tail = rc.makeUp(rest)
 	}
@@ -253,7 +279,7 @@ func (rc *rollCall) startRaft() {
 // reachFloor notes in hard, which the caller then writes, that a log has reached the floor.
 func (rc *rollCall) reachFloor(last Position) bool {
 	if last.compare(rc.floor) >= 0 {
-		rc.reached, rc.disk.hard.ClearedAt, rc.disk.hard.Leftover = true, rc.version, false
+		rc.reached, rc.disk.hard.ClearedAt, rc.disk.hard.Leftover = true, rc.members.layout.Version, false
 	}
 	return rc.reached
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // sender puts what a seat has to say in envelopes, and leaves out what would be wasted.
@@ -27,9 +28,11 @@ type sender struct {
 	out       *Output
 }
 
-func (s *sender) address(to int, boot uint64, e *savepb.Envelope) Message {
-	e.Assignment, e.Boot, e.ToBoot, e.Displaced = s.members.assignment, s.roll.boot, boot, s.disk.hard.Seats[to].Displaced
-	s.clock.tell(to, e)
+func (s *sender) address(to identity.Key, boot uint64, e *savepb.Envelope) Message {
+	e.Assignment, e.Boot, e.ToBoot = s.members.assignment, s.roll.boot, boot
+	if seat := s.members.record.SeatOf(to); seat != Nobody {
+		s.clock.tell(seat, e)
+	}
 	e.RetentionSeconds = cmp.Or(int64(s.members.layout.Retention/time.Second), keepsAll)
 	e.Cleared, e.Fitness, e.Space = s.roll.cleared, s.health.fitness(), s.health.space
 	e.Recovered, e.Budget = s.health.recovered(), uint32(s.strain.currentBudget())
@@ -39,8 +42,19 @@ func (s *sender) address(to int, boot uint64, e *savepb.Envelope) Message {
 	return Message{to, e}
 }
 
-func (s *sender) send(to int, boot uint64, e *savepb.Envelope) {
-	s.out.Messages = append(s.out.Messages, s.address(to, boot, e))
+func (s *sender) send(seat int, boot uint64, e *savepb.Envelope) {
+	s.sendTo(s.members.holders()[seat], boot, e)
+}
+
+// sendTo sends nothing to this bridge, or to the holder of a vacant seat.
+func (s *sender) sendTo(bridge identity.Key, boot uint64, e *savepb.Envelope) {
+	if bridge != s.members.self && bridge != (identity.Key{}) {
+		s.out.Messages = append(s.out.Messages, s.address(bridge, boot, e))
+	}
+}
+
+func (s *sender) tellRecord(bridge identity.Key) {
+	s.sendTo(bridge, 0, &savepb.Envelope{SeatRecord: s.members.record.Encode()})
 }
 
 // largeProbeBytes is where a probe's repeats cost more than the round trip that they may save.
@@ -58,6 +72,13 @@ const fullOfferTicks = 50
 func (s *sender) sendRaft(m *raftpb.Message) {
 	to := seatOf(m.GetTo())
 	p := &s.peers.of[to]
+	if m.GetType() == raftpb.MsgSnap {
+		s.offerSnapshot(to)
+		return
+	}
+	if p.boot == 0 || s.members.vacating(to) && seeksSupport(m) {
+		return
+	}
 	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 {
 		// Raft repeats a probe for each heartbeat that is answered, and a seat that thaws answers thousands at once.
 		this := appended{m.GetTerm(), m.GetIndex(), s.pace.ticks}
@@ -83,23 +104,36 @@ func (s *sender) sendRaft(m *raftpb.Message) {
 		}
 		p.answered = this
 	}
-	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
+	if p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED && len(m.Entries) > 0 && !s.needsToCommit(to, m.GetIndex()) {
+		return
+	}
 	data, err := proto.Marshal(m)
 	if err != nil {
 		panic(err) // Raft's messages have no field that can be invalid.
 	}
-	e := &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}}
+	s.send(to, p.boot, &savepb.Envelope{Kind: &savepb.Envelope_Raft{Raft: data}})
+}
+
+// seeksSupport reports whether a message is a leader's or a candidate's request. A seat with a Vacate in its log makes none of
+// that holder, so the Vacate commits only once both others have it. It still answers one that has won without the entry.
+func seeksSupport(m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+func (s *sender) offerSnapshot(to int) {
+	p, holder := &s.peers.of[to], s.members.holders()[to]
+	full := p.last.GetSpace() == savepb.Space_SPACE_EXHAUSTED
 	switch {
-	case m.GetType() != raftpb.MsgSnap:
-		if p.boot != 0 && (!full || len(m.Entries) == 0 || s.needsToCommit(to, m.GetIndex())) {
-			s.send(to, p.boot, e)
-		}
-	case p.boot == 0 || full && (s.pace.ticks < p.offerAt || !s.needsToCommit(to, 0)):
-		s.raft.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-	case !s.transfers.runsTo(to):
+	case p.boot == 0 || !s.raft.leads() || s.members.vacating(to) || full && (s.pace.ticks < p.offerAt || !s.needsToCommit(to, 0)):
+		s.raft.node.ReportSnapshot(raftID(to), raft.SnapshotFailure)
+	case !s.transfers.runsTo(holder):
 		// If one is under way, its end frees Raft to ask again.
 		p.offerAt = s.pace.ticks + fullOfferTicks
-		s.transfers.begin(s.address(to, p.boot, e), m.GetTerm())
+		s.transfers.begin(holder, p.boot)
 	}
 }
 

@@ -4,29 +4,39 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// WantsSnapshot reports whether an offer comes from the current leader, so that its records may be staged.
-func (r *Replica) WantsSnapshot(from int, offer *savepb.Envelope) bool {
-	m := r.open(from, offer)
-	return m.GetType() == raftpb.MsgSnap && m.GetTerm() >= r.raft.node.BasicStatus().GetTerm()
+// WantsSnapshot reports whether an offer's records may be staged. A seat takes only the current leader's.
+func (r *Replica) WantsSnapshot(from identity.Key, offer *savepb.Envelope) bool {
+	seat := r.members.record.SeatOf(from)
+	switch {
+	case seat == Nobody || r.members.dormant || offer.GetOffer() == 0 || offer.Assignment != r.members.assignment || offer.ToBoot != r.roll.boot:
+		return false
+	case !r.members.seated():
+		return r.members.wanted(r.members.self) && r.learner.ready()
+	}
+	return r.raft.node != nil && offer.Boot == r.peers.of[seat].boot && offer.GetOffer() >= r.raft.node.BasicStatus().GetTerm()
 }
 
 // InstallSnapshot follows an offer whose records have all been staged, and calls installed once the
 // disk has it. It reports false if the offer has gone stale.
-func (r *Replica) InstallSnapshot(from int, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
-	if !r.WantsSnapshot(from, offer) {
+func (r *Replica) InstallSnapshot(from identity.Key, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
+	// No log may be of a term that its seat is not in. MayFinish is the sender's guard.
+	if !r.WantsSnapshot(from, offer) || manifest.Progress.Term > offer.GetOffer() {
 		return false
 	}
-	m := r.open(from, offer)
-	if manifest.Progress.Term > m.GetTerm() {
-		// This seat would have a log of a term that it is not in. MayFinish is the sender's guard.
-		return false
+	if r.members.seated() {
+		snapshot := describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
+		snapshot.Data = savepb.Encode(manifest)
+		_ = r.raft.node.Step(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(raftID(r.members.record.SeatOf(from))), To: new(raftID(r.peers.self)),
+			Term: new(offer.GetOffer()), Snapshot: snapshot,
+		})
+		r.drain()
+	} else {
+		r.learner.install(manifest)
 	}
-	m.Snapshot = describeSnapshot(Position{manifest.Progress.Term, manifest.Progress.Index})
-	m.Snapshot.Data = savepb.Encode(manifest)
-	_ = r.raft.node.Step(m)
-	r.drain()
 	r.disk.afterWrites(installed)
 	return true
 }

@@ -6,23 +6,34 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
-// Receive takes an envelope from the holder of a seat.
-func (r *Replica) Receive(from int, e *savepb.Envelope) {
-	if r.members.dormant || e.Assignment != r.members.assignment {
+// Receive takes an envelope from another bridge. Bridges talk only under the same seat record.
+func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
+	if r.members.dormant || from == r.members.self {
 		return
 	}
-	if e.GetRaft() != nil && r.raft.node != nil && r.peers.of[from].boot == 0 {
-		// The sender may have slept through another's tenure of its seat. A bare envelope tells it.
-		r.sender.send(from, e.Boot, &savepb.Envelope{})
+	r.compareRecords(from, e)
+	switch seat := r.members.record.SeatOf(from); {
+	case e.Assignment != r.members.assignment:
+		// A holder takes a round trip to learn of a change, and must not pass for silent meanwhile.
+		if seat != Nobody && e.GetRaft() != nil && e.Boot == r.peers.of[seat].boot && e.ToBoot == r.roll.boot {
+			r.hear(seat, e)
+		}
+	case seat != Nobody && r.members.seated():
+		r.receiveFromSeat(seat, e)
+	case seat != Nobody:
+		r.learner.receive(seat, e)
+	case e.GetApplication() != nil:
+		r.reseat.takeApplication(from, e)
+	case e.GetAnswer() != nil && e.ToBoot == r.roll.boot:
+		r.roll.takeGuestAnswer(from, e.GetAnswer())
 	}
+}
+
+func (r *Replica) receiveFromSeat(from int, e *savepb.Envelope) {
 	if e.ToBoot != r.roll.boot && e.GetCall() == nil {
-		return
-	}
-	if r.roll.version != 0 && r.roll.version <= e.Displaced {
-		// Another bridge has held this seat, under a map that this one missed.
-		r.roll.begin()
 		return
 	}
 	switch kind := e.Kind.(type) {
@@ -56,7 +67,12 @@ func (r *Replica) Receive(from int, e *savepb.Envelope) {
 }
 
 func (r *Replica) hear(from int, e *savepb.Envelope) {
-	r.peers.of[from].heardAt, r.peers.of[from].last = r.pace.ticks, e
+	if r.members.vacating(from) && r.raft.leads() {
+		// It gets nothing more from this leader, and so is no follower to count on.
+		return
+	}
+	p := &r.peers.of[from]
+	p.heardAt, p.last, p.refused = r.pace.ticks, e, 0
 	r.backing.noteWord()
 	if r.clock.sample(from, e); r.clock.woken() {
 		// This envelope may confirm a read, whose answer must have the new time.

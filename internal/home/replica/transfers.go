@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // Transfer is a snapshot that the driver streams. Its envelope is the offer.
@@ -11,36 +14,43 @@ type Transfer struct {
 	// ID tells this transfer's end from that of an earlier one to the same seat.
 	ID uint64
 	Message
-
-	term uint64
 }
 
-// transfers are a leader's snapshots that are under way, at most one to each seat.
+// transfers are a leader's snapshots that are under way, at most one to each seat or learner.
 type transfers struct {
 	peers   *peers
 	raft    *consensus
 	members *membership
+	reseat  *reseater
+	sender  *sender
 	out     *Output
 
 	lastID  uint64
 	running []Transfer
 }
 
-func (ts *transfers) runsTo(seat int) bool {
-	return slices.ContainsFunc(ts.running, func(t Transfer) bool { return t.To == seat })
+func (ts *transfers) runsTo(bridge identity.Key) bool {
+	return slices.ContainsFunc(ts.running, func(t Transfer) bool { return t.To == bridge })
 }
 
-func (ts *transfers) begin(offer Message, term uint64) {
+func (ts *transfers) begin(bridge identity.Key, boot uint64) {
+	offer := &savepb.Envelope{Kind: &savepb.Envelope_Offer{Offer: ts.raft.node.BasicStatus().GetTerm()}}
 	ts.lastID++
-	t := Transfer{ts.lastID, offer, term}
+	t := Transfer{ts.lastID, ts.sender.address(bridge, boot, offer)}
 	ts.running, ts.out.Transfers = append(ts.running, t), append(ts.out.Transfers, t)
 }
 
 // stale reports whether the leader, the seats or the receiving process have changed since the offer.
 func (ts *transfers) stale(t Transfer) bool {
-	sameTerm := ts.raft.leads() && ts.raft.node.BasicStatus().GetTerm() == t.term
-	sameReceiver := t.Envelope.Assignment == ts.members.assignment && t.Envelope.ToBoot == ts.peers.of[t.To].boot
-	return !sameTerm || !sameReceiver
+	sameTerm := ts.raft.leads() && ts.raft.node.BasicStatus().GetTerm() == t.Envelope.GetOffer()
+	if !sameTerm || t.Envelope.Assignment != ts.members.assignment {
+		return true
+	}
+	if seat := ts.members.record.SeatOf(t.To); seat != Nobody {
+		return t.Envelope.ToBoot != ts.peers.of[seat].boot || ts.members.vacating(seat)
+	}
+	learner := ts.reseat.applicants[t.To]
+	return learner == nil || t.Envelope.ToBoot != learner.last.Boot || !ts.members.wanted(t.To)
 }
 
 // cancelStale does not wait for a transfer's end, since one to a silent bridge would hold up that seat's next holder.
@@ -62,8 +72,8 @@ func (ts *transfers) end(id uint64) {
 	if i < 0 {
 		return
 	}
-	if ts.raft.leads() {
-		ts.raft.node.ReportSnapshot(raftID(ts.running[i].To), raft.SnapshotFailure)
+	if seat := ts.members.record.SeatOf(ts.running[i].To); seat != Nobody && ts.raft.leads() {
+		ts.raft.node.ReportSnapshot(raftID(seat), raft.SnapshotFailure)
 	}
 	ts.running = slices.Delete(ts.running, i, i+1)
 }

@@ -66,6 +66,12 @@ func (c *clock) agreed(walls []chain.Stamp) (chain.Stamp, bool) {
 	case len(walls) == 2 && agree(walls[0], walls[1]):
 		// The time so far stands in for the third.
 		return min(max(c.trusted, walls[0]), walls[1]), true
+	case len(walls) == 2 && !c.running:
+		// Two holders start beside a vacant seat. The slower clock does less harm, unless it is behind the log, and so wrong.
+		if walls[0]+span(agreement) < c.now {
+			return walls[1], true
+		}
+		return walls[0], true
 	}
 	return walls[0], c.now == 0
 }

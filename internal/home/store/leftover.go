@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/netmap"
 )
@@ -90,4 +91,11 @@ func (s *Store) link(tables []pebble.SSTableInfo, dir string) (err error) {
 		}
 	}
 	return err
+}
+
+// Record returns the newest seat record that the store has of a shard.
+func (s *Store) Record(number uint32) (replica.Record, error) {
+	var hard savepb.Hard
+	err := (&Shard{store: s, number: number}).read(s.db, kindHard, &hard)
+	return replica.StoredRecord(&hard), err
 }

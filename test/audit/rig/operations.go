@@ -55,12 +55,13 @@ func replaceInStall(r *rig) {
 	restarted := r.others(dead)[0]
 	defer r.label("%s killed and replaced, while %s restarts", dead.Name, restarted.Name)()
 	dead.kill()
-	r.rest(2 * time.Second)
-	defer r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(dead, restarted)})()
+	r.rest(3 * time.Second)
+	endStall := r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(dead, restarted)})
 	restarted.kill()
-	restarted.launch()
+	start(restarted)
+	endStall()
 	r.rest(outage)
-	r.operate("network", "replace", dead.Name, r.add().Name, "--yes")
+	r.operate("network", "replace", dead.Name, r.add().Name)
 	r.awaitHealth()
 }
 

@@ -189,16 +189,12 @@ func (r *rig) moveBehindAWall() {
 	walled.awaitMapAfter(version)
 	r.rest(3 * time.Second)
 
-	defer r.note(record.Window{Kind: record.Stall, Channels: r.sharedBy(walled, dead)})()
 	dead.kill()
 	r.retire(dead)
-	open()
 	r.rest(noticeTime)
-	giveBack := []string{"network", "move", "0", walled.Name, former.Name}
-	r.refused(strings.Join(giveBack, " "), "network", "replace", dead.Name, heir.Name)
-	r.operate(giveBack...)
-	r.rest(time.Second)
-	r.operate("network", "replace", dead.Name, heir.Name, "--yes")
+	r.operate("network", "move", "0", walled.Name, former.Name)
+	open()
+	r.operate("network", "replace", dead.Name, heir.Name)
 	r.awaitHealth()
 }
 

@@ -3,7 +3,6 @@ package groupsim
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"time"
 
@@ -29,13 +28,18 @@ type bridge struct {
 	slowness, slowReads time.Duration
 	process             *process
 	losses              []replica.Loss
+	// down is set from a crash to the next start, and closed if its host meanwhile refuses links. A bridge that is up has a
+	// process only while it has a part in the shard.
+	down, closed bool
 	// scarce is that of the last entries applied.
 	scarce bool
 
 	// suspect is set from damage or seating until the bridge confirms a read under that map or a later one.
 	suspect      bool
 	suspectSince uint64
-	damagedAt    time.Duration
+	// damaged is the same, but for a bridge that is only new in its seat.
+	damaged   bool
+	damagedAt time.Duration
 }
 
 type process struct {
@@ -54,27 +58,26 @@ func (b *bridge) status() replica.Status {
 }
 
 func (b *bridge) start() {
-	index := slices.Index(b.layout.Keys[:], b.key)
-	if b.process != nil || index < 0 {
+	b.down, b.closed = false, false
+	if b.disk.Seats(b.key, b.layout) {
+		b.startSeat()
+	}
+}
+
+func (b *bridge) startSeat() {
+	if b.process != nil {
 		return
 	}
-	config := replica.Config{Seat: index, KeepBytes: b.keepBytes, Rand: rand.New(rand.NewPCG(b.rand.Uint64(), 0))}
+	config := replica.Config{Self: b.key, KeepBytes: b.keepBytes, Rand: rand.New(rand.NewPCG(b.rand.Uint64(), 0))}
 	b.process = &process{Process: seat.New(b, 0, b.disk, config, b.layout)}
-	b.nameSeats()
+	b.process.SetLimits(netmap.DefaultLimits())
 	b.process.StartTicking(b.upTo(replica.TickInterval))
 	b.do(b.process, func() {})
 }
 
-func (b *bridge) nameSeats() {
-	var names [netmap.Seats]string
-	for seat, key := range b.layout.Keys {
-		names[seat] = strconv.Itoa(b.withKey(key).number)
-	}
-	b.process.Desk.SetMap(names, netmap.DefaultLimits())
-}
-
 // crash ends the process and loses some of what it had not synced.
 func (b *bridge) crash() {
+	b.down = true
 	if b.process != nil {
 		b.process = nil
 		b.disk.Crash(b.rand.IntN)
@@ -84,9 +87,10 @@ func (b *bridge) crash() {
 // kill is a crash that closes the links. As in TCP, the close follows what was sent before it.
 func (b *bridge) kill() {
 	b.crash()
+	b.closed = true
 	for _, other := range b.bridges {
 		if !b.blocked[b.number][other.number] {
-			other.Soon(b.delay+b.jitter, func() { other.from(b, other.process.Core.Disconnected) })
+			other.Soon(b.delay+b.jitter, func() { other.process.Core.Disconnected(b.key) })
 		}
 	}
 }
@@ -95,7 +99,7 @@ func (b *bridge) kill() {
 func (b *bridge) rollBack(to int) {
 	b.crash()
 	b.disk.Revert(min(to, len(b.disk.Images)-1))
-	b.suspect, b.damagedAt = true, b.now
+	b.suspect, b.damaged, b.damagedAt = true, true, b.now
 	b.tell("%v goes back to image %d", b, to)
 }
 
@@ -103,12 +107,9 @@ func (b *bridge) learn(layout replica.Layout) {
 	if layout.Version <= b.layout.Version {
 		return
 	}
-	if p := b.process; p != nil && !p.frozen && layout.Keys[p.Seat] == b.key {
+	if p := b.process; p != nil && !p.frozen {
 		b.layout = layout
-		b.do(p, func() {
-			p.Core.SetLayout(layout)
-			b.nameSeats()
-		})
+		b.do(p, func() { p.Core.SetLayout(layout) })
 		return
 	}
 	b.crash()
@@ -143,17 +144,18 @@ func (b *bridge) do(p *process, event func()) {
 	}
 	b.losses = append(b.losses, p.Turn(event)...)
 	b.checkLeader(b)
-}
-
-func (b *bridge) from(other *bridge, event func(seat int)) {
-	if seat := slices.Index(b.layout.Keys[:], other.key); seat >= 0 && other != b {
-		event(seat)
+	b.checkRecord(b)
+	if p.Core.Finished() {
+		b.process = nil
 	}
 }
 
 func (b *bridge) receive(from *bridge, e *savepb.Envelope) {
+	if !b.down && e.GetCall() != nil {
+		b.startSeat()
+	}
 	p := b.process
-	b.do(p, func() { b.from(from, func(seat int) { p.Core.Receive(seat, e) }) })
+	b.do(p, func() { p.Core.Receive(from.key, e) })
 }
 
 // read asks for a confirmation, and checks it against what had been acknowledged before.
@@ -163,6 +165,7 @@ func (b *bridge) read(done func()) {
 		p.Read(func() {
 			b.checkRead(b, acked)
 			b.suspect = b.suspect && version < b.suspectSince
+			b.damaged = b.damaged && b.suspect
 			done()
 		})
 	})
@@ -183,19 +186,27 @@ func (b *bridge) TimeFor(job seat.Job) time.Duration {
 
 func (b *bridge) Audience(string) (int, bool) { return 0, true }
 
+func (b *bridge) NameOf(key identity.Key) string { return strconv.Itoa(b.withKey(key).number) }
+
+func (b *bridge) Refuses(key identity.Key) bool {
+	other := b.withKey(key)
+	return other.closed && !b.blocked[b.number][other.number] && !b.blocked[other.number][b.number] || b.rejecting && b.blocked[other.number][b.number]
+}
+
 func (b *bridge) Transmit(m replica.Message) {
-	b.transmit(b, b.withKey(b.layout.Keys[m.To]), m.Envelope)
+	b.transmit(b, b.withKey(m.To), m.Envelope)
 }
 
 func (b *bridge) Offer(offer replica.Transfer) {
-	p, to := b.process, b.withKey(b.layout.Keys[offer.To])
+	p, to := b.process, b.withKey(offer.To)
 	b.snapshots++
+	b.lastOffer = offer.Envelope
 	took := b.transferTime + 3*b.latency() + b.upTo(200*ms)
 	arrives := !b.blocked[b.number][to.number] && !b.chance(b.loss)
 	b.Soon(took, func() {
 		lastLeg := b.latency()
 		if im, running := p.Snapshot(offer); running && arrives {
-			to.Soon(lastLeg, func() { to.from(b, func(seat int) { to.process.Install(seat, offer.Envelope, im) }) })
+			to.Soon(lastLeg, func() { to.process.Install(b.key, offer.Envelope, im) })
 		}
 		b.Soon(lastLeg+b.latency(), func() { p.EndTransfer(offer) })
 	})

@@ -60,6 +60,8 @@ type checker struct {
 	terms     map[inEpoch]uint64
 	hashes    map[place]chain.Hash
 	entryOf   map[chain.ID]replica.Position
+	// record is the newest that any bridge has had.
+	record replica.Record
 	// heard is the term of each epoch's last answer.
 	heard map[uint32]uint64
 	// copies are the disks after each write to a log, as a backup could hold them.
@@ -155,6 +157,28 @@ func (w *world) checkLeader(b *bridge) {
 		}
 		w.leaders[key] = b
 	}
+}
+
+// checkRecord: a record is first acted on only once both holders that stay have synced its entry.
+func (w *world) checkRecord(b *bridge) {
+	record := b.process.Core.Seating().Record
+	if !record.Newer(w.record) {
+		return
+	}
+	w.record = record
+	var holders []*bridge
+	for seat, key := range record.Holders {
+		if seat == record.Vacancy() {
+			continue
+		}
+		holder := w.withKey(key)
+		holders = append(holders, holder)
+		im := holder.disk.Images[holder.disk.Synced]
+		if record.Filled[seat] < record.Entry.Index && !holder.damaged && !im.Holds(record.Entry) {
+			broken("%v acts on entry %d, which %v has not synced", b, record.Entry.Index, holder)
+		}
+	}
+	w.tell("entry %d: holders %v", record.Entry.Index, holders)
 }
 
 // checkApplied: all apply the same entries, and a cursor never names two messages, even across epochs.

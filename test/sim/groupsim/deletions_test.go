@@ -92,7 +92,7 @@ func (s *storm) retryDeleted() {
 }
 
 func (w *world) answers(asker, b *bridge) bool {
-	return (b.process != nil || !w.away[b.number]) && !w.blocked[asker.number][b.number] && !w.blocked[b.number][asker.number]
+	return (b.process != nil && w.holds(b) || !w.away[b.number]) && !w.blocked[asker.number][b.number] && !w.blocked[b.number][asker.number]
 }
 
 func (w *world) merge(a, b *bridge) {

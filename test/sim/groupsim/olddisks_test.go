@@ -184,14 +184,14 @@ func TestOneOldMachineAndOneSeatThatLagsNeedNoOperator(t *testing.T) {
 	})
 }
 
-// a still has the map from before d's turn in the seat, which names c too.
-func TestASeatThatSleptThroughAMoveIsNotClearedUnderTheMapFromBefore(t *testing.T) {
+// a still has the map from before, which names c too.
+func TestAMoveThatIsTakenBackInTimeChangesNothing(t *testing.T) {
 	script(t, fair, func(w *world, _, b, c *bridge) {
 		w.publish(func(l *replica.Layout) { l.Keys[2] = w.bridges[3].key })
 		w.publish(func(l *replica.Layout) { l.Keys[2] = c.key })
 		b.learn(w.layout)
 		c.learn(w.layout)
-		w.never(5*time.Second, "c is cleared while a has the first map", func() bool { return c.status().Cleared })
+		w.never(5*time.Second, "c lost its seat", func() bool { return !c.status().Cleared || w.record.Entry.Index > 0 })
 	})
 }
 

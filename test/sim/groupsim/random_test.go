@@ -79,8 +79,8 @@ func pick[T any](w *world, options ...T) T { return options[w.rand.IntN(len(opti
 type storm struct {
 	*world
 	over bool
-	// undo gives a seat back after a replacement that came too early.
-	undo func()
+	// hasty is set while two seats may be moving at once.
+	hasty bool
 }
 
 // randomRun plays a seed. Each of extras adds to its storm.
@@ -89,13 +89,13 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 	w.weather = weather{
 		delay: pick(w, ms, ms, 20*ms, 150*ms), jitter: pick(w, ms, 10*ms, 100*ms), sync: pick(w, ms, 20*ms, 200*ms),
 		loss: pick(w, 0, 0.02, 0.2), echo: pick(w, 0, 0.05), straggle: pick(w, 0, 0.01, 0.1),
-		keepBytes: pick(w, 300, 3000, 1<<20),
+		keepBytes: pick(w, 300, 3000, 1<<20), transferTime: pick(w, 0, 0, time.Second), rejecting: w.chance(0.5),
 	}
 	w.tell("%+v", w.weather)
 	s := &storm{world: w}
 	return w, w.play(func() {
 		faults := slices.DeleteFunc([]func(){
-			s.partition, s.partition, s.cutLeader, s.restart, s.powerLoss, s.freeze, s.drain, s.skewClock,
+			s.partition, s.partition, s.cutLeader, s.restart, s.die, s.die, s.powerLoss, s.freeze, s.drain, s.skewClock,
 			s.rollBack, s.rollBack, s.replace, s.replaceTooEarly, s.force,
 		}, func(func()) bool { return w.chance(0.4) })
 		faults = append(faults, s.reconnect)
@@ -112,9 +112,7 @@ func randomRun(seed uint64, extras ...func(*storm)) (*world, string) {
 			extra(s)
 		}
 		w.run(40 * time.Second)
-		if s.over = true; s.undo != nil {
-			s.undo()
-		}
+		s.over = true
 		w.run(5 * time.Second)
 		w.heal()
 	})
@@ -150,7 +148,12 @@ func (s *storm) post() {
 	}
 }
 
-func (s *storm) victim() *bridge { return pick(s.world, s.seated()...) }
+// involved returns the bridges that hold a seat or are to get one.
+func (s *storm) involved() []*bridge {
+	return slices.DeleteFunc(slices.Clone(s.bridges[:]), func(b *bridge) bool { return !s.holds(b) && !slices.Contains(s.seated(), b) })
+}
+
+func (s *storm) victim() *bridge { return pick(s.world, s.involved()...) }
 
 func (s *storm) outage() time.Duration { return s.upTo(pick(s.world, 10*ms, 500*ms, 4*time.Second)) }
 
@@ -175,6 +178,14 @@ func (s *storm) restart() {
 	s.tell("%v crashes", b)
 	pick(s.world, b.crash, b.kill)()
 	s.after(s.outage(), b.start)
+}
+
+// die lasts about as long as a leader takes to vacate the seat, or longer.
+func (s *storm) die() {
+	b := s.victim()
+	s.tell("%v dies", b)
+	b.kill()
+	s.after(time.Second+2*s.outage(), b.start)
 }
 
 func (s *storm) powerLoss() {
@@ -205,10 +216,9 @@ func (s *storm) skewClock() {
 	s.tell("b0's clock is off by %v", s.bridges[0].skew)
 }
 
-// mayDamage keeps to the promise's terms: one seat at a time.
+// mayDamage keeps to the promise's terms: one disk at a time, whatever seats are vacant or moving.
 func (s *storm) mayDamage(b *bridge) bool {
-	return !s.over && s.undo == nil && slices.Contains(s.seated(), b) &&
-		!slices.ContainsFunc(s.seated(), func(other *bridge) bool { return other != b && other.suspect })
+	return !s.over && !slices.ContainsFunc(s.involved(), func(other *bridge) bool { return other != b && other.damaged })
 }
 
 func (s *storm) rollBack() {
@@ -219,10 +229,11 @@ func (s *storm) rollBack() {
 	}
 }
 
-// forgetWrite strikes at the worst moment: a bridge loses the vote or entry that it has just promised.
+// forgetWrite strikes at the worst moment: a bridge loses the vote, record or entry that it has just promised.
 func (s *storm) forgetWrite(b *bridge, before, after seat.Image) {
 	voted := before.Hard.Term != after.Hard.Term || before.Hard.Vote != after.Hard.Vote
-	if !b.suspect && s.mayDamage(b) && (voted && s.chance(0.3) || s.chance(0.01)) {
+	reseated := before.Hard.SeatRecord.GetIndex() != after.Hard.SeatRecord.GetIndex()
+	if !b.damaged && s.mayDamage(b) && ((voted || reseated) && s.chance(0.3) || s.chance(0.01)) {
 		b.rollBack(max(len(b.disk.Images)-2-s.rand.IntN(4), 0))
 		s.after(s.upTo(20*ms), b.start)
 	}
@@ -251,39 +262,32 @@ func (s *storm) spare(layout *replica.Layout) *bridge {
 	}
 }
 
+// replace keeps to the command's terms: the two seats that stay are sound.
 func (s *storm) replace() {
-	if seat := s.rand.IntN(3); s.mayDamage(s.seated()[seat]) {
-		s.publish(func(l *replica.Layout) { l.Keys[seat] = s.spare(l).key })
+	seat := s.rand.IntN(3)
+	if !s.hasty && !s.seated()[(seat+1)%3].suspect && !s.seated()[(seat+2)%3].suspect {
+		s.moveSeat(seat)
+	}
+}
+
+func (s *storm) moveSeat(seat int) {
+	if spare := s.spare(&s.layout); !spare.damaged || s.mayDamage(spare) {
+		s.publish(func(l *replica.Layout) { l.Keys[seat] = spare.key })
 		s.spread()
 	}
 }
 
-// replaceTooEarly replaces a second seat while the first newcomer may still be empty. The operator
-// gives the seat back if the group then waits.
+// replaceTooEarly replaces a second seat while the first newcomer may still be empty.
 func (s *storm) replaceTooEarly() {
-	if !s.sound() || s.undo != nil || s.layout.Epoch > 0 {
+	if !s.sound() || s.hasty {
 		return
 	}
 	first := s.rand.IntN(3)
-	second := (first + 1) % 3
-	retired, before := s.seated()[second], s.layout
-	s.publish(func(l *replica.Layout) { l.Keys[first] = s.spare(l).key })
-	s.spread()
-	s.undo = func() {}
+	s.hasty = true
+	s.moveSeat(first)
 	s.after(s.outage(), func() {
-		fresh := s.spare(&s.layout)
-		if s.over || slices.Contains(before.Keys[:], fresh.key) {
-			return
-		}
-		s.publish(func(l *replica.Layout) { l.Keys[second] = fresh.key })
-		s.spread()
-		s.undo = func() {
-			s.run(10 * time.Second)
-			s.calm()
-			if !s.runUntil(20*time.Second, func() bool { return s.leader() != nil && fresh.status().Cleared }) {
-				s.publish(func(l *replica.Layout) { l.Keys[second] = retired.key })
-			}
-		}
+		s.hasty = false
+		s.moveSeat((first + 1) % 3)
 	})
 }
 
@@ -291,7 +295,7 @@ func (s *storm) replaceTooEarly() {
 func (s *storm) force() { s.forceFrom(func() int { return s.rand.IntN(3) }) }
 
 func (s *storm) forceFrom(choose func() (seat int)) {
-	if !s.sound() || s.undo != nil {
+	if !s.sound() || s.hasty {
 		return
 	}
 	survivor := choose()

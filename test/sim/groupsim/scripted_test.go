@@ -155,7 +155,7 @@ func TestAnAnswerWaitsForTheDisk(t *testing.T) {
 	})
 }
 
-func TestASecondReplacementWaitsAndCanBeTakenBack(t *testing.T) {
+func TestASecondReplacementWaitsForTheFirst(t *testing.T) {
 	script(t, fair, func(w *world, a, b, _ *bridge) {
 		d, e := w.bridges[3], w.bridges[4]
 		w.isolate(a)
@@ -166,11 +166,9 @@ func TestASecondReplacementWaitsAndCanBeTakenBack(t *testing.T) {
 		w.publish(func(l *replica.Layout) { l.Keys[1] = e.key })
 		w.spreadMap()
 		w.reconnect()
-		w.never(20*time.Second, "the group went on without a message that only b and c hold", func() bool { return w.leader() != nil })
-		if waiting := e.status().Waiting; !strings.Contains(waiting, "operator") {
-			broken("e says that it waits for %q", waiting)
-		}
-		w.publish(func(l *replica.Layout) { l.Keys[1] = b.key })
+		w.never(20*time.Second, "both bridges that hold a message lost their seats to empty ones", func() bool {
+			return w.holds(d) && d.disk.Now().Progress.Index == 0 || w.holds(e) && e.disk.Now().Progress.Index == 0
+		})
 	})
 }
 
@@ -252,7 +250,7 @@ func TestARollCallOutlastsARestartThatItWasNotToldOf(t *testing.T) {
 	})
 }
 
-func TestAFollowerKnowsWhoElseHasHeldASeat(t *testing.T) {
+func TestAMessageOutlastsTheMoveOfBothSeatsThatSavedIt(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
 		// Only a and d save a message, and both then lose their seats: d to c's old disk.
 		d, e := w.bridges[3], w.bridges[4]
@@ -264,8 +262,8 @@ func TestAFollowerKnowsWhoElseHasHeldASeat(t *testing.T) {
 		w.publish(func(l *replica.Layout) { l.Keys[0], l.Keys[2] = e.key, c.key })
 		w.spreadMap()
 		w.reconnect()
-		w.never(20*time.Second, "the group went on without the message", func() bool { return w.leader() != nil })
-		w.publish(func(l *replica.Layout) { l.Keys[0] = a.key })
+		w.confirm(c)
+		w.confirm(e)
 	})
 }
 

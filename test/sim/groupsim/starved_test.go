@@ -27,7 +27,7 @@ func (w *world) keepsTheLead(b *bridge, d time.Duration) {
 	term := b.status().Term
 	w.never(d, b.String()+" lost the lead", func() bool {
 		return w.leader() != b || slices.ContainsFunc(w.seated(), func(each *bridge) bool {
-			return each.status().Term != term || each.status().Leader != b.process.Seat
+			return each.status().Term != term || each.status().Leader != b.number
 		})
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica"
@@ -34,7 +33,7 @@ func TestTheEndOfATransferToASeatsLastHolderIsNotTakenForTheNewcomers(t *testing
 		w.transferTime = 10 * time.Second
 		w.publish(func(l *replica.Layout) { l.Keys[2] = d.key })
 		w.spreadMap()
-		w.must(15*time.Second, "d to be cleared", func() bool { return d.status().Cleared })
+		w.must(15*time.Second, "d to be seated", func() bool { return w.holds(d) })
 		if w.snapshots != 2 {
 			broken("d was sent %d snapshots", w.snapshots-1)
 		}
@@ -73,14 +72,12 @@ func TestASnapshotIsOfNoLaterTermThanItsOffer(t *testing.T) {
 			return from == c || to == c
 		}
 		w.save()
-		data, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(1)), To: new(uint64(3)), Term: new(a.status().Term)})
-		check(err)
-		offer.Kind = &savepb.Envelope_Raft{Raft: data}
+		offer.Kind = &savepb.Envelope_Offer{Offer: a.status().Term}
 		a.do(a.process, a.process.Core.Drain)
 		w.must(5*time.Second, "b to lead", func() bool { return w.leader() == b })
 		w.save()
 		w.run(50 * ms)
-		c.do(c.process, func() { c.process.Install(0, offer, a.disk.Now()) })
+		c.do(c.process, func() { c.process.Install(a.key, offer, a.disk.Now()) })
 		w.run(50 * ms)
 		if hard := c.disk.Now().Hard; hard.BaseTerm > hard.Term {
 			broken("the log ends in term %d, and the seat is in term %d", hard.BaseTerm, hard.Term)

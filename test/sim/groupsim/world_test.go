@@ -27,6 +27,8 @@ type weather struct {
 	// loss, echo and straggle are the chances that a message is lost, doubled, or seconds late.
 	loss, echo, straggle float64
 	keepBytes            int
+	// rejecting has a cut refuse dials, as some firewalls do, so that live bridges lose their seats.
+	rejecting bool
 	// transferTime is added to each snapshot's.
 	transferTime time.Duration
 }
@@ -48,6 +50,7 @@ type world struct {
 	// afterWrite, if set, runs when a bridge has acted on a finished write.
 	afterWrite func(b *bridge, before, after seat.Image)
 	snapshots  int
+	lastOffer  *savepb.Envelope
 	story      []string
 	checker
 	deletionChecker
@@ -60,8 +63,9 @@ func newWorld(seed uint64, conditions weather) *world {
 		w.bridges[i] = &bridge{world: w, number: i, key: identity.Key{byte(i + 1)}, disk: &seat.Disk{Images: []seat.Image{seat.Image{}.Emptied()}}}
 	}
 	for seat := range w.layout.Keys {
-		w.layout.Keys[seat], w.bridges[seat].suspect = w.bridges[seat].key, true
+		w.layout.Keys[seat], w.bridges[seat].suspect, w.bridges[seat].damaged = w.bridges[seat].key, true, true
 	}
+	w.record = replica.FirstRecord(w.layout)
 	for _, b := range w.bridges {
 		b.layout = w.layout
 		b.start()
@@ -91,8 +95,12 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 
 func (w *world) must(limit time.Duration, what string, done func() bool) {
 	if !w.runUntil(limit, done) {
-		for _, b := range w.seated() {
-			w.tell("%v: %+v", b, b.status())
+		for _, b := range w.bridges {
+			if status := b.status(); b.process != nil {
+				seating := b.process.Core.Seating()
+				w.tell("%v: record %v, vacating %d, term %d, leader %d, open %t, waiting for %q",
+					b, seating.Entry, seating.Vacating, status.Term, status.Leader, status.Open, status.Waiting)
+			}
 		}
 		broken("stuck: waited %v for %s", limit, what)
 	}
@@ -110,6 +118,10 @@ func (w *world) upTo(d time.Duration) time.Duration {
 
 func (w *world) withKey(key identity.Key) *bridge { return w.bridges[key[0]-1] }
 
+// holds reports whether the newest record gives a bridge a seat.
+func (w *world) holds(b *bridge) bool { return w.record.SeatOf(b.key) != replica.Nobody }
+
+// seated returns the bridges that the newest map wants.
 func (w *world) seated() (all []*bridge) {
 	for _, key := range w.layout.Keys {
 		all = append(all, w.withKey(key))
@@ -117,10 +129,10 @@ func (w *world) seated() (all []*bridge) {
 	return all
 }
 
-// leader returns the seated bridge that is open for sends in the highest term, or nil.
+// leader returns the holder that is open for sends in the highest term, or nil.
 func (w *world) leader() (leader *bridge) {
-	for _, b := range w.seated() {
-		if b.status().Open && (leader == nil || b.status().Term > leader.status().Term) {
+	for _, b := range w.bridges {
+		if w.holds(b) && b.status().Open && (leader == nil || b.status().Term > leader.status().Term) {
 			leader = b
 		}
 	}
@@ -175,7 +187,11 @@ func (w *world) publish(change func(*replica.Layout)) {
 		}
 		if before.Keys[seat] != b.key || before.Epoch != w.layout.Epoch {
 			b.suspect, b.suspectSince = true, w.layout.Version
+			b.damaged = b.damaged || before.Epoch != w.layout.Epoch
 		}
+	}
+	if before.Epoch != w.layout.Epoch {
+		w.record = replica.FirstRecord(w.layout)
 	}
 	w.tell("map %d: epoch %d, seats %v", w.layout.Version, w.layout.Epoch, w.seated())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // Message is a saved record, with the chain's hash up to it.
@@ -131,4 +132,10 @@ func (d *Disk) sync(upTo int) {
 func (d *Disk) saved() replica.Saved {
 	im := d.Now()
 	return replica.Saved{Hard: proto.CloneOf(im.Hard), Entries: im.Entries, Progress: im.Progress, Witnessed: d.Witnessed}
+}
+
+// Seats reports whether a bridge with this disk runs a seat from its start: the map wants it, or the stored record names it.
+func (d *Disk) Seats(bridge identity.Key, layout replica.Layout) bool {
+	record := replica.StoredRecord(d.Now().Hard)
+	return slices.Contains(layout.Keys[:], bridge) || record.Epoch == layout.Epoch && record.SeatOf(bridge) != replica.Nobody
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
 )
 
 var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
@@ -36,6 +38,9 @@ type Machine interface {
 	Soon(delay time.Duration, event func())
 	TimeFor(Job) time.Duration
 	Audience(channel string) (peers int, known bool)
+	NameOf(bridge identity.Key) string
+	// Refuses reports whether a dial to a bridge would be turned away by its host.
+	Refuses(bridge identity.Key) bool
 	// Transmit sends an envelope. Offer takes a while, passes what Snapshot then returns to Install, and calls EndTransfer.
 	Transmit(replica.Message)
 	Offer(replica.Transfer)
@@ -50,7 +55,6 @@ type Machine interface {
 type Process struct {
 	Core *replica.Replica
 	Desk *admit.Desk
-	Seat int
 	// Refusing makes it short of disk, and Budget overloaded.
 	Refusing bool
 	Budget   int
@@ -59,6 +63,8 @@ type Process struct {
 
 	machine Machine
 	shard   uint32
+	limits  netmap.Limits
+	holders [netmap.Seats]identity.Key
 	disk    *Disk
 	started time.Duration
 	writes  []*replica.Write
@@ -82,19 +88,36 @@ type deskLog struct {
 func (l deskLog) Full() bool          { return l.process.Refusing || l.Replica.Full() }
 func (l deskLog) SetBudget(bytes int) { l.Replica.SetBudget(max(bytes, l.process.Budget)) }
 
-// New returns a process, whose desk needs its map. The machine then calls StartTicking.
+// New returns a process, which needs SetLimits. The machine then calls StartTicking.
 func New(machine Machine, shard uint32, disk *Disk, config replica.Config, layout replica.Layout) *Process {
 	config.Logger = silent
-	p := &Process{Core: replica.New(config, layout, disk.saved()), Seat: config.Seat, machine: machine, shard: shard, disk: disk}
+	p := &Process{Core: replica.New(config, layout, disk.saved()), machine: machine, shard: shard, disk: disk}
 	p.Sending = map[uint64]bool{}
 	p.started, _ = machine.Clocks()
 	p.Desk = admit.NewDesk(deskLog{p.Core, p}, disk, machine.Audience)
 	return p
 }
 
+// SetLimits gives the desk the map's limits, and the holders' names.
+func (p *Process) SetLimits(limits netmap.Limits) {
+	p.limits, p.holders = limits, p.Core.Seating().Holders
+	var names [netmap.Seats]string
+	for seat, holder := range p.holders {
+		if holder != (identity.Key{}) {
+			names[seat] = p.machine.NameOf(holder)
+		}
+	}
+	p.Desk.SetMap(names, limits)
+}
+
 // StartTicking ticks the core from a delay on.
 func (p *Process) StartTicking(delay time.Duration) {
 	p.machine.Soon(delay, func() {
+		for _, holder := range p.holders {
+			if holder != (identity.Key{}) && p.machine.Refuses(holder) {
+				p.Core.Refused(holder)
+			}
+		}
 		p.Core.Tick()
 		p.StartTicking(replica.TickInterval)
 	})
@@ -114,6 +137,9 @@ func (p *Process) Turn(event func()) []replica.Loss {
 		p.machine.Soon(0, func() {})
 	}
 	out := p.Core.Take()
+	if p.Core.Seating().Holders != p.holders {
+		p.SetLimits(p.limits)
+	}
 	for _, m := range out.Messages {
 		p.machine.Transmit(m)
 	}
@@ -152,7 +178,7 @@ func (p *Process) EndTransfer(transfer replica.Transfer) {
 }
 
 // Install takes a whole snapshot. The manifest's one mark says which it is. It is for an event.
-func (p *Process) Install(from int, offer *savepb.Envelope, im Image) {
+func (p *Process) Install(from identity.Key, offer *savepb.Envelope, im Image) {
 	manifest := &savepb.Manifest{Progress: im.Progress, Marks: []*savepb.Mark{{Channel: strconv.Itoa(len(p.staged))}}}
 	p.staged = append(p.staged, im)
 	p.Core.InstallSnapshot(from, offer, manifest, func() {})

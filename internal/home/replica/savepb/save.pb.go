@@ -743,17 +743,10 @@ func (x *Holder) GetFilled() uint64 {
 	return 0
 }
 
-// Who holds a seat, and who has. The numbers are map versions.
+// Who held a seat, in formats up to 5.
 type Tenure struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Holder []byte                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// The last map that was seen to name another holder.
-	Displaced uint64 `protobuf:"varint,2,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	// The last holder that may have taken part in Raft, and since when.
-	Active      []byte `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
-	ActiveSince uint64 `protobuf:"varint,4,opt,name=active_since,json=activeSince,proto3" json:"active_since,omitempty"`
-	// The active_since of the one before that.
-	Superseded    uint64 `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        []byte                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,34 +786,6 @@ func (x *Tenure) GetHolder() []byte {
 		return x.Holder
 	}
 	return nil
-}
-
-func (x *Tenure) GetDisplaced() uint64 {
-	if x != nil {
-		return x.Displaced
-	}
-	return 0
-}
-
-func (x *Tenure) GetActive() []byte {
-	if x != nil {
-		return x.Active
-	}
-	return nil
-}
-
-func (x *Tenure) GetActiveSince() uint64 {
-	if x != nil {
-		return x.ActiveSince
-	}
-	return 0
-}
-
-func (x *Tenure) GetSuperseded() uint64 {
-	if x != nil {
-		return x.Superseded
-	}
-	return 0
 }
 
 // One member of a shard's set of deletions. See apply.Tombstone.
@@ -944,7 +909,6 @@ type Packet struct {
 	//	*Packet_Inquiry
 	//	*Packet_Recollection
 	//	*Packet_Merge
-	//	*Packet_Copy
 	Kind          isPacket_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1093,15 +1057,6 @@ func (x *Packet) GetMerge() *Merge {
 	return nil
 }
 
-func (x *Packet) GetCopy() *Copy {
-	if x != nil {
-		if x, ok := x.Kind.(*Packet_Copy); ok {
-			return x.Copy
-		}
-	}
-	return nil
-}
-
 type isPacket_Kind interface {
 	isPacket_Kind()
 }
@@ -1111,7 +1066,7 @@ type Packet_Envelope struct {
 }
 
 type Packet_Offer struct {
-	// The rest make up a snapshot, on a link of its own. The offer holds Raft's snapshot message.
+	// The rest make up a snapshot, on a link of its own.
 	Offer *Envelope `protobuf:"bytes,3,opt,name=offer,proto3,oneof"`
 }
 
@@ -1157,11 +1112,6 @@ type Packet_Merge struct {
 	Merge *Merge `protobuf:"bytes,70,opt,name=merge,proto3,oneof"`
 }
 
-type Packet_Copy struct {
-	// Answers Mend.only_copy.
-	Copy *Copy `protobuf:"bytes,20,opt,name=copy,proto3,oneof"`
-}
-
 func (*Packet_Envelope) isPacket_Kind() {}
 
 func (*Packet_Offer) isPacket_Kind() {}
@@ -1183,8 +1133,6 @@ func (*Packet_Inquiry) isPacket_Kind() {}
 func (*Packet_Recollection) isPacket_Kind() {}
 
 func (*Packet_Merge) isPacket_Kind() {}
-
-func (*Packet_Copy) isPacket_Kind() {}
 
 // What a bridge knows of a shard, in which it need have no seat.
 type Recollection struct {
@@ -1327,9 +1275,7 @@ type Mend struct {
 	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
 	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
 	// If set, a force's survivor wants whatever the seat can read there, cleared or not. Releases up to 0.4.0 do not answer.
-	AnyCopy bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
-	// If set, a force's survivor wants only to know how far the log goes, of a bridge that need have no seat. Releases up to 0.5.0 close the link.
-	OnlyCopy      bool `protobuf:"varint,22,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"`
+	AnyCopy       bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,13 +1341,6 @@ func (x *Mend) GetHeadsAt() uint64 {
 func (x *Mend) GetAnyCopy() bool {
 	if x != nil {
 		return x.AnyCopy
-	}
-	return false
-}
-
-func (x *Mend) GetOnlyCopy() bool {
-	if x != nil {
-		return x.OnlyCopy
 	}
 	return false
 }
@@ -1542,13 +1481,11 @@ func (x *Pairs) GetValues() [][]byte {
 
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the epoch and the seats' keys. It must equal the receiver's.
+	// A hash of the seat record. It must equal the receiver's.
 	Assignment uint64 `protobuf:"fixed64,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	Boot       uint64 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	ToBoot     uint64 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
-	// Tenure.displaced for the receiver's seat.
-	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	Wall      uint64 `protobuf:"fixed64,5,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall       uint64 `protobuf:"fixed64,5,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Group time, from the leader.
 	Stamp uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The wall time that the leader trusts.
@@ -1581,6 +1518,7 @@ type Envelope struct {
 	//	*Envelope_Pulse
 	//	*Envelope_Application
 	//	*Envelope_Receipt
+	//	*Envelope_Offer
 	Kind          isEnvelope_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1633,13 +1571,6 @@ func (x *Envelope) GetBoot() uint64 {
 func (x *Envelope) GetToBoot() uint64 {
 	if x != nil {
 		return x.ToBoot
-	}
-	return 0
-}
-
-func (x *Envelope) GetDisplaced() uint64 {
-	if x != nil {
-		return x.Displaced
 	}
 	return 0
 }
@@ -1821,6 +1752,15 @@ func (x *Envelope) GetReceipt() bool {
 	return false
 }
 
+func (x *Envelope) GetOffer() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Envelope_Offer); ok {
+			return x.Offer
+		}
+	}
+	return 0
+}
+
 type isEnvelope_Kind interface {
 	isEnvelope_Kind()
 }
@@ -1858,8 +1798,13 @@ type Envelope_Application struct {
 }
 
 type Envelope_Receipt struct {
-	// A holder has heard an application.
+	// A holder has heard an application. It is true if the holder leads, and has committed an entry.
 	Receipt bool `protobuf:"varint,32,opt,name=receipt,proto3,oneof"`
+}
+
+type Envelope_Offer struct {
+	// The leader of this term offers a snapshot.
+	Offer uint64 `protobuf:"varint,33,opt,name=offer,proto3,oneof"`
 }
 
 func (*Envelope_Raft) isEnvelope_Kind() {}
@@ -1877,6 +1822,8 @@ func (*Envelope_Pulse) isEnvelope_Kind() {}
 func (*Envelope_Application) isEnvelope_Kind() {}
 
 func (*Envelope_Receipt) isEnvelope_Kind() {}
+
+func (*Envelope_Offer) isEnvelope_Kind() {}
 
 // A learner, which the map wants in a seat and the record does not name, tells every holder how far it is.
 type Application struct {
@@ -1939,9 +1886,7 @@ type Call struct {
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Echo      uint64                 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	// This is a cold start's second round.
-	Again bool `protobuf:"varint,40,opt,name=again,proto3" json:"again,omitempty"`
-	// Nothing stands in the caller's way, and it asks to be recorded as active.
-	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
+	Again         bool `protobuf:"varint,40,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2004,13 +1949,6 @@ func (x *Call) GetAgain() bool {
 	return false
 }
 
-func (x *Call) GetClaim() bool {
-	if x != nil {
-		return x.Claim
-	}
-	return false
-}
-
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what belongs to the current epoch counts in these.
@@ -2029,9 +1967,7 @@ type Answer struct {
 	// Its bridge's mark of the shard.
 	Mark *ShardMark `protobuf:"bytes,41,opt,name=mark,proto3" json:"mark,omitempty"`
 	// As in the call.
-	Again   bool      `protobuf:"varint,42,opt,name=again,proto3" json:"again,omitempty"`
-	Version uint64    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Seats   []*Tenure `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
+	Again bool `protobuf:"varint,42,opt,name=again,proto3" json:"again,omitempty"`
 	// It still holds a log of an earlier epoch.
 	Outdated bool `protobuf:"varint,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	// Data that it has set aside as damaged lies in its folder.
@@ -2149,20 +2085,6 @@ func (x *Answer) GetAgain() bool {
 		return x.Again
 	}
 	return false
-}
-
-func (x *Answer) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Answer) GetSeats() []*Tenure {
-	if x != nil {
-		return x.Seats
-	}
-	return nil
 }
 
 func (x *Answer) GetOutdated() bool {
@@ -2510,22 +2432,16 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"mapVersion\"2\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06filled\x18\x02 \x01(\x04R\x06filled\"\x99\x01\n" +
+	"\x06filled\x18\x02 \x01(\x04R\x06filled\"&\n" +
 	"\x06Tenure\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
-	"\tdisplaced\x18\x02 \x01(\x04R\tdisplaced\x12\x16\n" +
-	"\x06active\x18\x03 \x01(\fR\x06active\x12!\n" +
-	"\factive_since\x18\x04 \x01(\x04R\vactiveSince\x12\x1e\n" +
-	"\n" +
-	"superseded\x18\x05 \x01(\x04R\n" +
-	"superseded\"[\n" +
+	"\x06holder\x18\x01 \x01(\fR\x06holderJ\x04\b\x02\x10\x06\"[\n" +
 	"\tTombstone\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1a\n" +
 	"\bdeletion\x18\x03 \x01(\fR\bdeletion\"<\n" +
 	"\n" +
 	"Tombstones\x12.\n" +
-	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\xcc\x04\n" +
+	"\x03all\x18\x01 \x03(\v2\x1c.shardline.save.v1.TombstoneR\x03all\"\x9d\x04\n" +
 	"\x06Packet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\benvelope\x18\x02 \x01(\v2\x1b.shardline.save.v1.EnvelopeH\x00R\benvelope\x123\n" +
@@ -2538,8 +2454,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x05pairs\x18\t \x01(\v2\x18.shardline.save.v1.PairsH\x00R\x05pairs\x12\x1a\n" +
 	"\ainquiry\x18( \x01(\bH\x00R\ainquiry\x12E\n" +
 	"\frecollection\x18) \x01(\v2\x1f.shardline.save.v1.RecollectionH\x00R\frecollection\x120\n" +
-	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05merge\x12-\n" +
-	"\x04copy\x18\x14 \x01(\v2\x17.shardline.save.v1.CopyH\x00R\x04copyB\x06\n" +
+	"\x05merge\x18F \x01(\v2\x18.shardline.save.v1.MergeH\x00R\x05mergeB\x06\n" +
 	"\x04kind\"\x94\x01\n" +
 	"\fRecollection\x120\n" +
 	"\x04mark\x18\x01 \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12>\n" +
@@ -2551,14 +2466,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"term_start\x18\x04 \x01(\x04R\ttermStart\"\x9b\x01\n" +
+	"term_start\x18\x04 \x01(\x04R\ttermStart\"~\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x03 \x01(\fR\x05upper\x12\x19\n" +
 	"\bheads_at\x18\x04 \x01(\x06R\aheadsAt\x12\x19\n" +
-	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\x12\x1b\n" +
-	"\tonly_copy\x18\x16 \x01(\bR\bonlyCopy\"\xa2\x01\n" +
+	"\bany_copy\x18\x05 \x01(\bR\aanyCopy\"\xa2\x01\n" +
 	"\x05Merge\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x12\n" +
@@ -2569,14 +2483,13 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\athrough\x18\x05 \x01(\fR\athrough\"3\n" +
 	"\x05Pairs\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"\xb0\a\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\"\xaa\a\n" +
 	"\bEnvelope\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\x06R\n" +
 	"assignment\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
-	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x12\n" +
+	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12\x12\n" +
 	"\x04wall\x18\x05 \x01(\x06R\x04wall\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x12\x18\n" +
 	"\atrusted\x18\x19 \x01(\x06R\atrusted\x12 \n" +
@@ -2603,20 +2516,20 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"wantTimeMs\x12\x16\n" +
 	"\x05pulse\x18\x11 \x01(\x04H\x00R\x05pulse\x12B\n" +
 	"\vapplication\x18\x1f \x01(\v2\x1e.shardline.save.v1.ApplicationH\x00R\vapplication\x12\x1a\n" +
-	"\areceipt\x18  \x01(\bH\x00R\areceiptB\x06\n" +
+	"\areceipt\x18  \x01(\bH\x00R\areceipt\x12\x16\n" +
+	"\x05offer\x18! \x01(\x04H\x00R\x05offerB\x06\n" +
 	"\x04kindB\f\n" +
 	"\n" +
 	"_wall_lead\"A\n" +
 	"\vApplication\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
-	"\areaches\x18\x02 \x01(\rR\areaches\"\x82\x01\n" +
+	"\areaches\x18\x02 \x01(\rR\areaches\"l\n" +
 	"\x04Call\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12\x14\n" +
-	"\x05again\x18( \x01(\bR\x05again\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa2\x04\n" +
+	"\x05again\x18( \x01(\bR\x05again\"\xd7\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2633,9 +2546,7 @@ const file_home_replica_savepb_save_proto_rawDesc = "" +
 	"\x0ewitnessed_term\x18\f \x01(\x04R\rwitnessedTerm\x12\x18\n" +
 	"\acleared\x18( \x01(\bR\acleared\x120\n" +
 	"\x04mark\x18) \x01(\v2\x1c.shardline.save.v1.ShardMarkR\x04mark\x12\x14\n" +
-	"\x05again\x18* \x01(\bR\x05again\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
-	"\x05seats\x18\a \x03(\v2\x19.shardline.save.v1.TenureR\x05seats\x12\x1a\n" +
+	"\x05again\x18* \x01(\bR\x05again\x12\x1a\n" +
 	"\boutdated\x18\b \x01(\bR\boutdated\x12\x18\n" +
 	"\adamaged\x18\v \x01(\bR\adamaged\x12+\n" +
 	"\x04copy\x18\r \x01(\v2\x17.shardline.save.v1.CopyR\x04copy\x12\x18\n" +
@@ -2722,27 +2633,25 @@ var file_home_replica_savepb_save_proto_depIdxs = []int32{
 	16, // 11: shardline.save.v1.Packet.pairs:type_name -> shardline.save.v1.Pairs
 	12, // 12: shardline.save.v1.Packet.recollection:type_name -> shardline.save.v1.Recollection
 	15, // 13: shardline.save.v1.Packet.merge:type_name -> shardline.save.v1.Merge
-	21, // 14: shardline.save.v1.Packet.copy:type_name -> shardline.save.v1.Copy
-	13, // 15: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
-	6,  // 16: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
-	10, // 17: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
-	0,  // 18: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
-	1,  // 19: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
-	6,  // 20: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
-	19, // 21: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
-	20, // 22: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
-	18, // 23: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
-	13, // 24: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
-	8,  // 25: shardline.save.v1.Answer.seats:type_name -> shardline.save.v1.Tenure
-	21, // 26: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
-	22, // 27: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
-	3,  // 28: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
-	22, // 29: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 14: shardline.save.v1.Recollection.mark:type_name -> shardline.save.v1.ShardMark
+	6,  // 15: shardline.save.v1.Recollection.seat_record:type_name -> shardline.save.v1.SeatRecord
+	10, // 16: shardline.save.v1.Merge.tombstones:type_name -> shardline.save.v1.Tombstones
+	0,  // 17: shardline.save.v1.Envelope.fitness:type_name -> shardline.save.v1.Fitness
+	1,  // 18: shardline.save.v1.Envelope.space:type_name -> shardline.save.v1.Space
+	6,  // 19: shardline.save.v1.Envelope.seat_record:type_name -> shardline.save.v1.SeatRecord
+	19, // 20: shardline.save.v1.Envelope.call:type_name -> shardline.save.v1.Call
+	20, // 21: shardline.save.v1.Envelope.answer:type_name -> shardline.save.v1.Answer
+	18, // 22: shardline.save.v1.Envelope.application:type_name -> shardline.save.v1.Application
+	13, // 23: shardline.save.v1.Answer.mark:type_name -> shardline.save.v1.ShardMark
+	21, // 24: shardline.save.v1.Answer.copy:type_name -> shardline.save.v1.Copy
+	22, // 25: shardline.save.v1.Marks.marks:type_name -> shardline.save.v1.Mark
+	3,  // 26: shardline.save.v1.Manifest.progress:type_name -> shardline.save.v1.Progress
+	22, // 27: shardline.save.v1.Manifest.marks:type_name -> shardline.save.v1.Mark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_home_replica_savepb_save_proto_init() }
@@ -2762,7 +2671,6 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Packet_Inquiry)(nil),
 		(*Packet_Recollection)(nil),
 		(*Packet_Merge)(nil),
-		(*Packet_Copy)(nil),
 	}
 	file_home_replica_savepb_save_proto_msgTypes[15].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
@@ -2773,6 +2681,7 @@ func file_home_replica_savepb_save_proto_init() {
 		(*Envelope_Pulse)(nil),
 		(*Envelope_Application)(nil),
 		(*Envelope_Receipt)(nil),
+		(*Envelope_Offer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

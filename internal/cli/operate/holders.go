@@ -1,0 +1,44 @@
+package operate
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Holders returns the bridges in a shard's seats, with "" for a vacant one, by the newest record that any bridge reports.
+func (s Survey) Holders(m *netmap.Map, shard uint32) [netmap.Seats]string {
+	holders, since := m.Shards[shard].Seats, uint64(0)
+	for _, report := range s {
+		seat := report.Seat(shard)
+		if seat == nil || seat.Epoch != m.Shards[shard].Epoch || seat.Holders == [netmap.Seats]string{} {
+			continue
+		}
+		// A bridge that knows no record yet repeats the map.
+		if seat.HoldersSince > since || seat.HoldersSince == since && seat.Applied > 0 {
+			holders, since = seat.Holders, seat.HoldersSince
+		}
+	}
+	return holders
+}
+
+// stall names the bridges that a shard without a quorum waits for, or returns "".
+func (s Survey) stall(m *netmap.Map, shard uint32) string {
+	holders := s.Holders(m, shard)
+	down := slices.DeleteFunc(slices.Clone(holders[:]), func(name string) bool { return name == "" || s.Of(name).Status != nil })
+	if len(down) == 0 || s.runs(m, shard) {
+		return ""
+	}
+	cause := ""
+	if slices.Contains(holders[:], "") {
+		cause = ", since its third seat is vacant"
+	}
+	for _, name := range holders {
+		if seat := s.Of(name).Seat(shard); seat != nil && seat.Vacating != "" && !slices.Contains(down, seat.Vacating) {
+			cause = ", since it had begun to vacate the seat of " + seat.Vacating
+		}
+	}
+	return fmt.Sprintf("shard %d waits for %s%s: start what is down, or force the shard", shard, strings.Join(down, " and "), cause)
+}

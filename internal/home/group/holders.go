@@ -1,0 +1,116 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/netmap"
+)
+
+// Holding is a shard's seat record, by the bridges' names.
+type Holding struct {
+	Epoch uint32
+	Index uint64
+	// Names has "" for a vacant seat.
+	Names [netmap.Seats]string
+}
+
+// Holders returns the newest record that this bridge has of a shard, or else the map's seats. A seat also shows as vacant
+// while the bridge's log has a Vacate of it, from before that entry is sent or acknowledged.
+func (h *Host) Holders(shard uint32) Holding {
+	m := h.netmap.Load()
+	if s := h.seat(shard); s != nil {
+		if seating := s.seating.Load(); seating.Epoch == m.Shards[shard].Epoch {
+			holding := Holding{seating.Epoch, seating.Entry.Index, namesOf(m, seating.Record)}
+			if seating.Vacating != replica.Nobody {
+				holding.Names[seating.Vacating] = ""
+			}
+			return holding
+		}
+	}
+	return Holding{Epoch: m.Shards[shard].Epoch, Names: m.Shards[shard].Seats}
+}
+
+func namesOf(m *netmap.Map, record replica.Record) (names [netmap.Seats]string) {
+	for seat, key := range record.Holders {
+		names[seat] = nameOf(m, key)
+	}
+	return names
+}
+
+// nameOf gives a retired bridge's key for its name, and "" for the zero key.
+func nameOf(m *netmap.Map, key identity.Key) string {
+	if bridge := m.WithKey(key); bridge != nil {
+		return bridge.Name
+	} else if key == (identity.Key{}) {
+		return ""
+	}
+	return key.String()
+}
+
+// followSeating belongs to the loop, and comes before the core's output is performed. It reports whether anything has changed.
+func (s *seat) followSeating() bool {
+	seating, before := s.core.Seating(), s.seating.Load()
+	if seating == *before {
+		return false
+	}
+	s.seating.Store(new(seating))
+	s.nameHolders(before.Record)
+	if seating.Entry != before.Entry && seating.Entry.Index > 0 {
+		s.logger.Info("the seats have changed", "holders", s.names, "index", seating.Entry.Index)
+	}
+	return true
+}
+
+// nameHolders keeps the name of a holder that the map has retired, since acks may still give it.
+func (s *seat) nameHolders(before replica.Record) {
+	for seat, key := range s.seating.Load().Holders {
+		if key != before.Holders[seat] || s.netmap.WithKey(key) != nil {
+			s.names[seat] = nameOf(s.netmap, key)
+		}
+	}
+	s.desk.SetMap(s.names, s.netmap.Limits)
+}
+
+// reportRefusals comes before each tick.
+func (s *seat) reportRefusals() {
+	for _, key := range s.seating.Load().Holders {
+		if s.netmap.WithKey(key) == nil && slices.Contains(s.netmap.Retired, key) || s.host.links.refuses(key) {
+			s.core.Refused(key)
+		}
+	}
+}
+
+// others returns the bridges that hold the shard's other seats.
+func (s *seat) others() (others []*netmap.Bridge) {
+	m := s.host.netmap.Load()
+	holders := s.seating.Load().Record
+	if holders.Epoch < m.Shards[s.shard].Epoch {
+		holders = replica.FirstRecord(replica.LayoutOf(m, s.shard))
+	}
+	for _, key := range holders.Holders {
+		if bridge := m.WithKey(key); bridge != nil && key != s.host.self {
+			others = append(others, bridge)
+		}
+	}
+	return others
+}
+
+// contacts returns the keys of those that have a part in the shard, by its record or by a map.
+func (s *seat) contacts(m *netmap.Map) []identity.Key {
+	seating, wanted := s.seating.Load(), replica.LayoutOf(m, s.shard).Keys
+	return slices.Concat(seating.Holders[:], wanted[:], []identity.Key{seating.Invited})
+}
+
+func (s *seat) showHolders(status *Status) {
+	seating := s.seating.Load()
+	status.Holders, status.HoldersSince = s.names, seating.Entry.Index
+	status.Copying = s.incoming.Load() != nil
+	if seating.Vacating != replica.Nobody {
+		status.Vacating = s.names[seating.Vacating]
+	}
+	if status.Waiting == replica.WaitingForInvited {
+		status.Waiting += ", " + nameOf(s.netmap, seating.Invited)
+	}
+}

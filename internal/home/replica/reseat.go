@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/identity"
+)
+
+const (
+	// A holder is taken for dead once its host has refused links for refusedTicks, which a quick restart does not
+	// last, or once it has been silent for deadTicks.
+	refusedTicks = 10
+	deadTicks    = 300
+	// A learner is nearly level for levelTicks after a copy has ended. After a failure, the next begins in recopyTicks.
+	levelTicks  = 30
+	recopyTicks = 10
+)
+
+// reseater is the leader's work on the seats. It vacates that of a dead holder, and fills a vacant one with a bridge
+// that the map wants. To move a seat, it has the newcomer copy the shard, and only then does the one and the other.
+type reseater struct {
+	clock     *clock
+	pace      *pace
+	disk      *disk
+	peers     *peers
+	raft      *consensus
+	members   *membership
+	health    *health
+	vote      *election
+	sender    *sender
+	transfers *transfers
+	drain     func()
+	logTime   func()
+
+	// since is the tick from which this seat has led under this record. Followers do not hear each other.
+	since      int
+	applicants map[identity.Key]*applicant
+	// Until the tick seatedBy, a learner that is being seated needs the log after the index copied.
+	copied   uint64
+	seatedBy int
+}
+
+// applicant is a learner as the leader sees it.
+type applicant struct {
+	last    *savepb.Envelope
+	heardAt int
+	// goal is what the last copy had to bring, and copiedAt the last tick at which that was under way.
+	goal     uint64
+	copiedAt int
+}
+
+// Refused reports that a bridge has no link to this one, and that its host refuses a new one or the map has retired its
+// key. It comes before each Tick for as long as that lasts.
+func (r *Replica) Refused(bridge identity.Key) {
+	if seat := r.members.record.SeatOf(bridge); seat != Nobody {
+		r.peers.of[seat].refused++
+	}
+}
+
+func (rs *reseater) forget() { rs.since, rs.applicants = rs.pace.ticks, nil }
+
+// takeApplication answers with a receipt, which from a settled leader also shows that two seats have the epoch.
+func (rs *reseater) takeApplication(from identity.Key, e *savepb.Envelope) {
+	if !rs.members.wanted(from) {
+		return
+	}
+	rs.sender.sendTo(from, e.Boot, &savepb.Envelope{Kind: &savepb.Envelope_Receipt{Receipt: rs.settled()}})
+	if rs.applicants == nil {
+		rs.applicants = map[identity.Key]*applicant{}
+	}
+	if rs.applicants[from] == nil {
+		rs.applicants[from] = new(applicant)
+	}
+	rs.applicants[from].last, rs.applicants[from].heardAt = e, rs.pace.ticks
+	rs.act()
+}
+
+func (rs *reseater) settled() bool {
+	return rs.raft.leads() && rs.disk.progress.Term == rs.raft.node.BasicStatus().GetTerm()
+}
+
+// act makes one change at a time, and only after a commit in this term.
+func (rs *reseater) act() {
+	if !rs.raft.leads() {
+		rs.forget()
+		return
+	}
+	if !rs.settled() || len(rs.members.pending) > 0 || rs.raft.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	for _, seat := range rs.peers.others() {
+		if rs.keepsUp(rs.peers.third(seat)) && len(rs.members.pending) == 0 {
+			rs.review(seat)
+		}
+	}
+}
+
+// keepsUp reports whether a follower would commit a change at once. Until one is committed, the shard needs both.
+func (rs *reseater) keepsUp(follower int) (level bool) {
+	rs.raft.eachFollower(func(seat int, progress tracker.Progress) {
+		level = level || seat == follower && progress.Match >= rs.vote.committed
+	})
+	return level && rs.peers.inTouch(follower) && rs.peers.of[follower].last.Cleared
+}
+
+func (rs *reseater) review(seat int) {
+	p, record := rs.peers.of[seat], rs.members.record
+	vacant := seat == record.Vacancy()
+	if !vacant && rs.clock.disputed() {
+		// Two clocks could not settle that.
+		return
+	}
+	if !vacant && (p.refused >= refusedTicks || rs.pace.ticks-max(p.heardAt, rs.since) >= deadTicks) {
+		rs.propose(seat, identity.Key{})
+		return
+	}
+	if !vacant && !rs.members.leaving(record.Holders[seat]) {
+		return
+	}
+	bridge, a := rs.successor(seat)
+	if a == nil {
+		return
+	}
+	rs.copied, rs.seatedBy = max(a.goal, a.last.GetApplication().Applied), rs.pace.ticks+levelTicks
+	switch {
+	case vacant && (a.last.GetApplication().Applied > 0 || rs.health.doubt != ""):
+		// Any copy is better than none. A leader in doubt gives none, and needs a third holder to compare with.
+		rs.propose(seat, bridge)
+	case !vacant && rs.nearlyLevel(a):
+		rs.propose(seat, identity.Key{})
+	default:
+		rs.copyTo(bridge, a)
+	}
+}
+
+// successor returns the learner that has most of the shard, among those that reach both holders which stay.
+func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
+	staying := uint32(1<<rs.peers.self | 1<<rs.peers.third(seat))
+	for _, key := range rs.members.layout.Keys {
+		a := rs.applicants[key]
+		if a == nil || rs.pace.ticks-a.heardAt > touchTicks || a.last.GetApplication().Reaches&staying != staying {
+			continue
+		}
+		if best == nil || a.last.GetApplication().Applied > best.last.GetApplication().Applied {
+			bridge, best = key, a
+		}
+	}
+	return bridge, best
+}
+
+func (rs *reseater) nearlyLevel(a *applicant) bool {
+	applied := a.last.GetApplication().Applied
+	return applied >= rs.disk.progress.Index || a.goal > 0 && applied >= a.goal && rs.pace.ticks-a.copiedAt <= levelTicks
+}
+
+func (rs *reseater) copyTo(bridge identity.Key, a *applicant) {
+	switch {
+	case rs.transfers.runsTo(bridge):
+		a.copiedAt = rs.pace.ticks
+	case a.last.Space != savepb.Space_SPACE_EXHAUSTED && (a.goal == 0 || rs.pace.ticks-a.copiedAt >= recopyTicks):
+		a.goal, a.copiedAt = rs.disk.progress.Index, rs.pace.ticks
+		rs.transfers.begin(bridge, a.last.Boot)
+	}
+}
+
+// propose logs a Fill, or a Vacate if the bridge is the zero key.
+func (rs *reseater) propose(seat int, bridge identity.Key) {
+	// If the two that stay restart, only the log can say which of their clocks is wrong.
+	rs.logTime()
+	rs.drain()
+	next := rs.members.record
+	next.Entry, next.MapVersion = Position{rs.disk.tail.Term, rs.disk.tail.Index + 1}, 0
+	next.Holders[seat], next.Filled[seat] = bridge, 0
+	if seat != next.Vacancy() {
+		next.Filled[seat] = next.Entry.Index
+	}
+	_ = rs.raft.node.Propose(savepb.Encode(&savepb.Batch{SeatRecord: next.Encode()}))
+	rs.drain()
+}

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/test/e2e/cluster"
+)
+
+// awaitVacated returns once no shard's record names any of the bridges.
+func awaitVacated(t *testing.T, c *cluster.Cluster, dead ...*cluster.Node) {
+	t.Helper()
+	cluster.Eventually(t, func() error {
+		survey, err := c.Network().Survey(t.Context(), "")
+		for _, report := range survey {
+			for shard := range uint32(len(c.Map().Shards)) {
+				seat := report.Seat(shard)
+				if seat != nil && slices.ContainsFunc(dead, func(b *cluster.Node) bool { return slices.Contains(seat.Holders[:], b.Name) }) {
+					return fmt.Errorf("%s has the holders %q in shard %d", report.Name, seat.Holders, shard)
+				}
+			}
+		}
+		return err
+	})
+}
+
+func TestBesideADeadBridgeEachOtherCanRestart(t *testing.T) {
+	t.Parallel()
+	c, ledger, stop := busyCluster(t, cluster.Size{Shards: 2, Bridges: 3, Peers: 2})
+	dead := c.Bridges[0]
+	c.AwaitHealthy()
+	dead.Kill()
+	awaitVacated(t, c, dead)
+	wantText(t, c.Operate("status"), "(vacant)")
+	wantText(t, c.Operate("status"), "to be seated: "+dead.Name)
+	for _, restarted := range [][]*cluster.Node{c.Bridges[1:2], c.Bridges[2:], c.Bridges[1:]} {
+		eachNode(restarted, (*cluster.Node).Kill)
+		eachNode(restarted, (*cluster.Node).Launch)
+		eachNode(restarted, (*cluster.Node).AwaitReady)
+		ledger.AwaitPosts(20)
+	}
+	c.Operate("revoke", "mallory")
+	dead.Start()
+	c.AwaitHealthy()
+	// The bridge that is back now has to count toward every quorum.
+	c.Bridges[1].Kill()
+	ledger.AwaitPosts(20)
+	stop()
+	ledger.Check(c.Peers...)
+}
+
+// The vacated bridge cannot know what the other two have saved without it.
+func TestAShardWithAVacantSeatSaysWhichHolderItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c, ledger := cluster.Up(t, cluster.Size{Shards: 1, Bridges: 3, Peers: 1}), cluster.NewLedger(t)
+	vacated, holder := c.Bridges[0], c.Bridges[1]
+	vacated.Kill()
+	awaitVacated(t, c, vacated)
+	ledger.Post(c.Peers[0], "talk")
+	holder.Kill()
+	vacated.Launch()
+	awaitFault(t, c, "shard 0 waits for "+holder.Name+", since its third seat is vacant", "it waits for the shard's leader to seat it")
+	holder.Start()
+	c.AwaitHealthy()
+	ledger.Post(c.Peers[0], "talk")
+	ledger.Check(c.Peers...)
+}
