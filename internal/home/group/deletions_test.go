@@ -246,3 +246,23 @@ func TestABridgeLetsGoOfASetThatItsKeepersHave(t *testing.T) {
 	c.awaitTombstones(1, c.nodes[0])
 	c.awaitTombstones(0, other)
 }
+
+func TestADamagedTableOfASetCostsNoCopyAndNoTombstone(t *testing.T) {
+	t.Parallel()
+	c := startOnDisk(t, 4)
+	secret := c.save("club", "a key that only the set has", nil)
+	c.delete(secret)
+	c.awaitTombstones(1, c.nodes...)
+	c.stop(c.nodes[:3]...)
+	for _, n := range c.nodes[:3] {
+		n.dir += "-new"
+	}
+	c.forceOnto(c.nodes[:3]...)
+	for _, n := range c.nodes[2:] {
+		c.rot(n, []byte("a key that only the set has"))
+		h := n.host.Load()
+		c.await("the table to be cut out", func() bool { return h.setsCut.Load() > 0 })
+		c.awaitTombstones(1, n)
+		c.wantNothingSetAside(n)
+	}
+}
