@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -107,8 +108,8 @@ func (p *AsidePurge) purgeFile(path string, chooser *asideChooser) error {
 		return err
 	}
 	var changed bool
-	if strings.HasSuffix(path, ".log") {
-		changed = blank.Log(data, chooser)
+	if number, err := strconv.ParseUint(strings.TrimSuffix(p.store.folder.fs.PathBase(path), ".log"), 10, 64); err == nil {
+		data, changed = blank.Log(data, uint32(number), chooser)
 	} else {
 		changed = blank.Table(data, p.store.tables.MakeReaderOptions(), chooser)
 	}

@@ -116,3 +116,28 @@ func TestTextLeavesFilesWhoseIndexAndChecksumsAreDamaged(t *testing.T) {
 	}
 	a.wantTexts(t, a.run(t))
 }
+
+// A power cut leaves a log that ends within a post, and a log that is reused ends with the rest of an older one.
+func TestPiecesOfTextLeaveTheEndsOfFiles(t *testing.T) {
+	t.Parallel()
+	a := newAside(t)
+	torn, headless, inTable := a.texts[28], a.texts[32][100:], a.texts[16]
+	for _, name := range must(filepath.Glob(a.dir + "/*")) {
+		data := must(os.ReadFile(name))
+		if at := bytes.Index(data, torn[:100]); at >= 0 {
+			ok(os.WriteFile(name, append(data[:at+100], headless[:1000]...), 0o600))
+		} else if record := must(a.source.Page("club", 16, 17)).Record(17); bytes.Contains(data, record) {
+			ok(os.WriteFile(name, data[:bytes.Index(data, record)+300], 0o600))
+		}
+	}
+	a.run(t)
+	var all []byte
+	for _, name := range must(filepath.Glob(a.dir + "/*")) {
+		all = append(all, must(os.ReadFile(name))...)
+	}
+	for i, piece := range [][]byte{torn, headless, inTable, a.texts[27]} {
+		if has := bytes.Contains(all, piece[:16]); has != (i == 3) {
+			t.Errorf("piece %d is in the folder: %v", i, has)
+		}
+	}
+}

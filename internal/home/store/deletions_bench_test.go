@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -39,7 +38,7 @@ func BenchmarkDeletions(b *testing.B) {
 		}
 	}
 	ok(s.store.db.Compact(b.Context(), []byte{0}, []byte{255}, false))
-	ok(os.CopyFS(filepath.Join(dir, "damaged-1"), os.DirFS(filepath.Join(dir, databaseName))))
+	ok(s.store.db.Checkpoint(filepath.Join(dir, "damaged-1")))
 	setBytes := must(s.store.db.EstimateDiskUsage([]byte{kindByPlace}, []byte{kindTombstone + 1}))
 
 	b.Run("held key", func(b *testing.B) {

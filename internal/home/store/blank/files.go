@@ -32,7 +32,21 @@ func keepingSums(parts []checked, change func() bool) bool {
 
 // Table blanks what is chosen in the content of a table, which the store never compresses. It reports whether anything was.
 func Table(data []byte, options sstable.ReaderOptions, chooser Chooser) bool {
-	return keepingSums(blocksOf(data, options), func() bool { return texts(data, chooser) })
+	if blocks := blocksOf(data, options); blocks != nil {
+		return keepingSums(blocks, func() bool { return texts(data, chooser) })
+	}
+	// It may end within a record, if a crash has left it unfinished.
+	return textsAcross([][]byte{data, make([]byte, maxBytes)}, chooser)
+}
+
+// textsAcross is texts for pieces that follow each other.
+func textsAcross(pieces [][]byte, chooser Chooser) bool {
+	joined := slices.Concat(pieces...)
+	changed := texts(joined, chooser)
+	for _, piece := range pieces {
+		joined = joined[copy(piece, joined):]
+	}
+	return changed
 }
 
 // blocksOf returns none if the table's index is damaged.
@@ -59,8 +73,8 @@ func blocksOf(data []byte, options sstable.ReaderOptions) (blocks []checked) {
 	return blocks
 }
 
-// A write-ahead log is pages of chunks, and a batch can run over several. Each chunk begins with its
-// checksum (4), its payload's size (2) and its type (1), which says how long the rest of its header is.
+// A write-ahead log is pages of chunks, and a batch can run over several. Each chunk begins with its checksum (4), its
+// payload's size (2) and its type (1). That says whether it ends a batch, and whether the log's number (4) and more follow.
 const (
 	logPageBytes     = 32 << 10
 	chunkTypeAt      = 6
@@ -69,13 +83,23 @@ const (
 
 var chunkHeaderBytes = [...]int{7, 11, 19}
 
-// Log blanks what is chosen in the content of a write-ahead log, and reports whether anything was.
-func Log(data []byte, chooser Chooser) bool {
-	var chunks []checked
-	var pieces [][]byte
-	for page := range slices.Chunk(data, logPageBytes) {
-		// Damage, or the end of what has overwritten an older log, leaves bytes outside any chunk.
-		loose := 0
+// Log blanks what is chosen in the content of the write-ahead log with a number, and reports whether anything was.
+//
+// It also cuts off all that follows the last sound batch, which the database would itself have dropped. That is a write
+// that a crash has cut short, and what is left of the older log whose file this one reuses. Both have pieces of text that nothing names.
+func Log(data []byte, number uint32, chooser Chooser) (kept []byte, changed bool) {
+	_, _, end := splitLog(data, number)
+	// A log that was closed ends with an empty header.
+	hadRest := !isBlank(data[min(end+chunkHeaderBytes[1], len(data)):])
+	chunks, pieces, _ := splitLog(data[:end], number)
+	return data[:end], keepingSums(chunks, func() bool { return textsAcross(pieces, chooser) }) || hadRest
+}
+
+// splitLog returns a log's chunks, all of it but their headers, and where its last sound batch ends.
+func splitLog(data []byte, number uint32) (chunks []checked, pieces [][]byte, end int) {
+	for start := 0; start < len(data); start += logPageBytes {
+		// Damage leaves loose bytes, outside any chunk.
+		page, loose := data[start:min(start+logPageBytes, len(data))], 0
 		for at := 0; at < len(page); {
 			chunk, payload := chunkAt(page[at:], at == loose)
 			if payload == nil {
@@ -85,19 +109,22 @@ func Log(data []byte, chooser Chooser) bool {
 			chunks, pieces = append(chunks, chunk), append(pieces, page[loose:at], payload)
 			at += chunkTypeAt + len(chunk.content)
 			loose = at
+			if endsBatch(chunk, number) {
+				end = start + at
+			}
 		}
 		if !isBlank(page[loose:]) {
 			pieces = append(pieces, page[loose:])
 		}
 	}
-	return keepingSums(chunks, func() bool {
-		joined := slices.Concat(pieces...)
-		changed := texts(joined, chooser)
-		for _, piece := range pieces {
-			joined = joined[copy(piece, joined):]
-		}
-		return changed
-	})
+	return chunks, pieces, end
+}
+
+func endsBatch(chunk checked, number uint32) bool {
+	const whole, last = 0, 3
+	encoding, position := (chunk.content[0]-1)/typesPerEncoding, (chunk.content[0]-1)%typesPerEncoding
+	own := encoding == 0 || binary.LittleEndian.Uint32(chunk.content[1:]) == number
+	return own && (position == whole || position == last) && chunk.sound()
 }
 
 // chunkAt returns the chunk with which the rest of a page begins, or no payload. Unless one is due there, it must be sound.
