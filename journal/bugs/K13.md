@@ -1,21 +1,31 @@
-# Deleted text outlasts its 5 minutes in data that a bridge has set aside, and on a seat that is away
+# Deleted text outlasted its 5 minutes in data that a bridge had set aside, or whose seat it had lost
 
-**State:** partly fixed
+**State:** fixed
 
 **Found** in the design.
 
-**Cause.** A bridge never changed what it had set aside, since that can be the only good copy. A seat that is away has not heard of the deletion.
+**Cause.** A bridge never changed what it had set aside, since that can be the only good copy. Nor does any entry reach the data of a former seat, which stays for good after a force.
 
-**Fix.** A bridge deletes a `damaged-N` folder once it is proved spare. The folder cannot say what it holds, so the proof covers every shard. One with a seat here needs three seats that are cleared and
+**First fix.** A bridge deletes a `damaged-N` folder once it is proved spare. The folder cannot say what it holds, so the proof covers every shard. One with a seat here needs three seats that are cleared and
 current, and have the same heads. Any other needs what a former seat's data needs: a quorum's answer, and no move under way. What a force has lost may be in the folder alone, so a sound database keeps
 `epochs.1` among its files, which says that it holds nothing from before the map's epochs. In a network that was ever forced, only a folder whose note fits the present map goes.
-
 The witness was the first idea for that note. It moves on as the seat refills, and says nothing of a backup on a rebuilt host.
 
-**Cost.** The folder is no longer there for a look at the damage, unless it is renamed at once. One stalled shard, even another's, keeps it.
+That left the text in every folder that had to stay. Deleting those after some days was suggested, and would have lost only copies.
 
-**What is left.** No fix can reach a disk that is not running. A folder from before a force stays, with a warning in the log, since only the operator can say that its messages are not wanted.
-In a forced network, so does one that release 0.4.0 set aside, or whose note was damaged too.
+**Second fix.** The bridge carries [the set of deletions](../deletions.md) and the shard's cutoff out in both kinds of data, and keeps the rest.
 
-**Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside` failed after 90 s without the fix. `internal/home/group/aside_test.go` has the cases in which a folder must stay.
-`TestDeletedTextLeavesASeatThatIsAway` is expected to fail.
+In a former seat's data it erases messages where they lie. Sweeping the expired ones would have freed their keys, and a repeat in the rest of the log would then have been saved anew if the seat came back.
+Cutting the log would have lost the entries behind the deleted one. So a logged post can be erased too, and gives the same chain when it is applied.
+
+A damaged database may not open, so the bridge searches the bytes of its files, and overwrites the text. It replaces each file and never writes into it, since backups share tables by hard links.
+After power cuts on real processes, one deleted text of 86 stayed in such a folder. The run kept no files, so its cause is an inference: a write-ahead log ends with a write that was cut short, or with
+the rest of the older log whose file it reuses, and nothing names a piece of text there. A test then showed both, and a table that ends within a record. The bridge now cuts a log off after its last sound batch.
+
+**Cost.** The folder is read once after each start, at about 120 MB a second, so a folder of over 30 GB takes longer than the 5 minutes. Sectors that the disk cannot read become zeros in a file that is rewritten.
+
+**The limits.** No fix can reach a disk that is not running. Nor can a bridge tell that text is deleted if damage has taken the ID, user or send key that lay with it:
+those bytes are the same as those of a message that was not deleted, and may be its only copy.
+
+**Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside`, `TestDeletedAndExpiredTextLeavesDamagedDataThatStays`, `TestDeletedTextLeavesAFormerSeatThatCanStillBeForcedFrom` and `TestAPurgedFolderOpensWithAllElseThatItHad`.
+`TestPiecesOfTextLeaveTheEndsOfFiles` failed first. `internal/home/group/aside_test.go` has the cases in which a folder must stay.
