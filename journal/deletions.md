@@ -65,7 +65,7 @@ The upgrade could have read in the background. A force would then have had to wa
 - We first dropped the erasures in the operator's folder together with their repeat. That would have brought an erased user's posts back after a restore of every bridge, which is what backups are for.
   The folder is now one more holder. It hands its erasures over before the epoch begins, under the network key's signature, since a survivor cannot yet know which operators' grants are revoked.
 - Matching a retry by its salted hash does not work, since each attempt has its own salt. The match tries the nearby salts, as the test for a repeat does.
-- Searching a damaged folder for whole messages seemed enough. See [K13](bugs/K13.md).
+- Searching all bytes of a damaged folder for what looks like a message seemed safe, and was not. See [K13](bugs/K13.md).
 
 ## How it is tested
 

@@ -18,9 +18,12 @@ That left the text in every folder that had to stay. Deleting those after some d
 In a former seat's data it erases messages where they lie. Sweeping the expired ones would have freed their keys, and a repeat in the rest of the log would then have been saved anew if the seat came back.
 Cutting the log would have lost the entries behind the deleted one. So a logged post can be erased too, and gives the same chain when it is applied.
 
-A damaged database may not open, so the bridge searches the bytes of its files, and overwrites the text. It replaces each file and never writes into it, since backups share tables by hard links.
-After power cuts on real processes, one deleted text of 86 stayed in such a folder. The run kept no files, so its cause is an inference: a write-ahead log ends with a write that was cut short, or with
-the rest of the older log whose file it reuses, and nothing names a piece of text there. A test then showed both, and a table that ends within a record. The bridge now cuts a log off after its last sound batch.
+A damaged database may not open, so the bridge reads each of its files by itself, and overwrites the text. It replaces each file and never writes into it, since backups share tables by hard links.
+
+The first version searched all bytes for anything that looked like a record. It passed its tests, but after power cuts on real processes one deleted text of 86 stayed.
+We blamed the pieces of text with which a write-ahead log ends: a write that was cut short, and the rest of an older log. A test showed that those did stay, so the bridge now cuts a log off after its last sound batch.
+But four of six further runs still kept 3 to 15 texts. Their files showed the cause: the bytes of an entry's stamp can pass for the head of a record of 68 KB, and the search stepped over all that followed.
+So the bridge now follows the structure of every sound block and batch. It searches only what is damaged, and there also wants a shard and an epoch that the network has.
 
 **Cost.** The folder is read once after each start, at about 120 MB a second, so a folder of over 30 GB takes longer than the 5 minutes. Sectors that the disk cannot read become zeros in a file that is rewritten.
 
@@ -28,4 +31,4 @@ the rest of the older log whose file it reuses, and nothing names a piece of tex
 those bytes are the same as those of a message that was not deleted, and may be its only copy.
 
 **Tests.** `TestDeletedTextLeavesTheDataThatABridgeHasSetAside`, `TestDeletedAndExpiredTextLeavesDamagedDataThatStays`, `TestDeletedTextLeavesAFormerSeatThatCanStillBeForcedFrom` and `TestAPurgedFolderOpensWithAllElseThatItHad`.
-`TestPiecesOfTextLeaveTheEndsOfFiles` failed first. `internal/home/group/aside_test.go` has the cases in which a folder must stay.
+`TestPiecesOfTextLeaveTheEndsOfFiles` and `TestNoOtherBytesPassForAMessage` failed first. `internal/home/group/aside_test.go` has the cases in which a folder must stay.

@@ -1,12 +1,16 @@
-# A restore that loses a post and its deletion frees its send key, so a retry brings the text back
+# A restore that lost a post and its deletion freed its send key, so a retry brought the text back
 
-**State:** open
+**State:** fixed
 
 **Found** by a model-run tester of [K12's fix](K12.md). A post is saved and deleted after a backup, which is then restored with `--empty` beside two seats that have both.
 
-**Cause.** The epoch begins only with the deletions of messages that the survivor has. Any lost message's key is free again, so that its sender can repeat it, and this one is no exception.
+**Cause.** The epoch began only with the deletions of messages that the survivor had. Any lost message's key is free again, so that its sender can repeat it, and this one was no exception.
 
-**Why it stays.** A fix is possible, and was not built. The later copy would have to hand over the erased records too, and the new epoch hold each key by a deletion of an ID whose `seq` it is about to use again.
-That came too late to be tested against every client's handling of such an ID. It takes a sender that repeats a post which has been deleted meanwhile, across a restore.
+**Fix.** The post's tombstone in [the set of deletions](../deletions.md) holds its key, and the leader turns a retry away before the log. A retry that was saved before any bridge told of the deletion is deleted when one does.
 
-**Test.** `TestARestoreKeepsTheKeyOfADeletedPostThatItLoses`, which is expected to fail.
+**Cost.** In a shard that has been forced, the leader makes one more look-up for each post, of about 2 µs.
+
+**The limit.** A retry that was saved meanwhile from another device stays. The tombstone has no text to compare, and the salt that would prove it is known only to the first device.
+So it looks the same as a new post under that key, which was acknowledged and must not be lost.
+
+**Test.** `TestARestoreKeepsTheKeyOfADeletedPostThatItLoses` failed before. `TestALateBridgeHasARetryDeletedAndNoOtherPostUnderItsKey` covers the late bridge.

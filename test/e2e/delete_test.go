@@ -295,3 +295,16 @@ func TestDeletedTextLeavesTheDataThatABridgeHasSetAside(t *testing.T) {
 	deletePost()
 	awaitOffTheDisks(t, c, regrettedPost)
 }
+
+func TestDeletedTextLeavesASeatThatWasAwayOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	c, away, deletePost := stopSeatWithRegrettedPost(t)
+	deletePost()
+	for _, bridge := range c.Bridges {
+		if bridge != away {
+			cluster.Eventually(t, func() error { return absentFrom(bridge.Dir, regrettedPost) })
+		}
+	}
+	away.Start()
+	awaitOffTheDisks(t, c, regrettedPost)
+}

@@ -51,15 +51,3 @@ func TestTwoCopiesOfTheFolderDoNotForkTheMapWhileTheBridgesAreDown(t *testing.T)
 	}
 	expectedToFail(t, "K14.md", bug)
 }
-
-func TestDeletedTextLeavesASeatThatIsAway(t *testing.T) {
-	t.Parallel()
-	c, away, deletePost := stopSeatWithRegrettedPost(t)
-	deletePost()
-	for _, bridge := range c.Bridges {
-		if bridge != away {
-			cluster.Eventually(t, func() error { return absentFrom(bridge.Dir, regrettedPost) })
-		}
-	}
-	expectedToFail(t, "K13.md", absentFrom(away.Dir, regrettedPost))
-}

@@ -35,6 +35,11 @@ func NewErasure(user string, through chain.ID) Tombstone {
 // IsErasure reports whether the tombstone came from NewErasure.
 func (t Tombstone) IsErasure() bool { return t.Channel == "" }
 
+// ErasuresOutside picks the erasures that were carried out in another epoch, and so have not deleted all of this one's posts.
+func ErasuresOutside(epoch uint32, all []Tombstone) []Tombstone {
+	return slices.DeleteFunc(slices.Clone(all), func(t Tombstone) bool { return !t.IsErasure() || t.Message.ID().Epoch() == epoch })
+}
+
 // Name returns the send key that the tombstone holds.
 func (t Tombstone) Name() Name { return NameOfRecord(t.Channel, t.Message) }
 

@@ -52,12 +52,7 @@ func (s *seat) honour() error {
 		if err := s.redelete(epoch, page); err != nil {
 			return err
 		}
-		for _, t := range page {
-			if t.IsErasure() && t.Message.ID().Epoch() != epoch {
-				erasures = append(erasures, t)
-			}
-		}
-		place = through
+		erasures, place = append(erasures, apply.ErasuresOutside(epoch, page)...), through
 	}
 	if err = cmp.Or(err, s.disk.AddErased(s.ctx, erasures)); err != nil {
 		return err

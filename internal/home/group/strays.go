@@ -100,7 +100,7 @@ func (p *strayPurge) purgeFormerSeat(ctx context.Context, shard uint32, by purge
 		return nil
 	}
 	errSeated := errors.New("the bridge has the seat again")
-	err := p.store.EraseInFormerSeat(shard, by.cutoff, func(step func() error) error {
+	err := p.store.EraseInFormerSeat(ctx, shard, by.cutoff, func(step func() error) error {
 		p.host.seating.Lock()
 		defer p.host.seating.Unlock()
 		if p.host.seat(shard) != nil {

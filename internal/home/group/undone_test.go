@@ -33,19 +33,6 @@ func expectToFail(t *testing.T, failed bool, how string) {
 	t.Skip("expected to fail (K12):", how)
 }
 
-func TestAForceKeepsADeletionThatNoCopyHas(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	id := c.save("club", "k", []byte("secret"))
-	c.wantHistory("club", []chain.ID{id}, c.nodes...)
-	survivor := c.followers(c.awaitLeader())[0]
-	c.stop(survivor)
-	if ack := c.send(deletionOf(id)); ack.Problem != nil {
-		t.Fatal(ack)
-	}
-	expectToFail(t, !c.forceFromLastCopy(survivor)[0].Erased(), "the deleted text is back")
-}
-
 func TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

@@ -199,6 +199,10 @@ type asideChooser struct {
 	err      error
 }
 
+func (c *asideChooser) Possible(id chain.ID) bool {
+	return int(id.Shard()) < len(c.netmap.Shards) && id.Epoch() <= c.netmap.Shards[id.Shard()].Epoch
+}
+
 func (c *asideChooser) Record(record chain.Record) bool {
 	id := record.ID()
 	if int(id.Shard()) >= len(c.netmap.Shards) {
@@ -220,6 +224,9 @@ func (c *asideChooser) Logged(post *wire.Content) bool {
 	shard := &Shard{store: c.store, number: c.netmap.Home(post.Channel)}
 	doomed, err := shard.doomed(post, c.cutoffOf(shard.number))
 	c.err = cmp.Or(c.err, err)
+	doomed = doomed || slices.ContainsFunc(c.erasuresOf(shard, post.User), func(t apply.Tombstone) bool {
+		return post.ExpiresMs <= t.Stamp().UnixMilli()
+	})
 	if !doomed {
 		// An attempt can have been saved from its making on, and its retry at any later time.
 		first, _ := chain.StampsIn(post.ExpiresMs - apply.MaxLifetime.Milliseconds())

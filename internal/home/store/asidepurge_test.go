@@ -2,17 +2,24 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/home/apply"
+	"github.com/shardline/shardline/internal/home/replica"
+	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 )
 
@@ -139,5 +146,67 @@ func TestPiecesOfTextLeaveTheEndsOfFiles(t *testing.T) {
 		if has := bytes.Contains(all, piece[:16]); has != (i == 3) {
 			t.Errorf("piece %d is in the folder: %v", i, has)
 		}
+	}
+}
+
+func TestAnErasureReachesAFolder(t *testing.T) {
+	t.Parallel()
+	a := newAside(t)
+	goes := a.run(t)
+	ok(Deletions{a.Shard}.Add(apply.NewErasure("ada", chain.NewID(stampOf(31)-1, a.number, 1, 0))))
+	ok(a.purge.Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+	a.wantTexts(t, func(i int) bool { return goes(i) || i < 30 })
+}
+
+// The bytes of an entry's stamp can pass for the head of a long record, which would hide the texts behind it, or take them along.
+func TestNoOtherBytesPassForAMessage(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(table []byte) []byte{
+		"sound files": slices.Clone[[]byte],
+		"no index":    func(table []byte) []byte { return table[:len(table)-1] },
+		"two bad blocks": func(table []byte) []byte {
+			for _, text := range []string{"<text 501> ", "<text 1501> "} {
+				table = bytes.ReplaceAll(table, []byte(text), []byte(strings.TrimSpace(text)+"!"))
+			}
+			return table
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const posts = 4000
+			root, source, random := t.TempDir(), open(t, vfs.Default, t.TempDir()), rand.New(rand.NewPCG(1, 2))
+			s, dir := open(t, vfs.Default, root), filepath.Join(root, "damaged-1")
+			for index := uint64(1); index <= posts; index++ {
+				entry := source.entry(1, index, "club", fmt.Sprint(index), fmt.Appendf(nil, "<text %d>%300s", index, ""))
+				var batch savepb.Batch
+				ok(batch.UnmarshalVTUnsafe(entry.Data))
+				batch.Stamp += random.Uint64N(1 << 15)
+				entry.Data = savepb.Encode(&batch)
+				ok(source.Write([]*replica.Write{{Entries: []*raftpb.Entry{entry}}}))
+				saved := must(source.Apply(replica.Apply{Entries: []*raftpb.Entry{entry}})).Runs[0].Run.Record(index)
+				if index%2 == 0 {
+					ok(Deletions{s.Shard}.Add(apply.NewTombstone("club", saved, nil)))
+				}
+				if index == posts/2 {
+					ok(source.store.db.Flush())
+				}
+			}
+			ok(source.store.db.Checkpoint(dir, pebble.WithFlushedWAL()))
+			for _, table := range must(filepath.Glob(dir + "/*.sst")) {
+				data := spoil(must(os.ReadFile(table)))
+				ok(errors.Join(os.Remove(table), os.WriteFile(table, data, 0o600)))
+			}
+			ok(s.store.AsidePurge().Run(t.Context(), network, func(uint32) chain.Stamp { return 0 }))
+			var counts [2]int
+			for _, file := range must(filepath.Glob(dir + "/*")) {
+				for _, match := range regexp.MustCompile(`<text \d*(\d)>`).FindAllSubmatch(must(os.ReadFile(file)), -1) {
+					counts[match[1][0]%2]++
+				}
+			}
+			// Each is there as a record and in an entry, and the log's pages cut a few in two.
+			if counts[0] > 0 || counts[1] < posts-20 {
+				t.Errorf("the folder has %d copies of deleted texts, and %d of the others", counts[0], counts[1])
+			}
+		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/identity"
+	"github.com/shardline/shardline/internal/proto/wire"
 )
 
 // deletedAfter returns the messages that the set covers after a place, and where it ends.
@@ -125,7 +126,7 @@ func TestAFormerSeatsLogGivesTheSameChainWithoutItsDeletedText(t *testing.T) {
 	}
 	ok(former.Write([]*replica.Write{{Entries: entries}}))
 	ok(Deletions{former.Shard}.Add(apply.NewTombstone("club", must(other.Page("club", 1, 2)).Record(2), nil)))
-	ok(former.store.EraseInFormerSeat(former.number, stampOf(2), func(step func() error) error { return step() }))
+	ok(former.store.EraseInFormerSeat(t.Context(), former.number, stampOf(2), func(step func() error) error { return step() }))
 	shard, saved, err := former.store.Load(former.number)
 	must(must(shard, err).Apply(replica.Apply{Entries: saved.Entries}))
 	got := must(shard.Page("club", 0, 3))
@@ -137,7 +138,7 @@ func TestAFormerSeatsLogGivesTheSameChainWithoutItsDeletedText(t *testing.T) {
 func TestWhatHasExpiredInAFormerSeatDoesNotPassForDeleted(t *testing.T) {
 	s := open(t, vfs.NewMem(), "/data")
 	ids := s.posts(2)
-	ok(s.store.EraseInFormerSeat(s.number, ids[1].Stamp(), func(step func() error) error { return step() }))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number, ids[1].Stamp(), func(step func() error) error { return step() }))
 	if !s.erased(1) || s.erased(2) {
 		t.Fatal("the erasing does not go by the cutoff")
 	}
@@ -146,4 +147,25 @@ func TestWhatHasExpiredInAFormerSeatDoesNotPassForDeleted(t *testing.T) {
 	if s.wantDeleted(t); chain.Stamp(s.Cutoff()) != ids[1].Stamp() || must(s.Head("club")).ID != ids[1] {
 		t.Errorf("the epoch begins with the cutoff %d and the head %v", s.Cutoff(), must(s.Head("club")).ID)
 	}
+}
+
+func TestAnErasureReachesThePostsThatOnlyAFormerSeatHas(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	ids := s.posts(2)
+	ok(Deletions{s.Shard}.Add(apply.NewErasure("ada", chain.NewID(ids[0].Stamp(), s.number, 1, 0))))
+	ok(s.store.EraseInFormerSeat(t.Context(), s.number, 0, func(step func() error) error { return step() }))
+	if !s.erased(1) || s.erased(2) {
+		t.Error("the erasing does not go by the erasure's time")
+	}
+}
+
+// Release 0.6.0 held the key of a deleted message that it gave up by a deletion under that key, without a sender.
+func TestAMigrationKeepsAKeyThatOnlyADeletionHeld(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/data")
+	givenUp := chain.NewID(stampOf(1), s.number, 0, 1)
+	holder := chain.AppendRecord(nil, chain.Fields{Kind: wire.Kind_KIND_DELETION, ID: chain.NewID(stampOf(2), s.number, 1, 2), User: "ada", Key: "secret", Payload: givenUp[:]})
+	ok(s.Stage(0, "club", must(chain.NewRun(1, chain.Hash{}, holder))))
+	ok(harvestDeletions(s.store))
+	s.found(2)
+	s.wantKeyHeld(t, "secret", givenUp)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -22,7 +23,7 @@ import (
 type Alone func(step func() error) error
 
 // EraseInFormerSeat erases what the shard's set covers, and what lies before a cutoff. A purge then takes the text off the disk.
-func (s *Store) EraseInFormerSeat(number uint32, cutoff chain.Stamp, alone Alone) error {
+func (s *Store) EraseInFormerSeat(ctx context.Context, number uint32, cutoff chain.Stamp, alone Alone) error {
 	shard := s.shard(number)
 	step := func(fill func(*pebble.Batch) error) error {
 		return alone(func() error { return shard.repair(fill) })
@@ -32,11 +33,11 @@ func (s *Store) EraseInFormerSeat(number uint32, cutoff chain.Stamp, alone Alone
 		_, err := s.SettleSpare(number, math.MaxUint32)
 		return err
 	})
-	for more := true; err == nil && more; {
-		err = step(func(batch *pebble.Batch) (err error) {
-			more, err = shard.eraseCovered(batch)
-			return err
-		})
+	if err == nil {
+		err = shard.eraseCovered(ctx, step)
+	}
+	if err == nil {
+		err = shard.eraseExpired(step, cutoff)
 	}
 	for next := shard.logKey(0); err == nil && next != nil; {
 		err = step(func(batch *pebble.Batch) (err error) {
@@ -44,34 +45,49 @@ func (s *Store) EraseInFormerSeat(number uint32, cutoff chain.Stamp, alone Alone
 			return err
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return shard.eraseExpired(step, cutoff)
+	return err
 }
 
-// eraseCovered takes one page of the set.
-func (s *Shard) eraseCovered(batch *pebble.Batch) (more bool, err error) {
+// stepper commits what fill puts in a batch.
+type stepper func(fill func(*pebble.Batch) error) error
+
+// eraseCovered goes from where the last pass ended to the end of the set.
+func (s *Shard) eraseCovered(ctx context.Context, step stepper) error {
 	purged, err := s.cursor(purgedCursor)
 	honoured, honouredErr := s.cursor(honouredCursor)
-	if err = errors.Join(err, honouredErr); err != nil {
-		return false, err
+	epoch, _, epochErr := s.store.Holds(s.number)
+	if err = errors.Join(err, honouredErr, epochErr); err != nil {
+		return err
 	}
-	page, through, err := Deletions{s}.After(cmp.Or(purged, honoured))
-	if err != nil || through == (Place{}) {
-		return false, err
+	for place := cmp.Or(purged, honoured); ; {
+		page, through, err := Deletions{s}.After(place)
+		if err != nil || through == (Place{}) {
+			return err
+		}
+		if err := s.AddErased(ctx, apply.ErasuresOutside(epoch, page)); err != nil {
+			return err
+		}
+		err = step(func(batch *pebble.Batch) error {
+			return errors.Join(s.erasePage(batch, page), batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil))
+		})
+		if err != nil {
+			return err
+		}
+		place = through
 	}
-	_ = batch.Set(s.setKey(kindCursor, purgedCursor), through[:], nil)
+}
+
+func (s *Shard) erasePage(batch *pebble.Batch, page []apply.Tombstone) error {
 	for _, t := range slices.DeleteFunc(page, apply.Tombstone.IsErasure) {
 		retry, err := s.Find(t.Name())
 		if err == nil && retry != nil && retry.ID() != t.Message.ID() {
 			err = s.eraseIfCovered(batch, t, retry.ID())
 		}
 		if err = cmp.Or(err, s.eraseIfCovered(batch, t, t.Message.ID())); err != nil {
-			return false, err
+			return err
 		}
 	}
-	return true, nil
+	return nil
 }
 
 // eraseIfCovered looks at the record in an ID's place, which may be staged, or have another epoch.
@@ -128,7 +144,7 @@ func (s *Shard) expiredRange() (begun, done chain.Stamp, err error) {
 	return chain.Stamp(binary.BigEndian.Uint64(both[:])), chain.Stamp(binary.BigEndian.Uint64(both[8:])), err
 }
 
-func (s *Shard) eraseExpired(step func(func(*pebble.Batch) error) error, cutoff chain.Stamp) error {
+func (s *Shard) eraseExpired(step stepper, cutoff chain.Stamp) error {
 	begun, done, err := s.expiredRange()
 	for next := s.periodKey(periodOf(done), 0); err == nil && done < cutoff; {
 		err = step(func(batch *pebble.Batch) (err error) {

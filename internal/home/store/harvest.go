@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/chain"
+	"github.com/shardline/shardline/internal/proto/identity"
 )
 
 // Storing a deletion adds its tombstone. This file finds the rest of those that a copy stands for: in the part of
@@ -194,6 +195,9 @@ func harvestDeletions(s *Store) error {
 			if err != nil && !errors.Is(err, ErrRotten) {
 				return err
 			}
+			if one == nil {
+				one = heldByDeletion(channel, record)
+			}
 			return Deletions{shard}.Add(one...)
 		})
 		if err = cmp.Or(err, shard.addUndeleted(undeleted)); err != nil {
@@ -202,6 +206,15 @@ func harvestDeletions(s *Store) error {
 	}
 	// No baton would show the loss of a write-ahead log with the sets.
 	return s.db.Flush()
+}
+
+// heldByDeletion reads the deletions without a sender, by which formats up to 5 held the send key of a message that a force had given up.
+func heldByDeletion(channel string, deletion chain.Record) []apply.Tombstone {
+	if deletion.Sender() != (identity.Key{}) {
+		return nil
+	}
+	message := chain.AppendRecord(nil, chain.Fields{ID: deletion.Deletes(), User: string(deletion.User()), Key: string(deletion.Key())})
+	return []apply.Tombstone{apply.NewTombstone(channel, message, deletion)}
 }
 
 // addUndeleted takes the erased messages whose deletions a copy lacks, as it can after a refill or a mending.
