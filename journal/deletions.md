@@ -56,7 +56,7 @@ But a restore is the only remedy for a retention that was set too short by mista
 | --- | --- |
 | The survivor's pass through the set | 17 to 18 µs for each tombstone, with the store in the page cache |
 | Finding the deletions of an older format, once at the upgrade | 440 to 520 MB of posts a second, likewise |
-| The first reading of a `damaged-N` folder | 120 to 128 MB a second |
+| The first reading of a `damaged-N` folder | 221 to 239 MB a second |
 
 The upgrade could have read in the background. A force would then have had to wait for that, or go without, which is one more case of the kind that this change removes.
 
@@ -73,4 +73,4 @@ Half of the group simulator's random runs delete, merge between random pairs, an
 With the survivor's deletions switched off 6 of 300 runs failed, with the held key 3, and with the deletion of a saved retry 1. Unchanged, none of 2,000 did.
 
 On real processes, five bridges ran on file systems that were shut down without a flush. Each round cut the power under posts and deletions, lost all three seats, and restored an older backup.
-With the outside bridges running, no deleted text was served. When they started after the force, its 78 to 89 deleted messages were gone again 0.6 to 1.0 s later.
+With the outside bridges running, no deleted text was served. When they started after the force, the 28 to 89 deleted messages that it had brought back were gone again 0.5 to 1.6 s later.

@@ -1,6 +1,6 @@
-# A force or restore from an older copy brings back text whose deletion no bridge has, and can save a send that had failed for its key
+# A force or restore from an older copy brought deleted text back, and could save a send that had failed for its key
 
-**State:** partly fixed
+**State:** fixed
 
 Both were known from the audit (see [what a restore may bring back](../audit-restores.md)), and a model-run tester of the core showed both on real processes.
 

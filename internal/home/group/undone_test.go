@@ -24,15 +24,6 @@ func (c *cluster) forceFromLastCopy(survivor *node) []chain.Record {
 	return c.history(c.awaitLeader(), "club")
 }
 
-// expectToFail marks a test of the open bug in journal/bugs/K12.md.
-func expectToFail(t *testing.T, failed bool, how string) {
-	t.Helper()
-	if !failed {
-		t.Fatal("K12 does not show: make this an ordinary test, and take it out of the known issues")
-	}
-	t.Skip("expected to fail (K12):", how)
-}
-
 func TestAForceFromAnOlderCopySavesNoSendThatFailedForItsKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
