@@ -1,6 +1,23 @@
 package bridge
 
-import "github.com/shardline/shardline/internal/proto/access"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/proto/access"
+	"github.com/shardline/shardline/internal/proto/wire"
+)
 
 // seatings returns who holds each shard's seats, as far as this bridge knows. Call it without the lock.
-func (b *Bridge) seatings() access.Seatings { return access.SeatingsIn(b.netmap.Load()) }
+func (b *Bridge) seatings() (all access.Seatings) {
+	m := b.netmap.Load()
+	for shard := range uint32(len(m.Shards)) {
+		held := b.host.Holders(shard)
+		present := slices.DeleteFunc(held.Names[:], func(name string) bool { return name == "" })
+		seating := &wire.Seating{Epoch: held.Epoch, Index: held.Index, Holders: present}
+		if held.Index == 0 {
+			seating.MapVersion = m.Version
+		}
+		all = append(all, seating)
+	}
+	return all
+}
