@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/url"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,6 +44,37 @@ func (u upgrade) saveLaterKind() (seq uint64) {
 	return seq
 }
 
+func (u upgrade) wantRefused(through ...*cluster.Node) {
+	for _, bridge := range through {
+		cluster.Eventually(u.t, func() error { return containing(u.sendLaterKind(bridge, "early").Stderr, "upgrade all the bridges") })
+	}
+}
+
+func (u upgrade) awaitStop(bridge *cluster.Node) {
+	cluster.Eventually(u.t, func() error {
+		status, _ := bridge.Get("/status")
+		return containing(status, "upgrade this bridge")
+	})
+	wantText(u.t, cluster.Try(u.t, "", "status", "--dir", u.Dir).Stdout, "upgrade this bridge")
+}
+
+// rollOut upgrades the bridges in turn. The last is first away for long enough to lose its seat, and comes back as it was.
+func (u upgrade) rollOut(ledger *cluster.Ledger) {
+	for i, bridge := range u.Bridges {
+		if i == len(u.Bridges)-1 {
+			bridge.Terminate()
+			cluster.Eventually(u.t, func() error { return containing(cluster.Try(u.t, "", "status", "--dir", u.Dir).Stdout, "vacant") })
+			ledger.AwaitPosts(30)
+			u.wantRefused(u.Bridges[:i]...)
+			bridge.Start()
+		}
+		u.wantRefused(u.Bridges...)
+		u.restart(bridge, u.next)
+		bridge.AwaitReady()
+		u.AwaitHealthy()
+	}
+}
+
 func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
 	t.Parallel()
 	u := upgrade{t: t, tool: cluster.Build(t, "github.com/shardline/shardline/test/rig/nextrelease"), next: filepath.Join(t.TempDir(), "next")}
@@ -54,14 +86,7 @@ func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
 	subscribeAll(ledger, u.Peers[1:], "talk")
 	traveller := ledger.Subscribe(u.Peers[0], "talk")
 	stop := ledger.Load(u.Peers[:2], []string{"talk"}, pace)
-	for _, bridge := range u.Bridges {
-		for _, through := range u.Bridges {
-			cluster.Eventually(t, func() error { return containing(u.sendLaterKind(through, "early").Stderr, "upgrade all the bridges") })
-		}
-		u.restart(bridge, u.next)
-		bridge.AwaitReady()
-		u.AwaitHealthy()
-	}
+	u.rollOut(ledger)
 	var skipped []uint64
 	for i := range 12 {
 		skipped = append(skipped, u.saveLaterKind(), u.saveLaterKind())
@@ -71,11 +96,19 @@ func TestAShardIsUpgradedUnderLoadToAKindThatItsClientsSkip(t *testing.T) {
 	}
 
 	u.restart(u.Bridges[2], cluster.Binary(t))
-	cluster.Eventually(t, func() error {
-		return containing(cluster.Try(t, "", "status", "--dir", u.Dir).Stdout, "upgrade this bridge")
-	})
+	u.awaitStop(u.Bridges[2])
 	skipped = append(skipped, u.saveLaterKind())
 	u.restart(u.Bridges[2], u.next)
+	u.AwaitHealthy()
+
+	newcomer := u.AddBridge("newcomer")
+	move := exec.CommandContext(t.Context(), cluster.Binary(t), "network", "move", "0", u.Bridges[1].Name, newcomer.Name, "--dir", u.Dir)
+	must(move.Start())
+	u.awaitStop(newcomer)
+	skipped = append(skipped, u.saveLaterKind())
+	u.restart(newcomer, u.next)
+	newcomer.AwaitReady()
+	must(move.Wait())
 	u.AwaitHealthy()
 	stop()
 	skipped = append(skipped, u.saveLaterKind())

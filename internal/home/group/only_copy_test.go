@@ -83,6 +83,7 @@ func TestATableThatNobodyMendsIsCutOutAndMendedLater(t *testing.T) {
 	c.await("the table to be cut out", func() bool { return !disk.HoldsUpCompactions() })
 	must(os.Stat(c.survivor.dir + "/damaged-1"))
 	c.start(c.nodes[1:]...)
+	c.await("the mending", func() bool { return len(must(disk.Rots())) == 0 })
 	c.wantAll(c.nodes...)
 	c.served.Store(true)
 	c.await("the table's copy to go", func() bool { return !c.survivor.host.Load().folder.HoldsDamaged() })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/home/apply"
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/store"
 )
@@ -83,6 +84,11 @@ func (s *seat) changeState() {
 				}
 			}
 			settle.Reset(settleTime)
+		}
+		if errors.Is(err, apply.ErrNotUnderstood) {
+			s.logger.Error("the seat stops until this bridge is upgraded", "error", err)
+			s.do(func() { s.core.StopForUpgrade(err.Error()) })
+			return
 		}
 		if err != nil && !errors.Is(err, store.ErrRotten) {
 			s.host.fail(err)

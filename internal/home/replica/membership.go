@@ -23,6 +23,8 @@ type membership struct {
 	pending []Record
 	// dormant is set while the disk knows of a later epoch than the map does, and while the seat is halted.
 	dormant bool
+	// stopped is why this release can take no part, or "".
+	stopped string
 	// upgraded is set until the first map has been held against a disk of format 5 or earlier.
 	upgraded bool
 }

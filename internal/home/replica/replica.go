@@ -96,6 +96,8 @@ type Status struct {
 type Replica struct {
 	config Config
 	out    Output
+	// levelEntry is where this seat last proposed a feature level.
+	levelEntry Position
 
 	clock     clock
 	pace      pace
@@ -128,6 +130,7 @@ func New(config Config, layout Layout, saved Saved) *Replica {
 	r.disk.mostBytes = patience * config.KeepBytes
 	r.evidence.witnessed, r.evidence.everywhere = saved.Witnessed, saved.Hard.Everywhere
 	r.SetLayout(layout)
+	r.needLevel(saved.Progress.GetLevel())
 	return r
 }
 
@@ -202,6 +205,7 @@ func (r *Replica) Tick() {
 	if r.raft.node != nil {
 		r.vote.tick()
 		r.tickRetention()
+		r.raiseLevel()
 		r.evidence.tick()
 		r.reads.asked = r.reads.answered
 	}

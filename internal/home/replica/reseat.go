@@ -140,7 +140,7 @@ func (rs *reseater) successor(seat int) (bridge identity.Key, best *applicant) {
 	staying := uint32(1<<rs.peers.self | 1<<rs.peers.third(seat))
 	for _, key := range rs.members.layout.Keys {
 		a := rs.applicants[key]
-		if a == nil || rs.pace.ticks-a.heardAt > touchTicks || a.last.GetApplication().Reaches&staying != staying {
+		if a == nil || a.last.ReleaseLevel < rs.disk.progress.Level || rs.pace.ticks-a.heardAt > touchTicks || a.last.GetApplication().Reaches&staying != staying {
 			continue
 		}
 		if best == nil || a.last.GetApplication().Applied > best.last.GetApplication().Applied {

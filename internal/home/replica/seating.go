@@ -46,9 +46,9 @@ func (r *Replica) SetLayout(layout Layout) {
 	ms := &r.members
 	fresh := r.roll.boot == 0 || ms.layout.Epoch != layout.Epoch
 	ms.layout = layout
-	ms.dormant = layout.Halted != "" || max(r.disk.hard.Epoch, ms.record.Epoch) > layout.Epoch
+	ms.dormant = ms.stopped != "" || layout.Halted != "" || max(r.disk.hard.Epoch, ms.record.Epoch) > layout.Epoch
 	if ms.dormant {
-		r.roll.suspend(cmp.Or(layout.Halted, "a newer map: the data folder has seen one"))
+		r.roll.suspend(cmp.Or(ms.stopped, layout.Halted, "a newer map: the data folder has seen one"))
 		if first := FirstRecord(layout); !ms.record.Newer(first) {
 			ms.setRecord(first)
 		}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/identity"
 )
 
@@ -34,6 +35,7 @@ func (s *sender) address(to identity.Key, boot uint64, e *savepb.Envelope) Messa
 		s.clock.tell(seat, e)
 	}
 	e.RetentionSeconds = cmp.Or(int64(s.members.layout.Retention/time.Second), keepsAll)
+	e.ReleaseLevel, e.ShardLevel = feature.Level, s.disk.progress.Level
 	e.Cleared, e.Fitness, e.Space = s.roll.cleared, s.health.fitness(), s.health.space
 	e.Recovered, e.Budget = s.health.recovered(), uint32(s.strain.currentBudget())
 	if s.raft.leads() {

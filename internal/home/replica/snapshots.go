@@ -22,6 +22,7 @@ func (r *Replica) WantsSnapshot(from identity.Key, offer *savepb.Envelope) bool 
 // InstallSnapshot follows an offer whose records have all been staged, and calls installed once the
 // disk has it. It reports false if the offer has gone stale.
 func (r *Replica) InstallSnapshot(from identity.Key, offer *savepb.Envelope, manifest *savepb.Manifest, installed func()) bool {
+	r.needLevel(manifest.Progress.Level)
 	// No log may be of a term that its seat is not in. MayFinish is the sender's guard.
 	if !r.WantsSnapshot(from, offer) || manifest.Progress.Term > offer.GetOffer() {
 		return false

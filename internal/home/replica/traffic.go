@@ -11,6 +11,7 @@ import (
 
 // Receive takes an envelope from another bridge. Bridges talk only under the same seat record.
 func (r *Replica) Receive(from identity.Key, e *savepb.Envelope) {
+	r.needLevel(e.ShardLevel)
 	if r.members.dormant || from == r.members.self {
 		return
 	}
