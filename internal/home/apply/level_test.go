@@ -2,11 +2,13 @@ package apply
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shardline/shardline/internal/home/replica/savepb"
+	"github.com/shardline/shardline/internal/proto/chain"
 	"github.com/shardline/shardline/internal/proto/feature"
 	"github.com/shardline/shardline/internal/proto/wire"
 )
@@ -27,5 +29,22 @@ func TestAnEntryThatIsNotUnderstoodIsNotSavedAsAPost(t *testing.T) {
 		if _, err := applyAll(entry); !errors.Is(err, ErrNotUnderstood) {
 			t.Errorf("%s: applying it gave %v", name, err)
 		}
+	}
+}
+
+// Formats 1 to 5 logged a Send with these field numbers, in which a deletion was a flag.
+func TestADeletionInAnEarlierFormatsLogIsStillOne(t *testing.T) {
+	target := chain.NewID(1000<<16+1, 3, 2, 1)
+	var logged []byte
+	for number, value := range map[protowire.Number][]byte{2: []byte("club"), 3: []byte("d"), 4: make([]byte, 16), 5: target[:], 9: []byte("bob"), 10: make([]byte, 32)} {
+		logged = protowire.AppendBytes(protowire.AppendTag(logged, number, protowire.BytesType), value)
+	}
+	for number, value := range map[protowire.Number]uint64{7: 1000, 41: 5, 42: 999, 80: 1, 81: 1} {
+		logged = protowire.AppendVarint(protowire.AppendTag(logged, number, protowire.VarintType), value)
+	}
+	logged = protowire.AppendFixed64(protowire.AppendTag(logged, 40, protowire.Fixed64Type), 1)
+	changes, err := applyAll(batch(1000, send("a", "text", 1000, nil), logged))
+	if err != nil || !slices.Equal(changes.Runs[0].Run.Deleted(), []chain.ID{target}) {
+		t.Errorf("applying it gave %v, %v", changes, err)
 	}
 }

@@ -168,10 +168,7 @@ func (s *seat) compareWith(other *netmap.Bridge, epoch uint32, at uint64) (apply
 		return apply.Difference{}, nil
 	}
 	theirs, err := s.askForMarks(other, epoch, at)
-	if err != nil && s.doubt.Load() == waitingToCompare && s.askAbout(other.Key, s.core.CameEmpty) {
-		// It has nothing of its own to tell. One of 0.3.0 tells nothing before a refill, which this doubt holds up.
-		return apply.Difference{}, nil
-	} else if err != nil {
+	if err != nil {
 		return apply.Difference{}, fmt.Errorf("%s: %w", other.Name, err)
 	}
 	// The answer is as of a stamp, or as of an entry, which may be yet to come here.

@@ -71,10 +71,10 @@ func (s *seat) takeSpareBack(reason string) {
 
 // speakForCopy fails while the seat's copy is in its spare, so that no survivor gives anything up on the word of an empty
 // database. The survivor asks again, and by then the spare is back: for its question, or with the map of its force.
-// The epoch is the asker's, or 0 if it does not say.
+// The epoch is the asker's.
 func (t transfer) speakForCopy(epoch uint32) error {
 	if t.ask(func(from identity.Key) bool {
-		if t.core.OnlyInSpare() && slices.Index(t.layout.Keys[:], from) == t.layout.Survivor && (epoch == 0 || epoch == t.layout.Epoch) {
+		if t.core.OnlyInSpare() && slices.Index(t.layout.Keys[:], from) == t.layout.Survivor && epoch == t.layout.Epoch {
 			t.takeSpareBack("the survivor needs it")
 		}
 		return !t.core.OnlyInSpare()

@@ -72,12 +72,6 @@ type election struct {
 	reign     reign
 }
 
-// CameEmpty reports whether another seat had no log at the last roll call between the two.
-func (r *Replica) CameEmpty(holder identity.Key) bool {
-	seat := r.members.record.SeatOf(holder)
-	return seat != Nobody && r.peers.of[seat].cameEmpty
-}
-
 // Disconnected reports that the link from a seat has closed. If that was the leader, its lease ends.
 func (r *Replica) Disconnected(holder identity.Key) {
 	if seat := r.members.record.SeatOf(holder); seat != Nobody {

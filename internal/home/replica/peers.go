@@ -12,8 +12,6 @@ type peer struct {
 	// called is set once that process has echoed nonce, which then changes.
 	called bool
 	nonce  uint64
-	// cameEmpty is set if that process has said that it has no log.
-	cameEmpty bool
 
 	heardAt int
 	last    *savepb.Envelope

@@ -51,9 +51,6 @@ func (r *Replica) receiveFromSeat(from int, e *savepb.Envelope) {
 	if e.Boot != r.peers.of[from].boot {
 		return
 	}
-	if e.GetCall() != nil && e.GetCall().LastIndex == 0 || e.GetAnswer() != nil && e.GetAnswer().LastIndex == 0 {
-		r.peers.of[from].cameEmpty = true
-	}
 	if term := e.GetPulse(); term != 0 {
 		r.vote.takePulse(from, term)
 		return

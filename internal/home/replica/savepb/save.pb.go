@@ -1274,7 +1274,7 @@ type Mend struct {
 	Upper []byte                 `protobuf:"bytes,3,opt,name=upper,proto3" json:"upper,omitempty"`
 	// If set, only the channels' heads are wanted, as they were at this stamp or at the last one applied.
 	HeadsAt uint64 `protobuf:"fixed64,4,opt,name=heads_at,json=headsAt,proto3" json:"heads_at,omitempty"`
-	// If set, a force's survivor wants whatever the seat can read there, cleared or not. Releases up to 0.4.0 do not answer.
+	// If set, a force's survivor wants whatever the seat can read there, cleared or not.
 	AnyCopy       bool `protobuf:"varint,5,opt,name=any_copy,json=anyCopy,proto3" json:"any_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1490,9 +1490,9 @@ type Envelope struct {
 	Stamp uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The wall time that the leader trusts.
 	Trusted uint64 `protobuf:"fixed64,25,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	// The sender's wall clock when it last heard the receiver, less the wall in that envelope. Releases up to 0.3.0 leave it out.
+	// The sender's wall clock when it last heard the receiver, less the wall in that envelope.
 	WallLead *int64 `protobuf:"zigzag64,26,opt,name=wall_lead,json=wallLead,proto3,oneof" json:"wall_lead,omitempty"`
-	// The retention in the sender's map, or -1 if that keeps messages for ever. Releases up to 0.3.0 leave it out.
+	// The retention in the sender's map, or -1 if that keeps messages for ever.
 	RetentionSeconds int64   `protobuf:"zigzag64,27,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
 	Cleared          bool    `protobuf:"varint,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	Fitness          Fitness `protobuf:"varint,8,opt,name=fitness,proto3,enum=shardline.save.v1.Fitness" json:"fitness,omitempty"`

@@ -2306,7 +2306,7 @@ export type Fresh = Message<"shardline.v1.Fresh"> & {
   committed: bigint;
 
   /**
-   * The same as load, with an allowance for each message in place of each packet. If it is 0, load stands for it.
+   * The same as load, with an allowance for each message in place of each packet.
    *
    * @generated from field: uint32 message_load = 11;
    */
