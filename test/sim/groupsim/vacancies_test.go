@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardline/shardline/internal/home/replica"
 	"github.com/shardline/shardline/internal/home/replica/savepb"
 	"github.com/shardline/shardline/internal/proto/identity"
@@ -134,6 +137,41 @@ func TestAVacatedBridgeCannotStandInForADeadHolder(t *testing.T) {
 }
 
 // Each test from here on fails if one rule is weakened, as the model in test/model does.
+
+func TestANewLeaderChangesNoSeatBeforeItHasCommitted(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		w.intercept = func(_, _ *bridge, e *savepb.Envelope) bool {
+			var m raftpb.Message
+			check(proto.Unmarshal(e.GetRaft(), &m))
+			return len(m.Entries) > 0
+		}
+		a.kill()
+		w.must(time.Second, "b to lead", b.process.Core.Leads)
+		w.never(10*time.Second, "a Vacate was logged", func() bool {
+			return b.process.Core.Seating().Vacating != replica.Nobody || c.process.Core.Seating().Vacating != replica.Nobody
+		})
+	})
+}
+
+// Only a and d have the last message. a goes back to before the move, of which c has never heard.
+func TestNoAnswerCountsUnderAnotherRecord(t *testing.T) {
+	script(t, fair, func(w *world, a, b, c *bridge) {
+		d, aBack := w.bridges[3], a.keepMachine()
+		w.isolate(c)
+		w.move(c, d)
+		w.confirm(d)
+		w.isolate(b)
+		w.save()
+		aBack()
+		w.reconnect()
+		for _, other := range w.bridges[3:] {
+			w.isolate(other)
+		}
+		w.intercept = func(from, _ *bridge, e *savepb.Envelope) bool { return from == b && e.SeatRecord != nil }
+		a.start()
+		w.never(10*time.Second, "a ended its roll call without d", func() bool { return a.status().Waiting != replica.WaitingForAnswers })
+	})
+}
 
 func TestAVacateCommitsOnlyOnceBothOtherSeatsHaveIt(t *testing.T) {
 	script(t, fair, func(w *world, a, b, c *bridge) {
