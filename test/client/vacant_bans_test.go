@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bridge"
+	"github.com/shardline/shardline/internal/proto/netmap"
 	"github.com/shardline/shardline/test/rig/testnet"
 )
 
@@ -21,6 +22,11 @@ func TestBesideAVacantSeatABridgeRestartsWithEveryRevocation(t *testing.T) {
 		must(0, n.Bridges[0].Close())(t)
 		time.Sleep(vacatingTime)
 		must(0, revoke(t, n, backend, "eve"))(t)
+		// In a shard that may be new, less would do.
+		checked := *n.Map
+		checked.Version, checked.Shards = checked.Version+1, slices.Clone(checked.Shards)
+		checked.Shards[0].Seen, checked.Shards[1].Seen = 1, 1
+		n.Map = must(netmap.Sign(checked, n.Key))(t)
 		for _, change := range []func(*bridge.Config){func(*bridge.Config) {}, func(c *bridge.Config) { c.Dir = t.TempDir() }} {
 			n.Restart(t, 1, change)
 			for admits, deadline := false, time.Now().Add(testnet.Patience); !admits; time.Sleep(50 * time.Millisecond) {
